@@ -12,7 +12,7 @@ import java.util.List;
  * @param self this node; every node listens, so that it can become a voter later
  * @param bindHost the local address to listen on
  * @param initialVoters the voters at cluster creation. Later they only serve to find the current
- *     voters, which each node also remembers in {@code directory}
+ *     voters, which each node also persists in {@code directory}
  * @param initialState what the cluster starts from if every initial voter's directory is empty
  * @param electionTimeout the shortest silence of a leader that starts an election
  * @param submitTimeout how long a submission is retried before it fails

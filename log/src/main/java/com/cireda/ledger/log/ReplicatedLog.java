@@ -56,7 +56,7 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void vouchForDisk();
 
-  /** Hands leadership over if possible, then stops. Pending submissions fail. */
+  /** Transfers leadership if possible, then stops. Pending submissions fail. */
   @Override
   void close();
 }

@@ -90,8 +90,8 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
-  public Store create(Path directory) {
-    return open(
+  public Store createStore(Path directory) {
+    return openStore(
         directory,
         createDatabaseOptions()
             .setCreateIfMissing(true)
@@ -100,11 +100,11 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   /** Opens an existing store or checkpoint. */
-  public Store open(Path directory) {
-    return open(directory, createDatabaseOptions());
+  public Store openStore(Path directory) {
+    return openStore(directory, createDatabaseOptions());
   }
 
-  private Store open(Path directory, DBOptions options) {
+  private Store openStore(Path directory, DBOptions options) {
     long maxBufferBytes =
         Math.max(MIN_WRITE_BUFFER_BYTES, memoryBudgetBytes / WRITE_BUFFERS_PER_BUDGET);
     // Partitions fill at the same rate, so equal buffers would all flush at the same moment.

@@ -61,7 +61,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     this.database = database;
     this.options = options;
     try {
-      byte[] stored = run(() -> database.get(StoreKeys.STATE));
+      byte[] stored = runNativeCall(() -> database.get(StoreKeys.STATE));
       state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
     } catch (StoreException e) {
       close();
@@ -76,7 +76,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   }
 
   private byte @Nullable [] get(byte[] key) {
-    return run(() -> {
+    return runNativeCall(() -> {
       // A put leaves the buffer only after RocksDB has it.
       byte[] buffered = buffer.get(key);
       return buffered != null ? buffered : database.get(families.selectHandle(key), key);
@@ -90,7 +90,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     }
     drainBuffer();
     byte[] lowerKey = StoreKeys.encode(table, from);
-    return run(() -> {
+    return runNativeCall(() -> {
       try (var lower = new Slice(lowerKey);
           var upper = new Slice(StoreKeys.encode(table, to));
           var bounds = new ReadOptions();
@@ -158,31 +158,31 @@ public final class Store implements KeyValueReader, AutoCloseable {
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
     var next = new StoreState(position, position.index(), digest);
-    state = run(() -> writes.addTo(buffer) ? next : writeBatch(writes, next));
+    state = runNativeCall(() -> writes.addTo(buffer) ? next : writeBatch(writes, next));
   }
 
   /** Records that no entry after the last commit, up to {@code position}, concerns this store. */
-  public synchronized void advance(Position position) {
+  public synchronized void advancePosition(Position position) {
     if (position.index() > state.position().index()) {
       var next = new StoreState(position, state.commitIndex(), state.digest());
-      state = run(() -> writeBatch(new WriteSet(), next));
+      state = runNativeCall(() -> writeBatch(new WriteSet(), next));
     }
   }
 
   /** Replaces the attachment outside the log's order, for a store that starts a new cluster. */
   public void replaceAttachment(byte[] value) {
     drainBuffer();
-    run(() -> {
+    runNativeCall(() -> {
       database.put(writeOptions, StoreKeys.ATTACHMENT, value);
       return null;
     });
   }
 
-  /** Hands the buffered puts to RocksDB, for the operations that do not consult the buffer. */
+  /** Writes the buffered puts to RocksDB, for the operations that do not consult the buffer. */
   private void drainBuffer() {
     if (!buffer.isEmpty()) {
       synchronized (this) {
-        run(() -> writeBatch(new WriteSet(), state));
+        runNativeCall(() -> writeBatch(new WriteSet(), state));
       }
     }
   }
@@ -204,7 +204,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   public void flush() {
     long index = state.position().index();
     drainBuffer();
-    run(() -> {
+    runNativeCall(() -> {
       try (var flushOptions = new FlushOptions()) {
         database.flush(
             flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families.listHandles());
@@ -216,7 +216,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Rewrites the store as one sorted run, which joins appended values and drops deleted ones. */
   public void compact() {
     drainBuffer();
-    run(() -> {
+    runNativeCall(() -> {
       for (ColumnFamilyHandle family : families.listHandles()) {
         database.compactRange(family, null, null, compactOptions);
       }
@@ -227,7 +227,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Flushes, then hard-links a consistent copy into {@code directory}, which must not exist. */
   public void createCheckpoint(Path directory) {
     drainBuffer();
-    run(() -> {
+    runNativeCall(() -> {
       try (Checkpoint checkpoint = Checkpoint.create(database)) {
         checkpoint.createCheckpoint(directory.toAbsolutePath().toString());
       }
@@ -237,19 +237,19 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   /** Reads every file and checks its checksums. */
   public void verifyChecksums() {
-    run(() -> {
+    runNativeCall(() -> {
       database.verifyChecksum();
       return null;
     });
   }
 
   public long getStoredBytes() {
-    return run(() -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+    return runNativeCall(() -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
   }
 
   /** Estimates the flushed size of {@code table}, with its share of index and filter blocks. */
   public long estimateBytes(Table table) {
-    return run(() -> {
+    return runNativeCall(() -> {
       byte[] firstKey = StoreKeys.encode(table, Keys.FIRST);
       try (var from = new Slice(firstKey);
           var to = new Slice(new byte[] {(byte) (table.getId() + 1)})) {
@@ -272,10 +272,11 @@ public final class Store implements KeyValueReader, AutoCloseable {
   }
 
   private int countLevel0Files(ColumnFamilyHandle family) {
-    return run(() -> Integer.parseInt(database.getProperty(family, "rocksdb.num-files-at-level0")));
+    return runNativeCall(
+        () -> Integer.parseInt(database.getProperty(family, "rocksdb.num-files-at-level0")));
   }
 
-  private <T extends @Nullable Object> T run(NativeCall<T> call) {
+  private <T extends @Nullable Object> T runNativeCall(NativeCall<T> call) {
     long stamp = closeLock.readLock();
     try {
       if (closed.get()) {

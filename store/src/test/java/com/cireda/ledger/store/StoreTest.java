@@ -37,7 +37,7 @@ class StoreTest {
   @BeforeEach
   void createStore() throws IOException {
     engine = new StorageEngine(64 << 20, directory);
-    store = engine.create(directory.resolve("store"));
+    store = engine.createStore(directory.resolve("store"));
   }
 
   @AfterEach
@@ -100,11 +100,11 @@ class StoreTest {
 
   @Test
   void reopensAtLastFlushWithMatchingState() {
-    append(store, 1, "a");
-    store.advance(new Position(5, 50));
+    commitAppend(store, 1, "a");
+    store.advancePosition(new Position(5, 50));
     store.flush();
     StoreState flushed = store.getState();
-    append(store, 6, "b");
+    commitAppend(store, 6, "b");
     assertThat(store.getFlushedIndex()).isEqualTo(5);
 
     reopenStore();
@@ -117,7 +117,7 @@ class StoreTest {
   void automaticFlushOfChartsIncludesTheMatchingState() {
     String value = "x".repeat(1000);
     for (int index = 1; index <= 20_000; index++) {
-      append(store, index, value);
+      commitAppend(store, index, value);
     }
 
     reopenStore();
@@ -129,19 +129,19 @@ class StoreTest {
 
   @Test
   void refusesToApplyAnIndexTwice() {
-    append(store, 3, "a");
-    assertThatIllegalArgumentException().isThrownBy(() -> append(store, 3, "a"));
+    commitAppend(store, 3, "a");
+    assertThatIllegalArgumentException().isThrownBy(() -> commitAppend(store, 3, "a"));
   }
 
   @Test
   void digestDependsOnEveryEarlierWriteAndNotOnAdvances() {
-    try (Store equal = engine.create(directory.resolve("equal"));
-        Store different = engine.create(directory.resolve("different"))) {
-      append(store, 1, "a");
-      append(equal, 1, "a");
-      append(different, 1, "x");
-      equal.advance(new Position(2, 2));
-      List.of(store, equal, different).forEach(replica -> append(replica, 3, "b"));
+    try (Store equal = engine.createStore(directory.resolve("equal"));
+        Store different = engine.createStore(directory.resolve("different"))) {
+      commitAppend(store, 1, "a");
+      commitAppend(equal, 1, "a");
+      commitAppend(different, 1, "x");
+      equal.advancePosition(new Position(2, 2));
+      List.of(store, equal, different).forEach(replica -> commitAppend(replica, 3, "b"));
 
       assertThat(store.getState()).isEqualTo(equal.getState()).isNotEqualTo(different.getState());
     }
@@ -149,12 +149,12 @@ class StoreTest {
 
   @Test
   void checkpointIncludesUnflushedCommitsAndNoLaterOnes() {
-    append(store, 1, "a");
+    commitAppend(store, 1, "a");
     StoreState expected = store.getState();
     store.createCheckpoint(directory.resolve("checkpoint"));
-    append(store, 2, "b");
+    commitAppend(store, 2, "b");
 
-    try (Store copy = engine.open(directory.resolve("checkpoint"))) {
+    try (Store copy = engine.openStore(directory.resolve("checkpoint"))) {
       assertThat(copy.getState()).isEqualTo(expected);
       assertThat(copy.get(Table.CHARTS, KEY)).asString(UTF_8).isEqualTo("a");
     }
@@ -185,7 +185,7 @@ class StoreTest {
 
   @Test
   void reportsMissingFilesAsCorruption() throws IOException {
-    append(store, 1, "a");
+    commitAppend(store, 1, "a");
     store.flush();
     store.close();
 
@@ -227,7 +227,7 @@ class StoreTest {
   void refusesCallsAfterClose() {
     store.close();
     assertFails(Reason.CLOSED, () -> store.get(Table.CHARTS, KEY));
-    assertFails(Reason.CLOSED, () -> append(store, 1, "a"));
+    assertFails(Reason.CLOSED, () -> commitAppend(store, 1, "a"));
   }
 
   private int readInteger(String key) {
@@ -237,7 +237,7 @@ class StoreTest {
 
   private void reopenStore() {
     store.close();
-    store = engine.open(directory.resolve("store"));
+    store = engine.openStore(directory.resolve("store"));
   }
 
   private Path findFile(String suffix) throws IOException {
@@ -246,7 +246,7 @@ class StoreTest {
     }
   }
 
-  private static void append(Store target, long index, String value) {
+  private static void commitAppend(Store target, long index, String value) {
     var writes = new WriteSet();
     writes.append(Table.CHARTS, KEY, value.getBytes(UTF_8));
     target.commit(new Position(index, index), writes);

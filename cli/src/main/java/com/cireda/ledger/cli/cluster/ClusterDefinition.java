@@ -70,13 +70,13 @@ record ClusterDefinition(
                 TLS_FILES,
                 clusterSecret,
                 adminToken)
-            .with("bindHost", node.host());
+            .withSetting("bindHost", node.host());
     for (Map.Entry<String, String> override : overrides.entrySet()) {
       try {
         if (GENERATED_FIELDS.contains(override.getKey())) {
           throw new IllegalArgumentException("the field is generated");
         }
-        config = config.with(override.getKey(), override.getValue());
+        config = config.withSetting(override.getKey(), override.getValue());
       } catch (IllegalArgumentException e) {
         String reason = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
         throw new IllegalArgumentException("invalid setting " + override + ": " + reason, e);

@@ -60,7 +60,7 @@ record Fixture(Path directory) {
         "--memory-budget-mib=64");
     Files.writeString(
         cluster.getDirectory().resolve(NODE_ID, "node.json"),
-        cluster.readConfig(NODE_ID).with("clusterSecret", CLUSTER_SECRET).toJson());
+        cluster.readConfig(NODE_ID).withSetting("clusterSecret", CLUSTER_SECRET).toJson());
     return cluster.readConfig(NODE_ID).dataDir();
   }
 

@@ -50,7 +50,7 @@ class FixtureGenerator {
     try (var engine = new StorageEngine(64 << 20, dataDirectory.resolve("lib"))) {
       var stores = new StoreDirectory(dataDirectory.resolve("stores"), engine);
       for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
-        try (Store store = stores.open(storeId)) {
+        try (Store store = stores.openStore(storeId)) {
           emptyTables.removeIf(
               table -> !store.scan(table, Keys.FIRST, Keys.LAST, 1, false).isEmpty());
         }

@@ -99,7 +99,7 @@ class OperationsTest {
   void divergedReplicaIsQuarantinedAndRebuilt(@TempDir Path libraryDirectory) throws Exception {
     cluster.stopNode("n1");
     try (var engine = new StorageEngine(64 << 20, libraryDirectory);
-        Store store = engine.open(getStorePath("n1", "partition-0"))) {
+        Store store = engine.openStore(getStorePath("n1", "partition-0"))) {
       var writes = new WriteSet();
       List<Row> charts = store.scan(Table.CHARTS, Keys.FIRST, Keys.LAST, 100, false);
       assertThat(charts).isNotEmpty();

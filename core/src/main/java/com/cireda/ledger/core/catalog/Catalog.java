@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The state machine of the log's broadcast parts. One thread applies; any thread may read as of a
  * system time up to that of {@link #getPosition}.
  *
- * <p>For each admitted entry with a broadcast part, call {@link #apply}, commit the writes, then
- * call {@link #advance}. For other entries call only {@link #advance}, which may skip positions.
+ * <p>For each admitted entry with a broadcast part, call {@link #applyChange}, commit the writes,
+ * then call {@link #advancePosition}. For other entries call only {@link #advancePosition}, which
+ * may skip positions.
  */
 public final class Catalog {
   private final KeyValueReader reader;
@@ -52,11 +53,11 @@ public final class Catalog {
     environments = new Environments(reader, quarantine, compiler, position.systemTime());
   }
 
-  public void apply(long systemTime, CatalogChange change, KeyValueWriter writer) {
-    directory.apply(change, systemTime, writer);
-    schedule.apply(change.getVisitsList(), systemTime, writer);
-    credentials.apply(change, systemTime, writer);
-    environments.apply(change, systemTime, writer);
+  public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
+    directory.applyChange(change, systemTime, writer);
+    schedule.applyVisits(change.getVisitsList(), systemTime, writer);
+    credentials.applyChange(change, systemTime, writer);
+    environments.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
     for (HolderFacts facts :
@@ -74,11 +75,11 @@ public final class Catalog {
   }
 
   /** Publishes that the store holds every entry up to {@code applied}. */
-  public void advance(Position applied) {
+  public void advancePosition(Position applied) {
     if (unpublished != null) {
 
-      directory.invalidate(unpublished);
-      credentials.invalidate(unpublished);
+      directory.invalidateCache(unpublished);
+      credentials.invalidateCache(unpublished);
       unpublished = null;
     }
     position = applied;

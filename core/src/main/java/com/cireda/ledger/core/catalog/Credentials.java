@@ -33,7 +33,7 @@ public final class Credentials {
     return keys == null ? SigningKeys.getDefaultInstance() : keys;
   }
 
-  void apply(CatalogChange change, long systemTime, KeyValueWriter writer) {
+  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     if (change.hasCredential()) {
       Credential credential = change.getCredential();
       byte[] key = encodeKey(credential.getKind(), credential.getId());
@@ -44,7 +44,7 @@ public final class Credentials {
     }
   }
 
-  void invalidate(CatalogChange change) {
+  void invalidateCache(CatalogChange change) {
     if (change.hasSigningKeys()) {
       signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
     }

@@ -47,7 +47,7 @@ public final class Directory {
     links = new Links(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
     changes
-        .list(Keys.FIRST, Keys.LAST, Long.MAX_VALUE, Integer.MAX_VALUE)
+        .listValues(Keys.FIRST, Keys.LAST, Long.MAX_VALUE, Integer.MAX_VALUE)
         .forEach(this::markChanged);
   }
 
@@ -66,7 +66,7 @@ public final class Directory {
         }
       }
     }
-    return members.decode(history).getAsOf(asOf);
+    return members.decodeVersions(history).getAsOf(asOf);
   }
 
   /** Returns false for the many members that no merge or split has touched, without a read. */
@@ -85,7 +85,7 @@ public final class Directory {
     byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
     byte[] after = Keys.getSuccessor(Keys.encode(afterId));
     byte[] from = Arrays.compareUnsigned(start, after) > 0 ? start : after;
-    return table.list(from, Keys.getPrefixEnd(start), asOf, limit);
+    return table.listValues(from, Keys.getPrefixEnd(start), asOf, limit);
   }
 
   /** Follows merges from {@code memberId} to the member that stands for it. */
@@ -132,8 +132,8 @@ public final class Directory {
       previous = fact;
     }
     var routed = new ArrayList<HolderFacts>(groups.size());
-    groups.forEach(
-        (holder, block) -> routed.add(RoutedFacts.encode(holder, block.build(), environment)));
+    groups.forEach((holder, block) ->
+        routed.add(RoutedFacts.encodeHolderFacts(holder, block.build(), environment)));
     return routed;
   }
 
@@ -150,7 +150,7 @@ public final class Directory {
     return listByPrefix(changes, prefix, afterId, asOf, limit);
   }
 
-  void apply(CatalogChange change, long systemTime, KeyValueWriter writer) {
+  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     for (Member member : change.getMembersList()) {
       members.put(writer, Keys.encode(member.getMemberId()), systemTime, member.toByteString());
     }
@@ -166,7 +166,7 @@ public final class Directory {
   }
 
   /** Called after the commit of {@code change}, and before its position is published. */
-  void invalidate(CatalogChange change) {
+  void invalidateCache(CatalogChange change) {
     if (change.getMembersCount() > 0) {
       synchronized (this) {
         invalidationCount = invalidationCount + 1;

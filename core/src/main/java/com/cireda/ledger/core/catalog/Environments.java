@@ -111,14 +111,14 @@ public final class Environments {
         .toList();
   }
 
-  void apply(CatalogChange change, long systemTime, KeyValueWriter writer) {
+  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     Environment before = get(systemTime);
     Environment after = before;
     if (change.hasSource()) {
-      after = putSource(after, configure(after, change.getSource()), systemTime, writer);
+      after = putSource(after, applyConfiguration(after, change.getSource()), systemTime, writer);
     }
     if (change.hasProgress()) {
-      Source source = advance(after, change.getProgress(), systemTime, writer);
+      Source source = applyProgress(after, change.getProgress(), systemTime, writer);
       after = putSource(after, source, systemTime, writer);
       if (Freshness.isBehind(
               before.sources().getOrDefault(source.getSourceId(), source), systemTime)
@@ -142,7 +142,7 @@ public final class Environments {
     }
   }
 
-  private static Source configure(Environment environment, Source configuration) {
+  private static Source applyConfiguration(Environment environment, Source configuration) {
     return environment
         .sources()
         .getOrDefault(configuration.getSourceId(), Source.getDefaultInstance())
@@ -155,12 +155,12 @@ public final class Environments {
         .build();
   }
 
-  private Source advance(
+  private Source applyProgress(
       Environment environment, SourceProgress progress, long systemTime, KeyValueWriter writer) {
     var source =
         Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
     source.setQuarantinedCount(
-        source.getQuarantinedCount() + quarantine.apply(progress, systemTime, writer));
+        source.getQuarantinedCount() + quarantine.applyProgress(progress, systemTime, writer));
     if (progress.hasWatermark()
         && (!source.hasStatedWatermark()
             || progress.getWatermark() > source.getStatedWatermark())) {

@@ -44,7 +44,10 @@ final class Links {
     stored.put(writer, key, systemTime, link.getMemberIdBytes());
   }
 
-  /** Indexes the stored links. It may run beside {@link #put}, whose later links prevail. */
+  /**
+   * Indexes the stored links. It may run concurrently with {@link #put}, whose later links take
+   * precedence.
+   */
   void loadIndex() {
     byte[] from = Keys.FIRST;
     while (!index.isBudgetSpent()) {
@@ -55,7 +58,8 @@ final class Links {
       }
       for (Row row : rows) {
         String[] ids = Keys.decodeId(row.key()).split("\0", 2);
-        VersionedTable.Version<String> latest = stored.decode(row.value()).versions().getLast();
+        VersionedTable.Version<String> latest =
+            stored.decodeVersions(row.value()).versions().getLast();
         index.put(ids[0], ids[1], Objects.requireNonNull(latest.value()), latest.systemTime());
       }
       from = Keys.getSuccessor(rows.getLast().key());

@@ -25,11 +25,11 @@ public final class Quarantine {
   public List<QuarantineItem> listOpen(String sourceId, String afterId, long asOf, int limit) {
     byte[] from = Keys.getSuccessor(Keys.encode(sourceId, afterId));
     byte[] to = Keys.getPrefixEnd(Keys.encode(sourceId));
-    return items.list(from, to, asOf, limit, item -> item.getResolution().isEmpty());
+    return items.listValues(from, to, asOf, limit, item -> item.getResolution().isEmpty());
   }
 
   /** Returns the change in the source's count of open items. */
-  int apply(SourceProgress progress, long systemTime, KeyValueWriter writer) {
+  int applyProgress(SourceProgress progress, long systemTime, KeyValueWriter writer) {
     String sourceId = progress.getSourceId();
     var changed = new LinkedHashMap<String, QuarantineItem>();
     for (QuarantineItem item : progress.getQuarantinedList()) {

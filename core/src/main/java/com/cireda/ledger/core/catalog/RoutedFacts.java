@@ -19,7 +19,8 @@ public final class RoutedFacts {
   private RoutedFacts() {}
 
   /** {@code block} has no system time. The summary reflects the rules of {@code environment}. */
-  public static HolderFacts encode(String holder, ChartBlock block, Environment environment) {
+  public static HolderFacts encodeHolderFacts(
+      String holder, ChartBlock block, Environment environment) {
     var group = HolderFacts.newBuilder().setHolder(holder);
     for (Fact fact : block.getFactsList()) {
       group.setRelevant(group.getRelevant() || environment.rules().isRelevant(fact));
@@ -32,7 +33,7 @@ public final class RoutedFacts {
   /** Recomputes the summary of {@code group} for the rules of {@code environment}. */
   public static HolderFacts summarizeAgain(HolderFacts group, Environment environment) {
     ChartBlock block = Messages.parse(ChartBlock.parser(), group.getBlock());
-    return encode(group.getHolder(), block, environment);
+    return encodeHolderFacts(group.getHolder(), block, environment);
   }
 
   /** Returns a serialized {@code Chart} whose only block is the group's, at {@code systemTime}. */

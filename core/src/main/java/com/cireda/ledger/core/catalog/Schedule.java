@@ -44,7 +44,7 @@ public final class Schedule {
     var caseload = new LinkedHashMap<String, List<Visit>>();
     byte[] from = Keys.encode(clinicianId, asOf - LOOK_BACK_MICROS);
     byte[] to = Keys.encode(clinicianId, asOf + LOOK_AHEAD_MICROS + 1);
-    for (Visit visit : visitsByClinician.list(from, to, asOf, Integer.MAX_VALUE)) {
+    for (Visit visit : visitsByClinician.listValues(from, to, asOf, Integer.MAX_VALUE)) {
       String memberId = directory.resolveMerges(visit.getMemberId(), asOf);
       caseload.computeIfAbsent(memberId, _ -> new ArrayList<>(1)).add(visit);
     }
@@ -75,11 +75,11 @@ public final class Schedule {
 
   private List<Visit> listOwnVisits(String memberId, long asOf, int limit) {
     byte[] from = Keys.encode(memberId, asOf - LOOK_BACK_MICROS);
-    return visitsByMember.list(from, Keys.getPrefixEnd(Keys.encode(memberId)), asOf, limit);
+    return visitsByMember.listValues(from, Keys.getPrefixEnd(Keys.encode(memberId)), asOf, limit);
   }
 
   /** Applies visits with distinct ids. */
-  void apply(List<Visit> visits, long systemTime, KeyValueWriter writer) {
+  void applyVisits(List<Visit> visits, long systemTime, KeyValueWriter writer) {
     for (Visit visit : visits) {
       Visit previous = getVisit(visit.getVisitId(), systemTime);
       if (previous != null && !previous.getCancelled()) {

@@ -39,25 +39,25 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
 
   Versions<V> getVersions(byte[] key) {
     byte[] stored = reader.get(table, key);
-    return stored == null ? new Versions<>(List.of()) : decode(stored);
+    return stored == null ? new Versions<>(List.of()) : decodeVersions(stored);
   }
 
   @Nullable V get(byte[] key, long asOf) {
     return getVersions(key).getAsOf(asOf);
   }
 
-  List<V> list(byte[] from, byte[] to, long asOf, int limit) {
-    return list(from, to, asOf, limit, value -> true);
+  List<V> listValues(byte[] from, byte[] to, long asOf, int limit) {
+    return listValues(from, to, asOf, limit, value -> true);
   }
 
   /** Returns the first {@code limit} values as of {@code asOf} that pass {@code filter}. */
-  List<V> list(byte[] from, byte[] to, long asOf, int limit, Predicate<V> filter) {
+  List<V> listValues(byte[] from, byte[] to, long asOf, int limit, Predicate<V> filter) {
     var values = new ArrayList<V>();
     byte[] next = from;
     while (true) {
       List<Row> rows = reader.scan(table, next, to, SCAN_ROW_COUNT, false);
       for (Row row : rows) {
-        V value = decode(row.value()).getAsOf(asOf);
+        V value = decodeVersions(row.value()).getAsOf(asOf);
         if (value != null && filter.test(value)) {
           values.add(value);
           if (values.size() == limit) {
@@ -81,7 +81,7 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
     writer.append(table, key, History.newBuilder().addVersions(version).build().toByteArray());
   }
 
-  Versions<V> decode(byte[] stored) {
+  Versions<V> decodeVersions(byte[] stored) {
     var versions = new ArrayList<Version<V>>(1);
     for (History.Version version : Messages.parse(History.parser(), stored).getVersionsList()) {
       V value = version.hasValue() ? decoder.apply(version.getValue()) : null;

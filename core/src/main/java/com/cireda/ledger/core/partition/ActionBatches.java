@@ -33,7 +33,7 @@ public final class ActionBatches {
   private ActionBatches() {}
 
   /** Packs {@code actions}, which are in sequence order and filed under {@code memberId}. */
-  public static ActionBatch pack(String memberId, List<Action> actions) {
+  public static ActionBatch packActions(String memberId, List<Action> actions) {
     var batch = ActionBatch.newBuilder();
     var keys = new HashMap<CitationKey, Integer>();
     int[] citationIndexes = new int[actions.size()];
@@ -65,7 +65,7 @@ public final class ActionBatches {
   }
 
   /** Lists the actions of {@code event} in sequence order, without the event's own member id. */
-  public static List<DecidedAction> unpack(MemberEventOrBuilder event) {
+  public static List<DecidedAction> unpackActions(MemberEventOrBuilder event) {
     ActionColumns columns = Messages.parse(ActionColumns.parser(), event.getActions().getColumns());
     var actions = new ArrayList<DecidedAction>(columns.getKindsCount());
     long sequence = 0;

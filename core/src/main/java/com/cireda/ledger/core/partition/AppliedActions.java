@@ -15,13 +15,13 @@ final class AppliedActions {
   private AppliedActions() {}
 
   /** Lists the actions in {@code events} that were applied to one of {@code versions}. */
-  static List<AppliedAction> join(
+  static List<AppliedAction> joinWithVersions(
       String memberId, List<MemberEvent> events, List<RecommendationVersion> versions) {
     var versionsById = new HashMap<VersionId, RecommendationVersion>();
     versions.forEach(version -> versionsById.put(VersionId.of(version), version));
     var actions = new ArrayList<AppliedAction>();
     for (MemberEvent event : events) {
-      for (DecidedAction decided : ActionBatches.unpack(event)) {
+      for (DecidedAction decided : ActionBatches.unpackActions(event)) {
         RecommendationVersion version =
             versionsById.get(VersionId.of(memberId, decided.getAction()));
         if (version != null && decided.getVerdict().getReason() == Verdict.Reason.APPLIED) {

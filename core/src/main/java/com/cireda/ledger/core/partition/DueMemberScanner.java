@@ -73,7 +73,7 @@ public final class DueMemberScanner {
   }
 
   /** Called by apply with each new evaluation. */
-  void observe(Evaluation evaluation) {
+  void recordEvaluation(Evaluation evaluation) {
     lastEvaluatedAt = evaluation.getSystemTime();
     lowerEarliestDueAt(evaluation);
   }

@@ -30,7 +30,7 @@ public final class EvaluationPreparer {
   }
 
   /** The replica must have committed every entry up to {@code appliedTime}, and may be past it. */
-  public Recomputation prepare(Catalog catalog, long appliedTime, String memberId) {
+  public Recomputation prepareRecomputation(Catalog catalog, long appliedTime, String memberId) {
     Recomputation unprepared = Recomputation.newBuilder().setMemberId(memberId).build();
     MemberStore.Head head = store.getHead(memberId);
     // A later evaluation may be cached before its versions are committed.

@@ -37,7 +37,7 @@ final class Evaluator {
   }
 
   /** Applies the memo of {@code recomputation} if it is current, and otherwise evaluates. */
-  void recompute(Recomputation recomputation, ApplyContext context) {
+  void applyRecomputation(Recomputation recomputation, ApplyContext context) {
     String memberId = recomputation.getMemberId();
     Freshness freshness =
         Freshness.of(
@@ -55,7 +55,7 @@ final class Evaluator {
     }
     MemberStore.Head head = store.getHead(memberId);
     if (head != null) {
-      MemberState state = refresh(head, context).state();
+      MemberState state = refreshMember(head, context).state();
       if (!state.equals(head.state())) {
         store.putState(memberId, state, context);
       }
@@ -63,7 +63,7 @@ final class Evaluator {
   }
 
   /** Evaluates the member if it is out of date; otherwise returns {@code head} itself. */
-  MemberStore.Head refresh(MemberStore.Head head, ApplyContext context) {
+  MemberStore.Head refreshMember(MemberStore.Head head, ApplyContext context) {
     String memberId = head.member().getMemberId();
     Evaluation evaluation = head.state().getEvaluation();
     Set<Cause> causes =
@@ -77,7 +77,7 @@ final class Evaluator {
     if (Triggers.haveFactsChanged(evaluation, facts)) {
       causes.add(Cause.FACTS);
     }
-    return causes.isEmpty() ? head : evaluate(head, timeline, facts, causes, context);
+    return causes.isEmpty() ? head : evaluateMember(head, timeline, facts, causes, context);
   }
 
   /** Evaluates a member whose profile or links changed in this entry. */
@@ -85,10 +85,10 @@ final class Evaluator {
       MemberStore.Head head, Timeline timeline, Cause cause, ApplyContext context) {
     pending.remove(head.member().getMemberId(), context.writer());
     List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
-    return evaluate(head, timeline, facts, EnumSet.of(cause), context);
+    return evaluateMember(head, timeline, facts, EnumSet.of(cause), context);
   }
 
-  private MemberStore.Head evaluate(
+  private MemberStore.Head evaluateMember(
       MemberStore.Head head,
       Timeline timeline,
       List<Fact> facts,
@@ -124,7 +124,7 @@ final class Evaluator {
     Evaluation evaluation =
         state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
-    scanner.observe(evaluation);
+    scanner.recordEvaluation(evaluation);
     return state.setEvaluation(evaluation).build();
   }
 

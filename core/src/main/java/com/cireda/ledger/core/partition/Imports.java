@@ -33,8 +33,8 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
   }
 
   /**
-   * Consumes the answers to {@link #listReads} for each import of {@code update}. The giver may
-   * already be past {@code systemTime}; its history before that time is immutable.
+   * Consumes the answers to {@link #listReads} for each import of {@code update}. The source holder
+   * may already be past {@code systemTime}; its history before that time is immutable.
    */
   static Imports parse(MemberUpdate update, Iterator<List<Row>> answers, long systemTime) {
     var facts = new ArrayList<Fact>();
@@ -58,7 +58,10 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
     return new Imports(facts, actions);
   }
 
-  /** A split sends the giver's own actions to review at once, so only a merge passes them on. */
+  /**
+   * A split sends the source holder's own actions to review at once, so only a merge passes them
+   * on.
+   */
   private static List<Table> listActionTables(MemberUpdate.Import source) {
     if (source.getMerge()) {
       return List.of(Table.INHERITED_ACTIONS, Table.EVENTS, Table.VERSIONS);
@@ -80,7 +83,7 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
               .filter(event -> event.getSystemTime() < systemTime)
               .toList();
       actions.addAll(
-          AppliedActions.join(
+          AppliedActions.joinWithVersions(
               source.getHolder(),
               events,
               Messages.parseAll(RecommendationVersion.parser(), answers.next())));

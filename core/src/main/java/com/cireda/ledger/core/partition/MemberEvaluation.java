@@ -60,7 +60,7 @@ final class MemberEvaluation {
 
   EvaluationResult run(List<Fact> relevantFacts) {
     RuleBundle bundle = environment.rules();
-    Assessment assessment = assess(relevantFacts, freshness.getBehindKinds());
+    Assessment assessment = evaluateRules(relevantFacts, freshness.getBehindKinds());
     var evaluation =
         Evaluation.newBuilder()
             .setRulesActivatedAt(environment.rulesActivatedAt())
@@ -125,10 +125,11 @@ final class MemberEvaluation {
       corrected |= !history.isEffective(fact);
     }
     return !corrected
-        || assess(relevantFacts, Set.of()).outcomes().get(ruleIndex) instanceof RuleOutcome.Fires;
+        || evaluateRules(relevantFacts, Set.of()).outcomes().get(ruleIndex)
+            instanceof RuleOutcome.Fires;
   }
 
-  private Assessment assess(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
+  private Assessment evaluateRules(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
     var input =
         new RuleInput(
             member.getDemographics(),

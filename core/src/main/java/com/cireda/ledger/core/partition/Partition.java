@@ -69,7 +69,7 @@ public final class Partition {
   }
 
   /** Applies an admitted entry's slice; {@code imported} answers {@link #listImports}. */
-  public void apply(
+  public void applySlice(
       Catalog catalog,
       long systemTime,
       Slice slice,
@@ -105,7 +105,7 @@ public final class Partition {
     var recomputedIds = new HashSet<String>();
     for (Recomputation recomputation : slice.getRecomputationsList()) {
       if (recomputedIds.add(recomputation.getMemberId())) {
-        evaluator.recompute(recomputation, context);
+        evaluator.applyRecomputation(recomputation, context);
         changeTimes.recordChange(recomputation.getMemberId(), systemTime);
       }
     }
@@ -119,7 +119,7 @@ public final class Partition {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());
     }
-    context.reviews().write(systemTime, writer);
+    context.reviews().writeReviews(systemTime, writer);
   }
 
   public PendingMembers getPendingMembers() {
@@ -138,7 +138,7 @@ public final class Partition {
     byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
     context.writer().append(Table.CHARTS, Keys.encode(group.getHolder()), suffix);
     changeTimes.recordChange(group.getHolder(), context.systemTime());
-    pending.observe(group, context);
+    pending.recordFacts(group, context);
   }
 
   private void updateMember(MemberUpdate update, Imports imports, ApplyContext context) {
@@ -155,7 +155,8 @@ public final class Partition {
             .addAllUnlinked(update.getUnlinkedList())
             .addAllFacts(imports.facts());
     if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
-      HolderFacts group = RoutedFacts.encode(memberId, block.build(), context.environment());
+      HolderFacts group =
+          RoutedFacts.encodeHolderFacts(memberId, block.build(), context.environment());
       appendFacts(group, context);
       timeline.add(block.setSystemTime(context.systemTime()).build());
     }
@@ -181,7 +182,8 @@ public final class Partition {
     MemberState state = latest.getState();
     // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
     if (latest.hasState() && mayBeOutdated(memberId, state.getEvaluation(), context)) {
-      state = evaluator.refresh(Objects.requireNonNull(store.getHead(memberId)), context).state();
+      state =
+          evaluator.refreshMember(Objects.requireNonNull(store.getHead(memberId)), context).state();
     }
     var event = MemberEvent.newBuilder().setSystemTime(systemTime).setDeviceId(deviceId);
     if (sync.hasActions()) {

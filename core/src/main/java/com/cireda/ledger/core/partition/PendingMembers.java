@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Members that may have a relevant fact that their last evaluation did not see. Facts are appended
- * without reading the chart, so the set errs toward including a member. Public methods are
+ * without reading the chart, so the set may contain false positives. Public methods are
  * thread-safe.
  */
 public final class PendingMembers {
@@ -62,7 +62,7 @@ public final class PendingMembers {
   }
 
   /** Must see every fact that enters a chart of this partition. */
-  void observe(HolderFacts group, ApplyContext context) {
+  void recordFacts(HolderFacts group, ApplyContext context) {
     appendCount.incrementAndGet();
     if (group.getHasRevisionZero() && !hasRevisionZero) {
       hasRevisionZero = true;

@@ -56,40 +56,40 @@ final class Revalidation {
   List<Verdict> decideAll(ActionBatch batch) {
     var verdicts = new ArrayList<Verdict>(batch.getCitationsCount());
     for (Citation citation : batch.getCitationsList().reversed()) {
-      verdicts.add(decide(citation));
+      verdicts.add(decideVerdict(citation));
     }
     return verdicts.reversed();
   }
 
-  private Verdict decide(Citation citation) {
+  private Verdict decideVerdict(Citation citation) {
     if (citation.getLastKind() == Action.Kind.KIND_UNSPECIFIED) {
-      return refuse(Verdict.Reason.INVALID).build();
+      return createRefusal(Verdict.Reason.INVALID).build();
     }
     if (!loadPackage(citation.getPackageId())) {
-      return refuse(Verdict.Reason.UNKNOWN_PACKAGE).build();
+      return createRefusal(Verdict.Reason.UNKNOWN_PACKAGE).build();
     }
     String ruleId = Recommendations.parseRuleId(memberId, citation.getRecommendationId());
     RecommendationState shown = Recommendations.findStanding(cited.getState(), ruleId);
     if (shown == null || shown.getVersion() != citation.getVersion()) {
-      return refuse(Verdict.Reason.UNKNOWN_RECOMMENDATION).build();
+      return createRefusal(Verdict.Reason.UNKNOWN_RECOMMENDATION).build();
     }
     if (cited.getState().getIdentityVersion() != state.getIdentityVersion()) {
-      return refuse(Verdict.Reason.IDENTITY_CHANGED)
+      return createRefusal(Verdict.Reason.IDENTITY_CHANGED)
           .setIdentityVersion(state.getIdentityVersion())
           .build();
     }
     int index = Recommendations.findIndex(state, ruleId);
     RecommendationState current = state.getRecommendations(index);
     if (current.hasWithdrawal()) {
-      return refuse(Verdict.Reason.WITHDRAWN).setWithdrawal(current.getWithdrawal()).build();
+      return createRefusal(Verdict.Reason.WITHDRAWN).setWithdrawal(current.getWithdrawal()).build();
     }
     if (current.getVersion() != shown.getVersion()) {
-      return refuse(Verdict.Reason.SUPERSEDED).setVersion(current.getVersion()).build();
+      return createRefusal(Verdict.Reason.SUPERSEDED).setVersion(current.getVersion()).build();
     }
     boolean decidedByThisDevice = current.getDecision().getDeviceId().equals(deviceId);
     Decision other = decidedByThisDevice ? current.getOtherDecision() : current.getDecision();
     if (other.getSystemTime() > cited.getSystemTime()) {
-      return refuse(Verdict.Reason.ALREADY_DECIDED).setDecision(other).build();
+      return createRefusal(Verdict.Reason.ALREADY_DECIDED).setDecision(other).build();
     }
     var decided = current.toBuilder().setDecision(createDecision(citation));
     if (other.getSystemTime() != 0) {
@@ -128,7 +128,7 @@ final class Revalidation {
     return decision.build();
   }
 
-  private static Verdict.Builder refuse(Verdict.Reason reason) {
+  private static Verdict.Builder createRefusal(Verdict.Reason reason) {
     return Verdict.newBuilder().setReason(reason);
   }
 }

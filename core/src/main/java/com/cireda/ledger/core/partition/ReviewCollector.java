@@ -37,9 +37,9 @@ final class ReviewCollector {
 
   void addConflicts(String memberId, MemberEventOrBuilder event) {
     if (event.getVerdictsList().stream().anyMatch(Revalidation::isConflict)) {
-      for (DecidedAction action : ActionBatches.unpack(event)) {
+      for (DecidedAction action : ActionBatches.unpackActions(event)) {
         if (Revalidation.isConflict(action.getVerdict())) {
-          add(
+          addReview(
               memberId,
               ReviewItem.Cause.CONFLICT,
               event.getDeviceId(),
@@ -50,7 +50,7 @@ final class ReviewCollector {
     }
   }
 
-  private void add(
+  private void addReview(
       String memberId,
       ReviewItem.Cause cause,
       String deviceId,
@@ -107,7 +107,7 @@ final class ReviewCollector {
     return itemsByMember.isEmpty();
   }
 
-  void write(long systemTime, KeyValueWriter writer) {
+  void writeReviews(long systemTime, KeyValueWriter writer) {
     itemsByMember.forEach((memberId, items) ->
         writer.put(
             Table.REVIEWS,
@@ -126,7 +126,7 @@ final class ReviewCollector {
   }
 
   private void addApplied(MemberStore.Head head, ReviewItem.Cause cause, AppliedAction action) {
-    add(
+    addReview(
         head.member().getMemberId(),
         cause,
         action.getDeviceId(),
@@ -150,6 +150,7 @@ final class ReviewCollector {
             .orElse(Long.MAX_VALUE);
     return versions.isEmpty()
         ? List.of()
-        : AppliedActions.join(memberId, store.listEventsFrom(memberId, earliest), versions);
+        : AppliedActions.joinWithVersions(
+            memberId, store.listEventsFrom(memberId, earliest), versions);
   }
 }

@@ -39,7 +39,7 @@ final class BundleCompiler {
     this.valueSets = valueSets;
   }
 
-  static CompiledBundle compile(String yaml) {
+  static CompiledBundle compileBundle(String yaml) {
     YamlNode bundle = YamlNode.parse(yaml);
     bundle.checkKeys("format", "systems", "valueSets", "rules");
     if (bundle.getField("format").asVersion() != FORMAT_VERSION) {
@@ -47,7 +47,7 @@ final class BundleCompiler {
           .getField("format")
           .createError("this release reads only format " + FORMAT_VERSION);
     }
-    var compiler = new BundleCompiler(ValueSetParser.parse(bundle));
+    var compiler = new BundleCompiler(ValueSetParser.parseValueSets(bundle));
     List<CompiledRule> rules =
         bundle.getField("rules").asList().stream().map(compiler::compileRule).toList();
     return new CompiledBundle(

@@ -41,7 +41,7 @@ final class CelEngine {
 
   private CelEngine() {}
 
-  static CelAbstractSyntaxTree parse(YamlNode source) {
+  static CelAbstractSyntaxTree parseExpression(YamlNode source) {
     return getAst(PARSER.parse(source.asString()), source);
   }
 
@@ -49,7 +49,7 @@ final class CelEngine {
     return CelNavigableAst.fromAst(ast).getRoot().allNodes().map(CelNavigableExpr::expr).toList();
   }
 
-  static CelAbstractSyntaxTree check(
+  static CelAbstractSyntaxTree checkTypes(
       CelAbstractSyntaxTree parsed, Map<String, CelType> variables, YamlNode source) {
     var builder =
         CelCompilerFactory.standardCelCompilerBuilder()
@@ -59,7 +59,7 @@ final class CelEngine {
     return getAst(builder.build().check(parsed), source);
   }
 
-  static Program plan(CelAbstractSyntaxTree checked, YamlNode source) {
+  static Program createProgram(CelAbstractSyntaxTree checked, YamlNode source) {
     try {
       return RUNTIME.createProgram(checked);
     } catch (CelEvaluationException e) {

@@ -14,7 +14,7 @@ record Expression(Program program, CelType type, Map<String, Variable> variables
     CelVariableResolver resolver =
         name -> {
           Variable variable = variables.get(name);
-          return variable == null ? Optional.empty() : Optional.of(variable.resolve(context));
+          return variable == null ? Optional.empty() : Optional.of(variable.resolveValue(context));
         };
     try {
       return program.eval(resolver);

@@ -17,7 +17,7 @@ public final class RuleBundles {
    * @throws InvalidBundleException naming the line and the cause
    */
   public static RuleBundle compile(String yaml) {
-    return BundleCompiler.compile(yaml);
+    return BundleCompiler.compileBundle(yaml);
   }
 
   /** Returns the YAML of the twelve rules that a new cluster starts with. */

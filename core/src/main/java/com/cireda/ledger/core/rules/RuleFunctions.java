@@ -39,46 +39,47 @@ final class RuleFunctions {
 
   private static final List<Definition> DEFINITIONS =
       List.of(
-          define(CODES, "sharingCode", CODES, FACTS_ARG, Selectors::selectSharingCode),
-          define(CODES, "excluding", CODES, CODES_ARG, FactList::except),
-          define(CODES, "ofType", FACTS, STRING_ARG, Selectors::selectType),
-          define(
+          defineFunction(CODES, "sharingCode", CODES, FACTS_ARG, Selectors::selectSharingCode),
+          defineFunction(CODES, "excluding", CODES, CODES_ARG, FactList::except),
+          defineFunction(CODES, "ofType", FACTS, STRING_ARG, Selectors::selectType),
+          defineFunction(
               CODES,
               "taking",
               FACTS,
               INT_ARG,
               (codes, grace) -> Selectors.selectTaking(codes, grace, 0)),
-          define(CODES, "takingDaysAgo", INT_ARG, INT_ARG, Selectors::selectTaking),
-          define(CODES, "diagnoses", FACTS, Selectors::selectDiagnoses),
-          define(CODES, "allergies", FACTS, Selectors::selectAllergies),
-          define(CODES, "results", FACTS, Selectors::selectResults),
-          define(CODES, "events", FACTS, Selectors::selectEvents),
-          define(CODES, "negated", FACTS, Selectors::selectNegated),
-          define(CODES, "negatedMedications", FACTS, Selectors::selectNegatedMedications),
-          define(FACTS, "within", FACTS, INT_ARG, TimeFilters::selectWithin),
-          define(FACTS, "active", FACTS, TimeFilters::selectActive),
-          define(FACTS, "latest", FACTS, TimeFilters::selectLatest),
-          define(FACTS, "hoursBefore", FACTS_ARG, INT_ARG, TimeFilters::selectHoursBefore),
-          define(FACTS, "since", FACTS, FACTS_ARG, TimeFilters::selectSince),
-          define(FACTS, "lastEndedWithin", FACTS, INT_ARG, TimeFilters::selectLastEndedWithin),
-          define(FACTS, "afterEndOf", FACTS, FACTS_ARG, TimeFilters::selectAfterEndOf),
+          defineFunction(CODES, "takingDaysAgo", INT_ARG, INT_ARG, Selectors::selectTaking),
+          defineFunction(CODES, "diagnoses", FACTS, Selectors::selectDiagnoses),
+          defineFunction(CODES, "allergies", FACTS, Selectors::selectAllergies),
+          defineFunction(CODES, "results", FACTS, Selectors::selectResults),
+          defineFunction(CODES, "events", FACTS, Selectors::selectEvents),
+          defineFunction(CODES, "negated", FACTS, Selectors::selectNegated),
+          defineFunction(CODES, "negatedMedications", FACTS, Selectors::selectNegatedMedications),
+          defineFunction(FACTS, "within", FACTS, INT_ARG, TimeFilters::selectWithin),
+          defineFunction(FACTS, "active", FACTS, TimeFilters::selectActive),
+          defineFunction(FACTS, "latest", FACTS, TimeFilters::selectLatest),
+          defineFunction(FACTS, "hoursBefore", FACTS_ARG, INT_ARG, TimeFilters::selectHoursBefore),
+          defineFunction(FACTS, "since", FACTS, FACTS_ARG, TimeFilters::selectSince),
+          defineFunction(
+              FACTS, "lastEndedWithin", FACTS, INT_ARG, TimeFilters::selectLastEndedWithin),
+          defineFunction(FACTS, "afterEndOf", FACTS, FACTS_ARG, TimeFilters::selectAfterEndOf),
           defineComparison("below", (value, threshold) -> value < threshold),
           defineComparison("atMost", (value, threshold) -> value <= threshold),
           defineComparison("above", (value, threshold) -> value > threshold),
           defineComparison("atLeast", (value, threshold) -> value >= threshold),
-          define(FACTS, "highest", FACTS, ValueFilters::selectHighest),
-          define(FACTS, "lowerThan", FACTS_ARG, DOUBLE_ARG, ValueFilters::selectLowerThan),
-          define(
+          defineFunction(FACTS, "highest", FACTS, ValueFilters::selectHighest),
+          defineFunction(FACTS, "lowerThan", FACTS_ARG, DOUBLE_ARG, ValueFilters::selectLowerThan),
+          defineFunction(
               FACTS,
               "withQualifier",
               FACTS,
               STRING_ARG,
               (list, qualifier) -> list.filter(fact -> fact.hasQualifier(qualifier))),
-          define(FACTS, "except", FACTS, FACTS_ARG, FactList::except),
-          define(FACTS, "union", FACTS, FACTS_ARG, FactList::union),
-          define(FACTS, "isEmpty", BOOL, FactList::isEmpty),
-          define(FACTS, "exists", BOOL, FactList::exists),
-          define(FACTS, "hasCoverageBelow", BOOL, INT_ARG, Coverage::isBelow));
+          defineFunction(FACTS, "except", FACTS, FACTS_ARG, FactList::except),
+          defineFunction(FACTS, "union", FACTS, FACTS_ARG, FactList::union),
+          defineFunction(FACTS, "isEmpty", BOOL, FactList::isEmpty),
+          defineFunction(FACTS, "exists", BOOL, FactList::exists),
+          defineFunction(FACTS, "hasCoverageBelow", BOOL, INT_ARG, Coverage::isBelow));
 
   private interface TernaryFunction<A, B> {
     FactList apply(FactList receiver, A first, B second);
@@ -99,7 +100,7 @@ final class RuleFunctions {
   }
 
   private static Definition defineComparison(String name, Comparison comparison) {
-    return define(
+    return defineFunction(
         FACTS,
         name,
         FACTS,
@@ -108,32 +109,32 @@ final class RuleFunctions {
             ValueFilters.selectMatching(list, value -> comparison.test(value, threshold)));
   }
 
-  private static Definition define(
+  private static Definition defineFunction(
       CelType receiver, String name, CelType result, Function<FactList, Object> function) {
     return new Definition(
-        declare(name, result, receiver),
+        declareFunction(name, result, receiver),
         CelFunctionBinding.from(name, FactList.class, function::apply));
   }
 
-  private static <A> Definition define(
+  private static <A> Definition defineFunction(
       CelType receiver,
       String name,
       CelType result,
       Parameter<A> parameter,
       BiFunction<FactList, A, Object> function) {
     return new Definition(
-        declare(name, result, receiver, parameter.type),
+        declareFunction(name, result, receiver, parameter.type),
         CelFunctionBinding.from(name, FactList.class, parameter.javaClass, function::apply));
   }
 
-  private static <A, B> Definition define(
+  private static <A, B> Definition defineFunction(
       CelType receiver,
       String name,
       Parameter<A> first,
       Parameter<B> second,
       TernaryFunction<A, B> function) {
     return new Definition(
-        declare(name, FACTS, receiver, first.type, second.type),
+        declareFunction(name, FACTS, receiver, first.type, second.type),
         CelFunctionBinding.from(
             name,
             List.<Class<?>>of(FactList.class, first.javaClass, second.javaClass),
@@ -144,7 +145,8 @@ final class RuleFunctions {
                     second.javaClass.cast(args[2]))));
   }
 
-  private static CelFunctionDecl declare(String name, CelType result, CelType... parameters) {
+  private static CelFunctionDecl declareFunction(
+      String name, CelType result, CelType... parameters) {
     return CelFunctionDecl.newFunctionDeclaration(
         name, CelOverloadDecl.newMemberOverload(name, result, parameters));
   }

@@ -72,27 +72,28 @@ final class Scope {
     if (bindings.size() == MAX_BINDING_COUNT) {
       throw source.createError("rule exceeds " + MAX_BINDING_COUNT + " bindings");
     }
-    Expression expression = compile(name, source, BINDING_TYPES, false);
+    Expression expression = compileExpression(name, source, BINDING_TYPES, false);
     bindings.put(name, new Variable.Binding(compiler.allocateBindingIndex(), expression));
   }
 
   Expression compileCondition(YamlNode source) {
-    return compile("when", source, List.of(SimpleType.BOOL), true);
+    return compileExpression("when", source, List.of(SimpleType.BOOL), true);
   }
 
   Expression compileFindingCondition(YamlNode source) {
-    return compile("finding", source, List.of(SimpleType.BOOL), false);
+    return compileExpression("finding", source, List.of(SimpleType.BOOL), false);
   }
 
   List<Expression> compileEvidence(List<YamlNode> sources) {
     return sources.stream()
-        .map(source -> compile(source.path(), source, List.of(RuleFunctions.FACTS), false))
+        .map(
+            source -> compileExpression(source.path(), source, List.of(RuleFunctions.FACTS), false))
         .toList();
   }
 
-  private Expression compile(
+  private Expression compileExpression(
       String role, YamlNode source, List<CelType> allowedTypes, boolean mayReadFreshness) {
-    CelAbstractSyntaxTree parsed = CelEngine.parse(source);
+    CelAbstractSyntaxTree parsed = CelEngine.parseExpression(source);
     List<CelExpr> nodes = CelEngine.listNodes(parsed);
     if (nodes.size() > MAX_EXPRESSION_NODE_COUNT) {
       throw source.createError("expression exceeds " + MAX_EXPRESSION_NODE_COUNT + " nodes");
@@ -113,7 +114,7 @@ final class Scope {
     }
     var types = new TreeMap<String, CelType>();
     variables.forEach((name, variable) -> types.put(name, variable.getType()));
-    CelAbstractSyntaxTree checked = CelEngine.check(parsed, types, source);
+    CelAbstractSyntaxTree checked = CelEngine.checkTypes(parsed, types, source);
     CelType type = checked.getResultType();
     if (!allowedTypes.contains(type)) {
       throw source.createError(
@@ -122,7 +123,7 @@ final class Scope {
               + ", found "
               + type.name());
     }
-    return new Expression(CelEngine.plan(checked, source), type, Map.copyOf(variables));
+    return new Expression(CelEngine.createProgram(checked, source), type, Map.copyOf(variables));
   }
 
   private Variable resolveName(String name, YamlNode source) {

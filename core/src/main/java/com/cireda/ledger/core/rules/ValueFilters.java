@@ -52,7 +52,7 @@ final class ValueFilters {
     }
     double highest = findHighest(exactReference);
     FactList lower =
-        selectMatching(selectExact(list), value -> round(highest - value) >= difference);
+        selectMatching(selectExact(list), value -> roundValue(highest - value) >= difference);
     return exactReference.basis() == Basis.INDETERMINATE
         ? lower.withFacts(lower.facts(), Basis.INDETERMINATE)
         : lower;
@@ -86,7 +86,7 @@ final class ValueFilters {
     }
     for (ValueSet.Unit unit : units) {
       if (unit.name().equalsIgnoreCase(fact.getUnit())) {
-        double value = round(fact.getValue() * unit.factor() + unit.offset());
+        double value = roundValue(fact.getValue() * unit.factor() + unit.offset());
         return switch (fact.getComparator()) {
           case "" -> new Interval(value, value);
           case "<" -> new Interval(Double.NEGATIVE_INFINITY, Math.nextDown(value));
@@ -101,7 +101,7 @@ final class ValueFilters {
   }
 
   /** Removes binary rounding error, which would otherwise decide a value at its threshold. */
-  private static double round(double value) {
+  private static double roundValue(double value) {
     return Math.rint(value * 1e6) / 1e6;
   }
 }

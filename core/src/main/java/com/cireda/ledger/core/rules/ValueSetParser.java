@@ -18,7 +18,7 @@ final class ValueSetParser {
 
   private ValueSetParser() {}
 
-  static SequencedMap<String, ValueSet> parse(YamlNode bundle) {
+  static SequencedMap<String, ValueSet> parseValueSets(YamlNode bundle) {
     var parser = new ValueSetParser();
     bundle
         .getOptionalMap("systems")

@@ -7,7 +7,7 @@ import dev.cel.common.types.SimpleType;
 sealed interface Variable {
   CelType getType();
 
-  Object resolve(EvaluationContext context);
+  Object resolveValue(EvaluationContext context);
 
   record Codes(ValueSet valueSet) implements Variable {
     @Override
@@ -16,7 +16,7 @@ sealed interface Variable {
     }
 
     @Override
-    public Object resolve(EvaluationContext context) {
+    public Object resolveValue(EvaluationContext context) {
       return context.getFacts(valueSet);
     }
   }
@@ -29,7 +29,7 @@ sealed interface Variable {
     }
 
     @Override
-    public Object resolve(EvaluationContext context) {
+    public Object resolveValue(EvaluationContext context) {
       return context.getValue(this);
     }
   }
@@ -41,7 +41,7 @@ sealed interface Variable {
     }
 
     @Override
-    public Object resolve(EvaluationContext context) {
+    public Object resolveValue(EvaluationContext context) {
       return context.getAge();
     }
   }
@@ -54,7 +54,7 @@ sealed interface Variable {
     }
 
     @Override
-    public Object resolve(EvaluationContext context) {
+    public Object resolveValue(EvaluationContext context) {
       return context.isBehind() ? Truth.SOURCE_BEHIND : true;
     }
   }

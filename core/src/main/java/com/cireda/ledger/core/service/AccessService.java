@@ -22,17 +22,17 @@ public final class AccessService {
    * Returns the principal's credential. It may be a moment old; each service checks it again at the
    * request's own position in the log.
    */
-  public Credential authenticate(Principal principal) {
+  public Credential authenticatePrincipal(Principal principal) {
     // An operator needs the status, and to vouch for a disk, while the catalog is not open.
     return principal.equals(Principal.ROOT)
         ? Principal.ROOT_CREDENTIAL
-        : transactions.confirm(snapshot -> snapshot.authenticate(principal));
+        : transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(principal));
   }
 
   public Registration putSource(Principal admin, Source source) {
     var credential =
         Credential.newBuilder().setKind(Credential.Kind.SOURCE).setId(source.getSourceId());
-    return register(
+    return registerCredential(
         admin,
         credential,
         snapshot -> {
@@ -50,17 +50,18 @@ public final class AccessService {
 
   public Registration putDevice(Principal admin, String deviceId, String clinicianId) {
     var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
-    return register(admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
+    return registerCredential(
+        admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
   }
 
   /** Changing a user's role ends the previous token. */
   public Registration putUser(Principal admin, String userId, Credential.Role role) {
     var credential = Credential.newBuilder().setKind(Credential.Kind.USER).setId(userId);
-    return register(admin, credential.setRole(role), snapshot -> new Proposal());
+    return registerCredential(admin, credential.setRole(role), snapshot -> new Proposal());
   }
 
   /** Ends a token. Registering the same id again issues a new one. */
-  public long revoke(Principal admin, Credential.Kind kind, String id) {
+  public long revokeCredential(Principal admin, Credential.Kind kind, String id) {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           Credential existing = snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
@@ -103,10 +104,10 @@ public final class AccessService {
               .setSigningKeys(requested.toBuilder().setRevokeBefore(revokeBefore));
           return proposal;
         };
-    return transactions.commit(admin, planner).systemTime();
+    return transactions.commitPlan(admin, planner).systemTime();
   }
 
-  private Registration register(
+  private Registration registerCredential(
       Principal admin, Credential.Builder credential, Function<Snapshot, Proposal> planner) {
     Position position =
         transactions.commitExclusive(

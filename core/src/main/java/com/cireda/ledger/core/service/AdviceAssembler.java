@@ -55,11 +55,11 @@ final class AdviceAssembler {
   /** A package is never pending: its own entry evaluated the member. */
   PackageView assemblePackage(
       String memberId, MemberEvent event, Map<VersionId, RecommendationVersion> versions) {
-    Advice advice = assemble(snapshot.getMember(memberId), event.getState(), false, versions);
+    Advice advice = assembleAdvice(snapshot.getMember(memberId), event.getState(), false, versions);
     return new PackageView(event.getIssuedPackage(), event.getDeviceId(), advice);
   }
 
-  Advice assemble(
+  Advice assembleAdvice(
       Member member,
       MemberState state,
       boolean pending,

@@ -21,7 +21,7 @@ public interface Cluster {
    * Returns once the entry is committed. Throws {@code UNAVAILABLE} only if the entry can never
    * commit, and {@code OUTCOME_UNKNOWN} if it may have.
    */
-  Commit submit(Proposal proposal);
+  Commit submitProposal(Proposal proposal);
 
   /** Returns a position at or after every entry that was committed before this call. */
   Position commitBarrier();
@@ -33,5 +33,5 @@ public interface Cluster {
    * Runs each read on any replica of its partition that has reached {@code index}, and returns the
    * rows in the order of {@code reads}.
    */
-  List<List<Row>> read(long index, List<? extends Read> reads);
+  List<List<Row>> readRows(long index, List<? extends Read> reads);
 }

@@ -41,7 +41,7 @@ public final class ExplanationService {
     long issuedAt = PackageIds.parseSystemTime(packageId);
     MemberEvent event =
         Messages.parseFirst(
-            MemberEvent.parser(), snapshot.read(snapshot.planEventRead(memberId, issuedAt)));
+            MemberEvent.parser(), snapshot.readRows(snapshot.planEventRead(memberId, issuedAt)));
     if (event == null
         || issuedAt > snapshot.asOf()
         || !PackageIds.isIssued(event, packageId, event.getDeviceId())) {
@@ -50,7 +50,7 @@ public final class ExplanationService {
     }
     var versions =
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
-    var assembler = new AdviceAssembler(snapshot.rewind(issuedAt));
+    var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));
     return new AsOf<>(snapshot.asOf(), assembler.assemblePackage(memberId, event, versions));
   }
 
@@ -69,7 +69,7 @@ public final class ExplanationService {
     }
     int partition = snapshot.catalog().getPartition(memberId);
     List<List<Row>> rows =
-        snapshot.read(
+        snapshot.readRows(
             versions.stream()
                 .map(version -> VersionId.of(version).encodeKey())
                 .map(key -> new Read.Get(partition, Table.WITHDRAWALS, key))
@@ -88,8 +88,8 @@ public final class ExplanationService {
     if (from > after.asOf()) {
       throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
     }
-    Snapshot before = after.rewind(from);
-    List<Row> chart = after.read(after.planChartRead(memberId));
+    Snapshot before = after.rewindTo(from);
+    List<Row> chart = after.readRows(after.planChartRead(memberId));
     List<Fact> factsBefore = Timeline.of(chart, from).listEffective(fact -> true);
     List<Fact> factsAfter = Timeline.of(chart, after.asOf()).listEffective(fact -> true);
     MemberState stateBefore = before.readState(memberId);
@@ -111,8 +111,8 @@ public final class ExplanationService {
         new Changes(
             stateBefore.getIdentityVersion(),
             stateAfter.getIdentityVersion(),
-            subtract(factsAfter, factsBefore),
-            subtract(factsBefore, factsAfter),
+            subtractFacts(factsAfter, factsBefore),
+            subtractFacts(factsBefore, factsAfter),
             recommendations,
             actions));
   }
@@ -127,7 +127,7 @@ public final class ExplanationService {
     return snapshot.readVersions(List.of(id)).get(id);
   }
 
-  private static List<Fact> subtract(List<Fact> facts, List<Fact> removed) {
+  private static List<Fact> subtractFacts(List<Fact> facts, List<Fact> removed) {
     var excluded = new HashSet<>(removed);
     return facts.stream().filter(fact -> !excluded.contains(fact)).toList();
   }

@@ -37,7 +37,7 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
     }
   }
 
-  static String describe(Identifier identifier) {
+  static String describeIdentifier(Identifier identifier) {
     return "patientId '"
         + identifier.getPatientId()
         + "' of source '"
@@ -57,33 +57,34 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
     }
   }
 
-  Proposal propose() {
+  Proposal createProposal() {
     var proposal = new Proposal();
     List<Identifier> moved = change.getIdentifiersList();
     boolean split = change.getKind() == IdentityChange.Kind.SPLIT;
-    var giver = MemberUpdate.newBuilder().setMember(from).addAllUnlinked(moved).setSplit(split);
+    var sourceUpdate =
+        MemberUpdate.newBuilder().setMember(from).addAllUnlinked(moved).setSplit(split);
     var source =
         MemberUpdate.Import.newBuilder()
             .setHolder(from.getMemberId())
             .addAllIdentifiers(moved)
             .setMerge(!split);
-    addUpdate(snapshot, giver.build(), proposal);
+    addUpdate(snapshot, sourceUpdate.build(), proposal);
     addUpdate(
         snapshot, MemberUpdate.newBuilder().setMember(into).addImports(source).build(), proposal);
     proposal.editCatalog().setIdentityChange(change);
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
-    // Visits follow a merge, and return when a split revives the merged member.
+    // Visits follow a merge, and return when a split restores the merged member.
     for (Visit visit :
         snapshot.catalog().getSchedule().listMemberVisits(split ? into : from, snapshot.asOf())) {
       registers.add(Registers.formatSchedule(visit.getClinicianId()));
     }
     registers.forEach(proposal::markChanged);
-    Member revived = snapshot.findMember(into.getMemberId());
-    if (revived != null
-        && !revived.getMergedInto().isEmpty()
-        && !revived.getMergedInto().equals(from.getMemberId())) {
-      Member parent = snapshot.getMember(revived.getMergedInto());
+    Member restoredMember = snapshot.findMember(into.getMemberId());
+    if (restoredMember != null
+        && !restoredMember.getMergedInto().isEmpty()
+        && !restoredMember.getMergedInto().equals(from.getMemberId())) {
+      Member parent = snapshot.getMember(restoredMember.getMergedInto());
       proposal.editCatalog().addMembers(removeMergedFrom(parent, into.getMemberId()));
     }
     return proposal;
@@ -114,7 +115,10 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
       if (!kept.remove(identifier)) {
         throw new LedgerException(
             Code.IDENTIFIER_NOT_LINKED,
-            describe(identifier) + " is repeated or not linked to '" + from.getMemberId() + "'");
+            describeIdentifier(identifier)
+                + " is repeated or not linked to '"
+                + from.getMemberId()
+                + "'");
       }
     }
     Member existing = snapshot.findMember(requested.getIntoMemberId());

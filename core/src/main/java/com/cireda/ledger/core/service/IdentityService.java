@@ -32,7 +32,7 @@ public final class IdentityService {
               snapshot.catalog().getDirectory().getChange(requested.getChangeId(), snapshot.asOf());
           if (saved == null) {
             var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
-            return IdentityPlan.of(snapshot, attributed).propose();
+            return IdentityPlan.of(snapshot, attributed).createProposal();
           }
           if (!toRequest(saved).equals(toRequest(requested))) {
             throw new LedgerException(
@@ -46,23 +46,23 @@ public final class IdentityService {
     return original.get() == 0 ? position.systemTime() : original.get();
   }
 
-  public AsOf<Trace> trace(Principal user, String changeId, OptionalLong asOf) {
+  public AsOf<Trace> traceChange(Principal user, String changeId, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "trace", "", changeId);
     IdentityChange change = snapshot.catalog().getDirectory().getChange(changeId, snapshot.asOf());
     if (change == null) {
       throw new LedgerException(Code.NOT_FOUND, "changeId '" + changeId + "' is unknown");
     }
-    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, change).trace());
+    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, change).computeTrace());
   }
 
   /** Returns the trace that {@code requested} would have if it were applied now. */
-  public AsOf<Trace> preview(Principal user, IdentityChange requested) {
+  public AsOf<Trace> previewChange(Principal user, IdentityChange requested) {
     Snapshot snapshot =
         transactions.beginAuditedRead(
             user, OptionalLong.empty(), "previewChange", requested.getFromMemberId(), "");
     IdentityChange planned = IdentityPlan.of(snapshot, requested).change();
     IdentityChange next = planned.toBuilder().setSystemTime(snapshot.asOf() + 1).build();
-    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, next).trace());
+    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, next).computeTrace());
   }
 
   /** Returns a link per identifier, with an empty member id where it is unlinked. */

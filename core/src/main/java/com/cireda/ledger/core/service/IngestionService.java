@@ -40,9 +40,9 @@ public final class IngestionService {
    * Returns the batch's system time. {@code decoder} reads the request with its partial dates in
    * the given time zone, and runs again if the source's zone turns out to have changed.
    */
-  public long ingest(Principal principal, String sourceId, Function<String, Batch> decoder) {
+  public long ingestBatch(Principal principal, String sourceId, Function<String, Batch> decoder) {
     Plan plan;
-    Source source = transactions.confirm(snapshot -> snapshot.getSource(sourceId));
+    Source source = transactions.runConfirmedCheck(snapshot -> snapshot.getSource(sourceId));
     try {
       plan = new Plan(source, decoder);
     } catch (RuntimeException e) {
@@ -55,8 +55,9 @@ public final class IngestionService {
     }
     Position position =
         plan.tracksRecords
-            ? transactions.commitQueued(principal, Registers.formatRecords(sourceId), plan::propose)
-            : transactions.commit(principal, plan::propose);
+            ? transactions.commitQueued(
+                principal, Registers.formatRecords(sourceId), plan::createProposal)
+            : transactions.commitPlan(principal, plan::createProposal);
     return position.systemTime();
   }
 
@@ -82,7 +83,7 @@ public final class IngestionService {
           return Transactions.addAudit(
               proposal, snapshot, principal, "resolveQuarantine", "", detail);
         };
-    return transactions.commit(principal, planner).systemTime();
+    return transactions.commitPlan(principal, planner).systemTime();
   }
 
   private static final class Plan {
@@ -101,7 +102,7 @@ public final class IngestionService {
       tracksRecords = !batch.facts().isEmpty() && source.getKind() != Source.Kind.CLAIMS;
     }
 
-    Proposal propose(Snapshot snapshot) {
+    Proposal createProposal(Snapshot snapshot) {
       String currentTimeZone = snapshot.getSource(batch.sourceId()).getTimeZone();
       if (!currentTimeZone.equals(timeZone)) {
         timeZone = currentTimeZone;
@@ -116,7 +117,9 @@ public final class IngestionService {
       proposal.requireUnchanged(
           Registers.formatCredential(Credential.Kind.SOURCE, batch.sourceId()), snapshot.index());
       List<Fact> facts =
-          tracksRecords ? RecordDirectory.track(snapshot, batch.facts(), proposal) : batch.facts();
+          tracksRecords
+              ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
+              : batch.facts();
       Catalog catalog = snapshot.catalog();
       staleRoutingCount += catalog.getDirectory().getLinksChangedAt() > plannedAt ? 1 : 0;
       plannedAt = snapshot.asOf();

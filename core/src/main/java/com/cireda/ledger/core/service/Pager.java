@@ -40,14 +40,15 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   }
 
   /** {@code expand} turns a batch of rows into the items of each. */
-  <T> Page<T> read(PageRequest request, Function<List<Row>, List<List<T>>> expand) {
+  <T> Page<T> readPage(PageRequest request, Function<List<Row>, List<List<T>>> expand) {
     byte[] start = from;
     int skipCount = 0;
     if (!request.cursor().isEmpty()) {
       Matcher cursor = CURSOR.matcher(request.cursor());
       start = cursor.matches() ? HexFormat.of().parseHex(cursor.group(1)) : Keys.FIRST;
       if (start.length == 0 || Arrays.compareUnsigned(start, from) < 0) {
-        throw new LedgerException(Code.INVALID_REQUEST, "cursor is not one that this list gave");
+        throw new LedgerException(
+            Code.INVALID_REQUEST, "cursor is not one that this list returned");
       }
       skipCount = Integer.parseInt(cursor.group(2));
     }
@@ -55,7 +56,7 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
     int rowLimit = Math.max(MIN_SCAN_ROW_COUNT, request.limit() / partitions.size());
     for (int round = 0; round < MAX_ROUNDS; round++) {
       var rows = new ArrayList<Row>();
-      byte[] end = scan(start, rowLimit, rows);
+      byte[] end = scanRows(start, rowLimit, rows);
       List<List<T>> expanded = expand.apply(rows);
       for (int i = 0; i < rows.size(); i++) {
         for (int j = skipCount; j < expanded.get(i).size(); j++) {
@@ -75,12 +76,12 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   }
 
   /** Adds every row from {@code start} up to the returned key, in order. */
-  private byte[] scan(byte[] start, int rowLimit, List<Row> rows) {
+  private byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
     var reads = new ArrayList<Read>();
     partitions.forEach(
         number -> reads.add(new Read.Scan(number, table, start, to, rowLimit, false)));
     byte[] end = to;
-    for (List<Row> part : snapshot.read(reads)) {
+    for (List<Row> part : snapshot.readRows(reads)) {
       rows.addAll(part);
       if (part.size() == rowLimit && Arrays.compareUnsigned(part.getLast().key(), end) < 0) {
         end = Keys.getSuccessor(part.getLast().key());

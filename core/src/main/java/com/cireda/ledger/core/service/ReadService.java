@@ -85,7 +85,7 @@ public final class ReadService {
       Principal user, Identifier identifier, FactFilter filter, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(
-            user, page.asOf(), "readPatientFacts", "", IdentityPlan.describe(identifier));
+            user, page.asOf(), "readPatientFacts", "", IdentityPlan.describeIdentifier(identifier));
     return selectFacts(
         snapshot,
         snapshot.catalog().getDirectory().getHolder(identifier, snapshot.asOf()),
@@ -109,7 +109,8 @@ public final class ReadService {
                 snapshot.readTimeline(memberId).listEffective(environment.rules()::isRelevant));
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
-        snapshot.asOf(), new AdviceAssembler(snapshot).assemble(member, state, pending, versions));
+        snapshot.asOf(),
+        new AdviceAssembler(snapshot).assembleAdvice(member, state, pending, versions));
   }
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {
@@ -117,7 +118,7 @@ public final class ReadService {
     byte[] to = Keys.encode(memberId, snapshot.asOf() + 1);
     return new Pager(snapshot, List.of(), Table.EVENTS, Keys.encode(memberId), to)
         .restrictTo(memberId)
-        .read(
+        .readPage(
             page,
             rows ->
                 Messages.parseAll(MemberEvent.parser(), rows).stream()
@@ -130,7 +131,7 @@ public final class ReadService {
     Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
     return (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
-        .read(
+        .readPage(
             page,
             rows ->
                 Messages.parseAll(AuditRecord.parser(), rows).stream()
@@ -148,7 +149,7 @@ public final class ReadService {
       Predicate<RecordKey> includesRecord,
       PageRequest page) {
     if (!page.cursor().matches("[0-9]{0,9}")) {
-      throw new LedgerException(Code.INVALID_REQUEST, "cursor is not one that this list gave");
+      throw new LedgerException(Code.INVALID_REQUEST, "cursor is not one that this list returned");
     }
     var facts = new ArrayList<FactView>();
     snapshot

@@ -23,14 +23,14 @@ final class RecordDirectory {
   private RecordDirectory() {}
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with their markers. */
-  static List<Fact> track(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
+  static List<Fact> trackRecords(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
     var reads = new LinkedHashMap<String, Read.Get>();
     for (Fact fact : facts) {
       byte[] key = Keys.encode(fact.getSourceId(), fact.getRecordId());
       int partition = snapshot.catalog().getPartition(fact.getRecordId());
       reads.putIfAbsent(fact.getRecordId(), new Read.Get(partition, Table.RECORDS, key));
     }
-    var rows = snapshot.read(List.copyOf(reads.values())).iterator();
+    var rows = snapshot.readRows(List.copyOf(reads.values())).iterator();
     var directory = new HashMap<String, RecordHolders>();
     for (String recordId : reads.keySet()) {
       RecordHolders stored = Messages.parseFirst(RecordHolders.parser(), rows.next());
@@ -40,7 +40,7 @@ final class RecordDirectory {
     var result = new ArrayList<>(facts);
     for (Fact fact : facts) {
       RecordHolders updated =
-          add(Objects.requireNonNull(directory.get(fact.getRecordId())), fact, result);
+          addHolder(Objects.requireNonNull(directory.get(fact.getRecordId())), fact, result);
       if (updated != null) {
         directory.put(fact.getRecordId(), updated);
         changed.put(fact.getRecordId(), updated);
@@ -55,7 +55,8 @@ final class RecordDirectory {
   }
 
   /** Returns the holders with {@code fact} added, or null if it raises no patient's revision. */
-  private static @Nullable RecordHolders add(RecordHolders known, Fact fact, List<Fact> markers) {
+  private static @Nullable RecordHolders addHolder(
+      RecordHolders known, Fact fact, List<Fact> markers) {
     var updated = RecordHolders.newBuilder();
     for (RecordHolders.Holder holder : known.getHoldersList()) {
       if (!holder.getPatientId().equals(fact.getPatientId())) {

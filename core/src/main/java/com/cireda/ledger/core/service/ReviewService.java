@@ -33,7 +33,7 @@ public final class ReviewService {
   }
 
   /** Lists items oldest first; those of one member unless {@code memberId} is empty. */
-  public Page<ReviewView> list(
+  public Page<ReviewView> listReviews(
       Principal user, String memberId, boolean openOnly, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listReviews", memberId, "");
@@ -43,12 +43,13 @@ public final class ReviewService {
             (!openOnly || view.resolution() == null)
                 && (memberId.isEmpty() || view.action().eventMemberId().equals(memberId));
     return (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
-        .read(
-            page, rows -> expand(snapshot, Messages.parseAll(ReviewItems.parser(), rows), filter));
+        .readPage(
+            page,
+            rows -> expandRows(snapshot, Messages.parseAll(ReviewItems.parser(), rows), filter));
   }
 
   /** Returns the system time of the request. The first resolution of an item stands. */
-  public long resolve(Principal user, String reviewId, String note) {
+  public long resolveReview(Principal user, String reviewId, String note) {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           var proposal = new Proposal();
@@ -61,7 +62,7 @@ public final class ReviewService {
                       .setNote(note));
           return proposal;
         };
-    return transactions.commit(user, planner).systemTime();
+    return transactions.commitPlan(user, planner).systemTime();
   }
 
   private static String findMemberId(Snapshot snapshot, String reviewId) {
@@ -71,7 +72,7 @@ public final class ReviewService {
           new String(Base64.getUrlDecoder().decode(id.group(3)), StandardCharsets.UTF_8);
       byte[] key = Keys.append(Keys.encode(Long.parseLong(id.group(1), 16)), memberId);
       Read read = new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
-      ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.read(read));
+      ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
       int index = Integer.parseInt(id.group(2));
       if (row != null && index < row.getItemsCount() && formatId(row, index).equals(reviewId)) {
         return memberId;
@@ -80,7 +81,7 @@ public final class ReviewService {
     throw new LedgerException(Code.NOT_FOUND, "reviewId '" + reviewId + "' is unknown");
   }
 
-  private static List<List<ReviewView>> expand(
+  private static List<List<ReviewView>> expandRows(
       Snapshot snapshot, List<ReviewItems> rows, Predicate<ReviewView> filter) {
     var reads = new ArrayList<Read>();
     for (ReviewItems row : rows) {
@@ -89,7 +90,7 @@ public final class ReviewService {
         reads.add(new Read.Get(partition, Table.REVIEW_RESOLUTIONS, Keys.encode(formatId(row, i))));
       }
     }
-    var resolutions = snapshot.read(reads).iterator();
+    var resolutions = snapshot.readRows(reads).iterator();
     var expanded = new ArrayList<List<ReviewView>>();
     for (ReviewItems row : rows) {
       var views = new ArrayList<ReviewView>();

@@ -41,7 +41,7 @@ public final class RuleService {
   }
 
   /** Activates {@code text} unless the cluster has rules already. Every node may call it. */
-  public void bootstrap(String text) {
+  public void bootstrapRules(String text) {
     if (transactions.getLocalSnapshot().getEnvironment().rulesActivatedAt() == 0) {
       Position position =
           transactions.commitExclusive(
@@ -65,11 +65,11 @@ public final class RuleService {
   }
 
   /** Returns the rules of {@code text} if it could be activated now. */
-  public List<Rule> validate(Principal admin, String text) {
-    return compile(transactions.beginRead(admin, OptionalLong.empty()), text).getRules();
+  public List<Rule> validateBundle(Principal admin, String text) {
+    return compileBundle(transactions.beginRead(admin, OptionalLong.empty()), text).getRules();
   }
 
-  public long activate(Principal admin, String text) {
+  public long activateBundle(Principal admin, String text) {
     Function<Snapshot, Proposal> planner =
         snapshot ->
             Transactions.addAudit(
@@ -78,9 +78,9 @@ public final class RuleService {
   }
 
   /** Lists the findings that {@code text} would change. A page ends with a whole member. */
-  public Page<RuleChange> preview(Principal admin, String text, PageRequest page) {
+  public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
-    RuleBundle candidate = compile(snapshot, text);
+    RuleBundle candidate = compileBundle(snapshot, text);
     Environment environment = snapshot.getEnvironment();
     // A rule version has one meaning, so only the rules that differ can change a finding.
     RuleBundle oldRules = environment.rules().removeRulesOf(candidate);
@@ -97,7 +97,7 @@ public final class RuleService {
         return new Page<>(snapshot.asOf(), changes, null);
       }
       List<List<Row>> charts =
-          snapshot.read(
+          snapshot.readRows(
               members.stream()
                   .map(member -> snapshot.planChartRead(member.getMemberId()))
                   .toList());
@@ -143,7 +143,7 @@ public final class RuleService {
   }
 
   private static Proposal planActivation(Snapshot snapshot, String text) {
-    compile(snapshot, text);
+    compileBundle(snapshot, text);
     var proposal = new Proposal();
     long activatedAt = snapshot.getEnvironment().rulesActivatedAt();
     // A resend must not make every member pending again.
@@ -154,7 +154,7 @@ public final class RuleService {
   }
 
   /** Checks against every earlier bundle, so that a rule version never has two meanings. */
-  private static RuleBundle compile(Snapshot snapshot, String text) {
+  private static RuleBundle compileBundle(Snapshot snapshot, String text) {
     try {
       RuleBundle bundle = snapshot.catalog().compileRules(text);
       snapshot

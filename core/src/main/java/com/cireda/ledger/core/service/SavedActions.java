@@ -31,7 +31,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
       throw new LedgerException(
           Code.SEQUENCE_GAP, "expected sequence " + (cursor + 1) + ", got " + first, cursor);
     }
-    List<ActionView> saved = read(first, Math.min(cursor, actions.getLast().getSequence()));
+    List<ActionView> saved = readActions(first, Math.min(cursor, actions.getLast().getSequence()));
     for (int i = 0; i < saved.size(); i++) {
       ActionView view = saved.get(i);
       if (!view.action().toBuilder()
@@ -47,7 +47,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     return saved;
   }
 
-  private List<ActionView> read(long first, long last) {
+  private List<ActionView> readActions(long first, long last) {
     var memberIds = new ArrayList<String>();
     var reads = new ArrayList<Read>();
     Snapshot window = snapshot;
@@ -64,10 +64,10 @@ record SavedActions(Snapshot snapshot, String deviceId) {
           unreadThrough = start - 1;
         }
       }
-      window = snapshot.rewind(syncs.getLast().getSystemTime() - 1);
+      window = snapshot.rewindTo(syncs.getLast().getSystemTime() - 1);
     }
     var saved = new ArrayList<ActionView>();
-    List<List<Row>> rows = snapshot.read(reads);
+    List<List<Row>> rows = snapshot.readRows(reads);
     for (int i = 0; i < rows.size(); i++) {
       MemberEvent event = Messages.parse(MemberEvent.parser(), rows.get(i).getFirst().value());
       saved.addAll(ActionView.listAll(memberIds.get(i), event));
@@ -81,6 +81,6 @@ record SavedActions(Snapshot snapshot, String deviceId) {
   /** Reads the latest syncs first. */
   private List<DeviceSync> readSyncs(Snapshot window, int limit) {
     Read scan = window.planHistoryScan(Table.DEVICE_SYNCS, deviceId, 0, limit, true);
-    return Messages.parseAll(DeviceSync.parser(), window.read(scan));
+    return Messages.parseAll(DeviceSync.parser(), window.readRows(scan));
   }
 }

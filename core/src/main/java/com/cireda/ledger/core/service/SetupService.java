@@ -25,7 +25,7 @@ public final class SetupService {
   /** Creates or updates members. It adds identifiers and never removes one. */
   public long enrollMembers(Principal admin, List<Member> members) {
     requireDistinct("memberId", members, Member::getMemberId);
-    return commit(
+    return commitChange(
         admin,
         snapshot -> {
           var proposal = new Proposal();
@@ -43,18 +43,18 @@ public final class SetupService {
 
   public long putVisits(Principal admin, List<Visit> visits) {
     requireDistinct("visitId", visits, Visit::getVisitId);
-    return commit(admin, snapshot -> planVisits(snapshot, visits));
+    return commitChange(admin, snapshot -> planVisits(snapshot, visits));
   }
 
   /** Gives a device's clinician an audited visit that starts now, and so the member's package. */
   public long grantUnscheduledAccess(Principal device, String memberId, String reason) {
-    return commit(
+    return commitChange(
         device,
         snapshot -> {
           Visit visit =
               Visit.newBuilder()
                   .setVisitId("unscheduled:" + device.id() + ':' + memberId)
-                  .setClinicianId(snapshot.authenticate(device).getClinicianId())
+                  .setClinicianId(snapshot.authenticatePrincipal(device).getClinicianId())
                   .setMemberId(memberId)
                   .setStart(snapshot.asOf())
                   .build();
@@ -67,11 +67,12 @@ public final class SetupService {
   /** The caller checks that the cluster runs on a simulated clock. */
   public long advanceClock(Principal admin, long micros) {
     return transactions
-        .commit(admin, snapshot -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH))
+        .commitPlan(
+            admin, snapshot -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH))
         .systemTime();
   }
 
-  private long commit(Principal principal, Function<Snapshot, Proposal> planner) {
+  private long commitChange(Principal principal, Function<Snapshot, Proposal> planner) {
     return transactions.commitQueued(principal, Registers.DIRECTORY, planner).systemTime();
   }
 
@@ -88,7 +89,7 @@ public final class SetupService {
       } else if (!owner.equals(requested.getMemberId())) {
         throw new LedgerException(
             Code.IDENTIFIER_TAKEN,
-            IdentityPlan.describe(identifier) + " belongs to member '" + owner + "'");
+            IdentityPlan.describeIdentifier(identifier) + " belongs to member '" + owner + "'");
       }
     }
     return added;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
 
   /** Returns the snapshot of an earlier system time. */
-  Snapshot rewind(long systemTime) {
+  Snapshot rewindTo(long systemTime) {
     return new Snapshot(cluster, catalog, index, systemTime);
   }
 
@@ -61,7 +61,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   /** Returns the credential of {@code principal} unless it is unknown, revoked or replaced. */
-  Credential authenticate(Principal principal) {
+  Credential authenticatePrincipal(Principal principal) {
     if (principal.equals(Principal.ROOT)) {
       return Principal.ROOT_CREDENTIAL;
     }
@@ -74,12 +74,12 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return credential;
   }
 
-  List<List<Row>> read(List<? extends Read> reads) {
-    return reads.isEmpty() ? List.of() : cluster.read(index, reads);
+  List<List<Row>> readRows(List<? extends Read> reads) {
+    return reads.isEmpty() ? List.of() : cluster.readRows(index, reads);
   }
 
-  List<Row> read(Read read) {
-    return read(List.of(read)).getFirst();
+  List<Row> readRows(Read read) {
+    return readRows(List.of(read)).getFirst();
   }
 
   Read planChartRead(String holder) {
@@ -99,18 +99,18 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   Timeline readTimeline(String holder) {
-    return Timeline.of(read(planChartRead(holder)), asOf);
+    return Timeline.of(readRows(planChartRead(holder)), asOf);
   }
 
   MemberState readState(String memberId) {
-    List<Row> latest = read(planHistoryScan(Table.EVENTS, memberId, 0, 1, true));
+    List<Row> latest = readRows(planHistoryScan(Table.EVENTS, memberId, 0, 1, true));
     MemberEvent event = Messages.parseFirst(MemberEvent.parser(), latest);
     return event == null ? MemberState.getDefaultInstance() : event.getState();
   }
 
   List<MemberEvent> readEvents(String memberId, long afterTime) {
     Read scan = planHistoryScan(Table.EVENTS, memberId, afterTime, Integer.MAX_VALUE, false);
-    return Messages.parseAll(MemberEvent.parser(), read(scan));
+    return Messages.parseAll(MemberEvent.parser(), readRows(scan));
   }
 
   /** Reads the member's versions, by rule and number. */
@@ -119,7 +119,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     byte[] end = Keys.getPrefixEnd(prefix);
     int partition = catalog.getPartition(memberId);
     Read scan = new Read.Scan(partition, Table.VERSIONS, prefix, end, Integer.MAX_VALUE, false);
-    return Messages.parseAll(RecommendationVersion.parser(), read(scan)).stream()
+    return Messages.parseAll(RecommendationVersion.parser(), readRows(scan)).stream()
         .filter(version -> version.getSystemTime() <= asOf)
         .toList();
   }
@@ -131,7 +131,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
       reads.add(new Read.Get(catalog.getPartition(id.memberId()), Table.VERSIONS, id.encodeKey()));
     }
     var versions = new HashMap<VersionId, RecommendationVersion>();
-    for (List<Row> rows : read(reads)) {
+    for (List<Row> rows : readRows(reads)) {
       var version = Messages.parse(RecommendationVersion.parser(), rows.getFirst().value());
       versions.put(VersionId.of(version), version);
     }

@@ -14,7 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Plans the entry of one sync, and remembers what its last proposal covered. */
+/** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
   private final Principal device;
   private final SyncService.Request request;
@@ -36,7 +36,7 @@ final class SyncPlan {
    * The first proposal assumes that every action is new, and the log checks that. Only after a void
    * entry are the saved actions read.
    */
-  Proposal propose(Snapshot snapshot) {
+  Proposal createProposal(Snapshot snapshot) {
     if (proposed && !request.actions().isEmpty()) {
       savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
     }
@@ -55,7 +55,7 @@ final class SyncPlan {
     }
     record.addAllActionMemberIds(actionsByMember.keySet());
     actionsByMember.forEach((memberId, filed) ->
-        editMember(members, memberId).setActions(ActionBatches.pack(memberId, filed)));
+        editMember(members, memberId).setActions(ActionBatches.packActions(memberId, filed)));
     if (!actions.isEmpty()) {
       long first = actions.getFirst().getSequence();
       long last = actions.getLast().getSequence();
@@ -89,7 +89,7 @@ final class SyncPlan {
 
   private void requestPackages(
       Snapshot snapshot, Proposal proposal, Map<String, MemberSync.Builder> members) {
-    String clinicianId = snapshot.authenticate(device).getClinicianId();
+    String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
     snapshot
         .catalog()

@@ -40,12 +40,13 @@ public final class SyncService {
     this.transactions = transactions;
   }
 
-  public SyncReply sync(Principal device, Request request) {
-    return sync(device, request, _ -> true);
+  public SyncReply syncDevice(Principal device, Request request) {
+    return syncDevice(device, request, _ -> true);
   }
 
   /** Leaves out the content of the packages' versions for which {@code needsContent} is false. */
-  public SyncReply sync(Principal device, Request request, Predicate<VersionId> needsContent) {
+  public SyncReply syncDevice(
+      Principal device, Request request, Predicate<VersionId> needsContent) {
     for (int i = 1; i < request.actions().size(); i++) {
       long previous = request.actions().get(i - 1).getSequence();
       long sequence = request.actions().get(i).getSequence();
@@ -58,7 +59,7 @@ public final class SyncService {
       }
     }
     var plan = new SyncPlan(device, request);
-    Position position = transactions.commit(device, plan::propose);
+    Position position = transactions.commitPlan(device, plan::createProposal);
     try {
       Snapshot snapshot = transactions.awaitSnapshot(position);
       return assembleReply(device.id(), request, plan, snapshot, needsContent);
@@ -80,7 +81,7 @@ public final class SyncService {
       Predicate<VersionId> needsContent) {
     List<String> memberIds = plan.getMemberIds();
     List<List<Row>> rows =
-        snapshot.read(
+        snapshot.readRows(
             memberIds.stream().map(id -> snapshot.planEventRead(id, snapshot.asOf())).toList());
     var results = new ArrayList<>(plan.getSavedResults());
     var packageEvents = new LinkedHashMap<String, MemberEvent>();
@@ -135,7 +136,7 @@ public final class SyncService {
               ? snapshot.findMember(item.memberId())
               : null;
       if (now != null && issuedAt < snapshot.asOf()) {
-        Member then = snapshot.rewind(issuedAt).findMember(item.memberId());
+        Member then = snapshot.rewindTo(issuedAt).findMember(item.memberId());
         if (then != null && then.getIdentityVersion() != now.getIdentityVersion()) {
           candidates.add(item);
           reads.add(snapshot.planEventRead(item.memberId(), issuedAt));
@@ -143,7 +144,7 @@ public final class SyncService {
       }
     }
     // A device learns nothing about a member through a package that was not issued to it.
-    List<List<Row>> rows = snapshot.read(reads);
+    List<List<Row>> rows = snapshot.readRows(reads);
     var recalls = new ArrayList<HeldPackage>();
     for (int i = 0; i < candidates.size(); i++) {
       MemberEvent event = Messages.parseFirst(MemberEvent.parser(), rows.get(i));

@@ -35,10 +35,10 @@ final class Tracer {
   Tracer(Snapshot snapshot, IdentityChange change) {
     this.snapshot = snapshot;
     this.change = change;
-    before = snapshot.rewind(change.getSystemTime() - 1);
+    before = snapshot.rewindTo(change.getSystemTime() - 1);
   }
 
-  Trace trace() {
+  Trace computeTrace() {
     for (String memberId : List.of(change.getFromMemberId(), change.getIntoMemberId())) {
       Member member = before.findMember(memberId);
       if (member != null) {
@@ -83,7 +83,7 @@ final class Tracer {
           snapshot.planHistoryScan(
               Table.DEVICE_SYNCS, deviceId, before.asOf(), Integer.MAX_VALUE, false));
     }
-    List<List<Row>> rows = snapshot.read(reads);
+    List<List<Row>> rows = snapshot.readRows(reads);
     var syncsByDevice = new HashMap<String, List<DeviceSync>>();
     for (int i = 0; i < deviceIds.size(); i++) {
       syncsByDevice.put(deviceIds.get(i), Messages.parseAll(DeviceSync.parser(), rows.get(i)));

@@ -47,7 +47,7 @@ final class Transactions {
   }
 
   /** Runs {@code check} locally; a refusal counts only once the catalog has caught up. */
-  <T> T confirm(Function<Snapshot, T> check) {
+  <T> T runConfirmedCheck(Function<Snapshot, T> check) {
     try {
       return check.apply(getLocalSnapshot());
     } catch (LedgerException e) {
@@ -60,14 +60,14 @@ final class Transactions {
   }
 
   /** Commits what {@code planner} proposes. It runs again after each void entry. */
-  Position commit(Principal principal, Function<Snapshot, Proposal> planner) {
+  Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Proposal proposal =
-          confirm(snapshot -> {
-            snapshot.authenticate(principal);
+          runConfirmedCheck(snapshot -> {
+            snapshot.authenticatePrincipal(principal);
             return planner.apply(snapshot).requireUnchanged(Registers.EPOCH, snapshot.index());
           });
-      Cluster.Commit commit = cluster.submit(proposal);
+      Cluster.Commit commit = cluster.submitProposal(proposal);
       if (commit.admitted()) {
         return commit.position();
       }
@@ -80,7 +80,7 @@ final class Transactions {
   /** Commits a read-modify-write of the state that {@code register} guards. */
   Position commitExclusive(
       Principal principal, String register, Function<Snapshot, Proposal> planner) {
-    return commit(
+    return commitPlan(
         principal,
         snapshot ->
             planner
@@ -107,7 +107,7 @@ final class Transactions {
   /** Opens a read that sees every acknowledged write, or the state at {@code asOf}. */
   Snapshot beginRead(Principal principal, OptionalLong asOf) {
     Snapshot latest = awaitSnapshot(cluster.commitBarrier());
-    latest.authenticate(principal);
+    latest.authenticatePrincipal(principal);
     return moveTo(latest, asOf);
   }
 
@@ -117,7 +117,7 @@ final class Transactions {
     Position position;
     try {
       position =
-          commit(
+          commitPlan(
               principal,
               snapshot ->
                   addAudit(new Proposal(), snapshot, principal, operation, memberId, detail));
@@ -169,7 +169,7 @@ final class Transactions {
       cluster.awaitCatalog(snapshot.index() + 1);
       snapshot = getLocalSnapshot();
     }
-    return snapshot.rewind(asOf);
+    return snapshot.rewindTo(asOf);
   }
 
   static String formatTime(long micros) {

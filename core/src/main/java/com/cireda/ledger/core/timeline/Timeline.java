@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chart as known at one system time. Writes append blindly; redeliveries and the order of
+ * A chart as known at one system time. Writes append without reading; redeliveries and the order of
  * revisions are resolved here, so arrival order never decides which revision is effective.
  */
 public final class Timeline {

@@ -20,7 +20,7 @@ public record ActionView(
   }
 
   public static List<ActionView> listAll(String memberId, MemberEvent event) {
-    return ActionBatches.unpack(event).stream()
+    return ActionBatches.unpackActions(event).stream()
         .map(decided -> of(memberId, event, decided))
         .toList();
   }

@@ -13,7 +13,7 @@ public record Changes(
     List<Fact> factsRemoved,
     List<RecommendationChange> recommendations,
     List<ActionView> actions) {
-  /** The standing version at each time; null where none stood. */
+  /** The standing version at each time; null where there was none. */
   public record RecommendationChange(
       String ruleId,
       @Nullable RecommendationVersion before,

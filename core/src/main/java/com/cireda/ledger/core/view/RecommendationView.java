@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A standing recommendation at one system time.
  *
- * @param content null only where the caller of a sync did not ask for it
+ * @param content null only where the caller of a sync did not request it
  */
 public record RecommendationView(
     VersionId id,

@@ -54,7 +54,7 @@ record AnswerChecks(Coverage coverage) {
         .containsExactlyInAnyOrderElementsOf(member.standing.values());
     advice.recommendations().forEach(view -> checkDecisions(member, view, time));
     if (member.isOutdated(model.bundle, time)) {
-      coverage.record("pendingRecompute");
+      coverage.recordSituation("pendingRecompute");
       assertThat(advice.staleness().pendingRecompute())
           .as("pendingRecompute of %s at %d", member.memberId, time)
           .isTrue();
@@ -71,7 +71,7 @@ record AnswerChecks(Coverage coverage) {
           .isEqualTo(isBehind);
       for (RecommendationView view : advice.recommendations()) {
         if (view.version().getRuleId().equals(rule.id())) {
-          coverage.record(isBehind ? "stale recommendation" : "fresh recommendation");
+          coverage.recordSituation(isBehind ? "stale recommendation" : "fresh recommendation");
           assertThat(view.staleness().isStale())
               .isEqualTo(isBehind || advice.staleness().pendingRecompute());
           if (!isBehind) {
@@ -114,7 +114,7 @@ record AnswerChecks(Coverage coverage) {
                 .toList());
     views.stream()
         .filter(FactView::contradicted)
-        .forEach(_ -> coverage.record("contradicted revision"));
+        .forEach(_ -> coverage.recordSituation("contradicted revision"));
   }
 
   void checkSources(ReferenceModel model, List<Source> sources) {
@@ -124,7 +124,7 @@ record AnswerChecks(Coverage coverage) {
       assertThat(source.getQuarantinedCount() > 0)
           .isEqualTo(model.facts.hasOpenQuarantine(source.getSourceId()));
       if (source.getWatermark() < source.getStatedWatermark()) {
-        coverage.record("held watermark");
+        coverage.recordSituation("held watermark");
       }
     }
   }
@@ -138,7 +138,9 @@ record AnswerChecks(Coverage coverage) {
         request.actions().stream()
             .map(action -> saved.get((int) action.getSequence() - 1))
             .toList());
-    reply.results().forEach(result -> coverage.record("verdict " + result.verdict().getReason()));
+    reply
+        .results()
+        .forEach(result -> coverage.recordSituation("verdict " + result.verdict().getReason()));
     assertThat(reply.packages())
         .map(view -> view.advice().member().getMemberId())
         .containsExactlyInAnyOrderElementsOf(
@@ -153,7 +155,7 @@ record AnswerChecks(Coverage coverage) {
                     model.findPackage(deviceId, held.memberId(), held.packageId()).identityVersion()
                         != model.members.get(held.memberId()).identityVersion)
                 .toList());
-    reply.recalls().forEach(_ -> coverage.record("recall"));
+    reply.recalls().forEach(_ -> coverage.recordSituation("recall"));
   }
 
   void checkActions(List<ActionView> actual, List<SavedAction> expected) {
@@ -195,12 +197,12 @@ record AnswerChecks(Coverage coverage) {
                 .filter(saved -> change.packages().contains(saved.cited()))
                 .map(AnswerChecks::convertAction)
                 .toList());
-    trace.actions().forEach(_ -> coverage.record("traced action"));
+    trace.actions().forEach(_ -> coverage.recordSituation("traced action"));
   }
 
   /** Retractions are noticed by evaluation, so all are required only when none is outstanding. */
   void checkReviews(ReferenceModel model, List<ReviewView> reviews, boolean isRecomputed) {
-    reviews.forEach(review -> coverage.record("review " + review.cause()));
+    reviews.forEach(review -> coverage.recordSituation("review " + review.cause()));
     assertThat(listReviewed(reviews, ReviewItem.Cause.CONFLICT))
         .containsExactlyInAnyOrderElementsOf(
             listActions(model, saved -> CONFLICTS.contains(saved.reason())));
@@ -264,7 +266,7 @@ record AnswerChecks(Coverage coverage) {
     assertThat(view.disposition())
         .isEqualTo(
             applied.isEmpty() ? Disposition.OPEN : computeDisposition(applied.getLast(), time));
-    coverage.record("disposition " + view.disposition());
+    coverage.recordSituation("disposition " + view.disposition());
     long previousDecisionTime =
         member.versions.stream()
             .filter(earlier ->

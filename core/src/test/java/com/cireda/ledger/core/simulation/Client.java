@@ -50,12 +50,12 @@ final class Client {
     packageIds.put(List.of(memberId, time), packageId);
   }
 
-  <T> T write(Function<Ledger, T> call, ObjLongConsumer<ReferenceModel> effect) {
-    return write(call, _ -> Set.of(), effect).orElseThrow();
+  <T> T executeWrite(Function<Ledger, T> call, ObjLongConsumer<ReferenceModel> effect) {
+    return executeWrite(call, _ -> Set.of(), effect).orElseThrow();
   }
 
   /** Returns the reply, or empty after a refusal that was valid at some time during the call. */
-  <T> Optional<T> write(
+  <T> Optional<T> executeWrite(
       Function<Ledger, T> call,
       Function<ReferenceModel, Set<Code>> validation,
       ObjLongConsumer<ReferenceModel> effect) {
@@ -69,7 +69,7 @@ final class Client {
         // Each attempt has its own gateway, so no writer queue hides a race between writers.
         var ledger =
             new Ledger(
-                cluster.connect(time -> {
+                cluster.connectGateway(time -> {
                   assertThat(validation.apply(model))
                       .as("refusals of an admitted request")
                       .isEmpty();
@@ -80,7 +80,7 @@ final class Client {
         assertThat(commitTimes).as("entries of an acknowledged write").hasSize(1);
         return Optional.of(reply);
       } catch (LedgerException e) {
-        coverage.record("write " + e.getCode());
+        coverage.recordSituation("write " + e.getCode());
         if (e.getCode() != Code.OUTCOME_UNKNOWN) {
           assertThat(commitTimes).as("entries of a write refused with %s", e.getCode()).isEmpty();
           assertThat(validRefusals).as(e.getMessage()).contains(e.getCode());
@@ -101,7 +101,7 @@ final class Client {
   }
 
   /** Reads, and registers the comparison with the model and a later repeat of the same read. */
-  <T> T read(
+  <T> T executeRead(
       OptionalLong asOf,
       BiFunction<Ledger, OptionalLong, T> call,
       ToLongFunction<T> getAsOf,
@@ -121,7 +121,7 @@ final class Client {
   <T> T retryRead(Function<Ledger, T> call) {
     while (true) {
       try {
-        return call.apply(new Ledger(cluster.connect(_ -> {})));
+        return call.apply(new Ledger(cluster.connectGateway(_ -> {})));
       } catch (LedgerException e) {
         assertThat(e.getCode()).as(e.getMessage()).isEqualTo(Code.UNAVAILABLE);
       }

@@ -7,7 +7,7 @@ import java.util.TreeMap;
 final class Coverage {
   private final Map<String, Integer> counts = new TreeMap<>();
 
-  void record(String situation) {
+  void recordSituation(String situation) {
     counts.merge(situation, 1, Integer::sum);
   }
 

@@ -26,9 +26,9 @@ class EnvironmentHistoryTest {
     var original = new Catalog(store, new Position(0, 0), 1, RuleBundles::compile);
     for (int index = 1; index <= CHANGE_COUNT; index++) {
       var position = new Position(index, index * CHANGE_INTERVAL_MICROS);
-      original.apply(position.systemTime(), createChange(index), store);
+      original.applyChange(position.systemTime(), createChange(index), store);
       store.commit();
-      original.advance(position);
+      original.advancePosition(position);
     }
     Environments restarted =
         new Catalog(store, original.getPosition(), 1, RuleBundles::compile).getEnvironments();

@@ -61,7 +61,7 @@ final class FactGenerator {
                     .setRecordId("r" + recordCount++)
                     .setRevision(firstRevision + random.nextInt(4) / 3),
                 now)
-            : revise(earlier.get(random.nextInt(earlier.size())), now);
+            : reviseFact(earlier.get(random.nextInt(earlier.size())), now);
     generated.add(fact);
     return fact;
   }
@@ -70,7 +70,7 @@ final class FactGenerator {
     return "p" + random.nextInt(PATIENT_COUNT);
   }
 
-  private Fact revise(Fact previous, long now) {
+  private Fact reviseFact(Fact previous, long now) {
     var key =
         Fact.newBuilder()
             .setSourceId(previous.getSourceId())

@@ -40,7 +40,7 @@ final class FactModel {
     sources.put(source.getSourceId(), source);
   }
 
-  void ingest(IngestionService.Batch batch, long time) {
+  void ingestBatch(IngestionService.Batch batch, long time) {
     String sourceId = batch.sourceId();
     batch.facts().forEach(fact -> addFact(fact, time));
     batch.watermark().ifPresent(value -> statedWatermarks.merge(sourceId, value, Math::max));

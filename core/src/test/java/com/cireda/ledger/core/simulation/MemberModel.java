@@ -61,7 +61,7 @@ final class MemberModel {
     this.facts = facts;
   }
 
-  void evaluate(RuleBundle bundle, long time) {
+  void evaluateMember(RuleBundle bundle, long time) {
     standing = computeStanding(bundle, time);
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
     evaluatedFacts = Set.copyOf(listRelevantFacts(bundle));
@@ -92,7 +92,8 @@ final class MemberModel {
 
   private Map<String, Version> computeStanding(RuleBundle bundle, long time) {
     var result = new TreeMap<String, Version>();
-    List<RuleOutcome> outcomes = assess(bundle, time, facts.listBehindKinds(identifiers, time));
+    List<RuleOutcome> outcomes =
+        evaluateRules(bundle, time, facts.listBehindKinds(identifiers, time));
     for (int index = 0; index < outcomes.size() && mergedInto.isEmpty(); index++) {
       Rule rule = bundle.getRules().get(index);
       Version current = standing.get(rule.id());
@@ -114,7 +115,7 @@ final class MemberModel {
           && current.content.identityVersion == identityVersion
           && current.content.supporting.stream().noneMatch(facts::isWithdrawn)
           && (current.content.supporting.stream().noneMatch(facts::isReplaced)
-              || assess(bundle, time, Set.of()).get(index) instanceof RuleOutcome.Fires)) {
+              || evaluateRules(bundle, time, Set.of()).get(index) instanceof RuleOutcome.Fires)) {
         result.put(rule.id(), current);
       }
     }
@@ -128,7 +129,8 @@ final class MemberModel {
         rule.id(), number, time, content, facts.listWatermarks(rule.neededKinds(), identifiers));
   }
 
-  private List<RuleOutcome> assess(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
+  private List<RuleOutcome> evaluateRules(
+      RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
     var input =
         new RuleInput(
             demographics,

@@ -53,13 +53,13 @@ class RareInterleavingTest {
   private final Random random = new Random(0);
   private final SimulatedCluster cluster =
       new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME);
-  private final Ledger ledger = new Ledger(cluster.connect(_ -> {}));
+  private final Ledger ledger = new Ledger(cluster.connectGateway(_ -> {}));
   private Principal clinic;
   private Principal device;
 
   @BeforeEach
   void setUp() {
-    ledger.getRules().bootstrap(RuleBundles.readBundledSource());
+    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
     var source =
         Source.newBuilder()
             .setSourceId("clinic")
@@ -82,17 +82,17 @@ class RareInterleavingTest {
             .setMemberId("a")
             .setStart(START_TIME);
     ledger.getSetup().putVisits(ROOT, List.of(visit.build()));
-    ingest(OptionalLong.empty(), ALLERGY, ORDER);
+    ingestFacts(OptionalLong.empty(), ALLERGY, ORDER);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void reviewsARetractionOnceWhereverMergesMovedTheFact(int mergeCountBeforeRetraction) {
-    assertThat(accept(device, 1, download(device))).isEqualTo(Reason.APPLIED);
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
     List<String> memberIds = List.of("a", "b", "c");
     for (int index = 0; index < memberIds.size(); index++) {
       if (index == mergeCountBeforeRetraction) {
-        ingest(
+        ingestFacts(
             OptionalLong.empty(),
             ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED).build());
       }
@@ -106,11 +106,11 @@ class RareInterleavingTest {
             .commitChange(ROOT, merge.setIntoMemberId(memberIds.get(index + 1)).build());
       }
     }
-    download(device);
+    downloadPackage(device);
     assertThat(
             ledger
                 .getReviews()
-                .list(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
+                .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
                 .items())
         .extracting(ReviewView::cause, review -> review.action().getMemberId())
         .containsExactly(tuple(ReviewItem.Cause.RETRACTION, "a"));
@@ -118,29 +118,29 @@ class RareInterleavingTest {
 
   @Test
   void withdrawsARefutedAllergyWhileASourceIsBehind() {
-    PackageView shown = download(device);
-    ingest(OptionalLong.empty(), ALLERGY.toBuilder().setRevision(2).setNegated(true).build());
-    assertThat(accept(device, 1, shown)).isEqualTo(Reason.WITHDRAWN);
+    PackageView shown = downloadPackage(device);
+    ingestFacts(OptionalLong.empty(), ALLERGY.toBuilder().setRevision(2).setNegated(true).build());
+    assertThat(uploadAcceptance(device, 1, shown)).isEqualTo(Reason.WITHDRAWN);
   }
 
   @Test
   void ownDecisionDoesNotHideAnotherDevicesFromAnOlderPackage() {
     Principal other = ledger.getAccess().putDevice(ROOT, "second", "clinician").principal();
-    PackageView older = download(device);
-    assertThat(accept(other, 1, download(other))).isEqualTo(Reason.APPLIED);
-    assertThat(accept(device, 1, download(device))).isEqualTo(Reason.APPLIED);
-    assertThat(accept(device, 2, older)).isEqualTo(Reason.ALREADY_DECIDED);
+    PackageView older = downloadPackage(device);
+    assertThat(uploadAcceptance(other, 1, downloadPackage(other))).isEqualTo(Reason.APPLIED);
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
+    assertThat(uploadAcceptance(device, 2, older)).isEqualTo(Reason.ALREADY_DECIDED);
   }
 
   @Test
   void anIdleScannerNoticesASourcesRecovery() {
-    download(device);
+    downloadPackage(device);
     var replica =
         cluster.pickNode().getReplica(Keys.getPartition("a", SimulatedNode.PARTITION_COUNT));
-    replica.advance(cluster.getLastPosition().index());
+    replica.advanceTo(cluster.getLastPosition().index());
     assertThat(replica.findOutdatedMembers()).isEmpty();
-    ingest(OptionalLong.of(START_TIME));
-    replica.advance(cluster.getLastPosition().index());
+    ingestFacts(OptionalLong.of(START_TIME));
+    replica.advanceTo(cluster.getLastPosition().index());
     assertThat(replica.findOutdatedMembers()).contains("a");
   }
 
@@ -151,7 +151,7 @@ class RareInterleavingTest {
     var zones = new ArrayList<String>();
     ledger
         .getIngestion()
-        .ingest(
+        .ingestBatch(
             clinic,
             "clinic",
             zone -> {
@@ -173,35 +173,37 @@ class RareInterleavingTest {
   void replicasAgreeAfterChangeBetweenPreparingAndApplyingMemo(String change) {
     int partition = Keys.getPartition("a", SimulatedNode.PARTITION_COUNT);
     long hour = TimeUnit.HOURS.toMicros(1);
-    ingest(
+    ingestFacts(
         OptionalLong.empty(),
         ORDER.toBuilder().setRevision(2).setValidTo(START_TIME + hour).build());
     var replica = cluster.getNodes().getLast().getReplica(partition);
-    replica.advance(cluster.getLastPosition().index());
+    replica.advanceTo(cluster.getLastPosition().index());
     Recomputation memo = replica.prepareRecomputation("a", replica.getAppliedIndex());
     assertThat(memo.getResult().getVersionsList()).hasSize(1);
 
     switch (change) {
       case "fact" ->
-          ingest(OptionalLong.empty(), ALLERGY.toBuilder().setRevision(2).setNegated(true).build());
-      case "sync" -> download(device);
-      case "timer" -> cluster.connect(_ -> {}).submit(new Proposal().advanceClock(2 * hour));
+          ingestFacts(
+              OptionalLong.empty(), ALLERGY.toBuilder().setRevision(2).setNegated(true).build());
+      case "sync" -> downloadPackage(device);
+      case "timer" ->
+          cluster.connectGateway(_ -> {}).submitProposal(new Proposal().advanceClock(2 * hour));
       case "rules" -> {
         var activation = new Proposal();
         activation.editCatalog().setRuleBundle(RuleBundles.readBundledSource());
-        cluster.connect(_ -> {}).submit(activation);
+        cluster.connectGateway(_ -> {}).submitProposal(activation);
       }
-      case "recovery" -> ingest(OptionalLong.of(START_TIME));
+      case "recovery" -> ingestFacts(OptionalLong.of(START_TIME));
       case "restart" -> {
-        download(device);
-        replica.advance(cluster.getLastPosition().index());
+        downloadPackage(device);
+        replica.advanceTo(cluster.getLastPosition().index());
         cluster.getNodes().getLast().restart();
       }
       default -> {}
     }
     var proposal = new Proposal();
     proposal.editSlice(partition).addRecomputations(memo);
-    cluster.connect(_ -> {}).submit(proposal);
+    cluster.connectGateway(_ -> {}).submitProposal(proposal);
 
     // The first node ignores memos.
     assertThat(cluster.getNodes().getLast().dumpRows())
@@ -227,10 +229,10 @@ class RareInterleavingTest {
         .isEqualTo(START_TIME + 1);
   }
 
-  private void ingest(OptionalLong watermark, Fact... facts) {
+  private void ingestFacts(OptionalLong watermark, Fact... facts) {
     ledger
         .getIngestion()
-        .ingest(
+        .ingestBatch(
             clinic,
             "clinic",
             _ ->
@@ -238,15 +240,15 @@ class RareInterleavingTest {
                     "clinic", List.of(facts), watermark, List.of(), List.of()));
   }
 
-  private PackageView download(Principal principal) {
+  private PackageView downloadPackage(Principal principal) {
     return ledger
         .getSync()
-        .sync(principal, new SyncService.Request(List.of(), List.of(), true))
+        .syncDevice(principal, new SyncService.Request(List.of(), List.of(), true))
         .packages()
         .getFirst();
   }
 
-  private Reason accept(Principal principal, long sequence, PackageView shown) {
+  private Reason uploadAcceptance(Principal principal, long sequence, PackageView shown) {
     Action action =
         Action.newBuilder()
             .setSequence(sequence)
@@ -258,7 +260,7 @@ class RareInterleavingTest {
             .build();
     return ledger
         .getSync()
-        .sync(principal, new SyncService.Request(List.of(action), List.of(), false))
+        .syncDevice(principal, new SyncService.Request(List.of(action), List.of(), false))
         .results()
         .getFirst()
         .verdict()

@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
 record Readers(Client client, AnswerChecks checks, Random random) {
   Advice readAdvice(String memberId, OptionalLong asOf) {
     return client
-        .read(
+        .executeRead(
             asOf,
             (ledger, time) -> ledger.getReads().getAdvice(ROOT, memberId, time),
             AsOf::asOf,
@@ -37,7 +37,7 @@ record Readers(Client client, AnswerChecks checks, Random random) {
   }
 
   void readSources() {
-    client.read(
+    client.executeRead(
         OptionalLong.empty(),
         (ledger, time) -> ledger.getReads().listSources(ROOT, time),
         AsOf::asOf,
@@ -57,9 +57,9 @@ record Readers(Client client, AnswerChecks checks, Random random) {
   }
 
   void readTrace(String changeId) {
-    client.read(
+    client.executeRead(
         OptionalLong.empty(),
-        (ledger, time) -> ledger.getIdentity().trace(ROOT, changeId, time),
+        (ledger, time) -> ledger.getIdentity().traceChange(ROOT, changeId, time),
         AsOf::asOf,
         (model, answer) -> checks.checkTrace(model, answer.value()));
   }
@@ -67,7 +67,7 @@ record Readers(Client client, AnswerChecks checks, Random random) {
   void readReviews(boolean isRecomputed) {
     readList(
         OptionalLong.empty(),
-        (ledger, page) -> ledger.getReviews().list(ROOT, "", false, page),
+        (ledger, page) -> ledger.getReviews().listReviews(ROOT, "", false, page),
         (model, views) -> checks.checkReviews(model, views, isRecomputed));
   }
 
@@ -75,7 +75,7 @@ record Readers(Client client, AnswerChecks checks, Random random) {
       OptionalLong asOf,
       BiFunction<Ledger, PageRequest, Page<T>> readPage,
       BiConsumer<ReferenceModel, List<T>> check) {
-    client.read(
+    client.executeRead(
         asOf,
         (ledger, time) -> {
           int limit = random.nextInt(10, 60);

@@ -89,10 +89,10 @@ class RecordedLogTest {
     for (SimulatedLog.Entry entry : entries.subList(1, entries.size())) {
       long time = entry.position().systemTime();
       if (entry.catalogChange() != null) {
-        catalog.apply(time, entry.catalogChange(), catalogStore);
+        catalog.applyChange(time, entry.catalogChange(), catalogStore);
         catalogStore.commit();
       }
-      catalog.advance(entry.position());
+      catalog.advancePosition(entry.position());
       // The stores commit together, so that imports read the preceding index.
       entry
           .slices()
@@ -101,7 +101,9 @@ class RecordedLogTest {
                 Partition.listImports(catalog, slice).stream()
                     .map(read -> read.execute(stores.get(read.partition())))
                     .toList();
-            partitions.get(number).apply(catalog, time, slice, importedRows, stores.get(number));
+            partitions
+                .get(number)
+                .applySlice(catalog, time, slice, importedRows, stores.get(number));
           });
       stores.forEach(InMemoryStore::commit);
     }

@@ -76,7 +76,7 @@ final class ReferenceModel {
         || !request.getDemographics().equals(member.demographics)) {
       member.identityVersion = Math.max(1, member.identityVersion);
       member.demographics = request.getDemographics();
-      member.evaluate(bundle, time);
+      member.evaluateMember(bundle, time);
     }
   }
 
@@ -143,8 +143,8 @@ final class ReferenceModel {
     into.identifiers.addAll(moved);
     from.mergedInto = isMerge ? into.memberId : "";
     into.mergedInto = "";
-    from.evaluate(bundle, time);
-    into.evaluate(bundle, time);
+    from.evaluateMember(bundle, time);
+    into.evaluateMember(bundle, time);
   }
 
   List<SavedAction> listDeviceActions(String deviceId) {
@@ -164,7 +164,7 @@ final class ReferenceModel {
     return isReused ? Set.of(Code.SEQUENCE_REUSED) : Set.of();
   }
 
-  void sync(String deviceId, SyncService.Request request, long time) {
+  void applySync(String deviceId, SyncService.Request request, long time) {
     syncs.add(new SyncRecord(deviceId, time, request));
     int cursor = listDeviceActions(deviceId).size();
     List<Action> newActions =
@@ -173,7 +173,7 @@ final class ReferenceModel {
     Stream.concat(packagedIds.stream(), newActions.stream().map(Action::getMemberId))
         .distinct()
         .filter(members::containsKey)
-        .forEach(memberId -> members.get(memberId).evaluate(bundle, time));
+        .forEach(memberId -> members.get(memberId).evaluateMember(bundle, time));
     newActions.forEach(action -> saveAction(deviceId, action, time));
     for (String memberId : packagedIds) {
       MemberModel member = members.get(memberId);
@@ -225,13 +225,14 @@ final class ReferenceModel {
             .findAny()
             .orElse(null);
     var saved =
-        new SavedAction(deviceId, time, action, decide(action, cited, version), cited, version);
+        new SavedAction(
+            deviceId, time, action, decideReason(action, cited, version), cited, version);
     actions.add(saved);
     Stream.ofNullable(members.get(action.getMemberId()))
         .forEach(member -> member.actions.add(saved));
   }
 
-  private Reason decide(Action action, IssuedPackage cited, Version version) {
+  private Reason decideReason(Action action, IssuedPackage cited, Version version) {
     if (!action.getInvalidCause().isEmpty()) {
       return Reason.INVALID;
     }

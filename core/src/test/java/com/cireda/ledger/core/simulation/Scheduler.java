@@ -7,7 +7,7 @@ import java.util.concurrent.Semaphore;
 
 /**
  * Interleaves blocking tasks deterministically. Each task has a thread, only one thread runs at a
- * time, and the seed alone decides which task continues after a {@link #suspend}.
+ * time, and the seed alone decides which task continues after a {@link #suspendCurrentTask}.
  */
 final class Scheduler {
   private final Random random;
@@ -36,7 +36,7 @@ final class Scheduler {
   }
 
   /** Lets other tasks run. Outside a task it returns at once. */
-  void suspend() {
+  void suspendCurrentTask() {
     Semaphore permit = runningTask;
     if (permit != null) {
       suspendedTasks.add(permit);

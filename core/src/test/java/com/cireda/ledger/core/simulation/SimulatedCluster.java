@@ -40,7 +40,7 @@ final class SimulatedCluster {
   }
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */
-  Cluster connect(LongConsumer onAdmitted) {
+  Cluster connectGateway(LongConsumer onAdmitted) {
     return new Connection(pickNode(), onAdmitted);
   }
 
@@ -89,26 +89,27 @@ final class SimulatedCluster {
     } else if (choice < 40) {
       node.advanceCatalog(index);
     } else {
-      replica.advance(index);
+      replica.advanceTo(index);
     }
   }
 
   List<List<Row>> readReplicas(long index, List<? extends Read> reads) {
     return reads.stream()
-        .map(read -> pickNode().getReplica(read.partition()).read(index, read))
+        .map(read -> pickNode().getReplica(read.partition()).readRows(index, read))
         .toList();
   }
 
   private Cluster.Commit appendEntry(Proposal proposal, LongConsumer onAdmitted) {
-    Cluster.Commit commit = log.append(proposal, 1 + random.nextInt(2) * random.nextInt(1000));
+    Cluster.Commit commit =
+        log.appendProposal(proposal, 1 + random.nextInt(2) * random.nextInt(1000));
     if (commit.admitted()) {
       onAdmitted.accept(commit.position().systemTime());
       if (proposal.buildCatalogChange() != null
           && proposal.buildCatalogChange().getUnroutedFactsCount() > 0) {
-        coverage.record("facts routed by the catalog");
+        coverage.recordSituation("facts routed by the catalog");
       }
     } else {
-      coverage.record("void entry");
+      coverage.recordSituation("void entry");
     }
     return commit;
   }
@@ -132,14 +133,14 @@ final class SimulatedCluster {
     }
 
     @Override
-    public Commit submit(Proposal proposal) {
+    public Commit submitProposal(Proposal proposal) {
       beginCall();
       if (drawFault()) {
         delayedCommits.add(() -> appendEntry(proposal, onAdmitted));
         throw new LedgerException(Code.OUTCOME_UNKNOWN, "injected: the commit is delayed");
       }
       Commit commit = appendEntry(proposal, onAdmitted);
-      scheduler.suspend();
+      scheduler.suspendCurrentTask();
       if (drawFault()) {
         throw new LedgerException(Code.OUTCOME_UNKNOWN, "injected: the reply is lost");
       }
@@ -162,13 +163,13 @@ final class SimulatedCluster {
     }
 
     @Override
-    public List<List<Row>> read(long index, List<? extends Read> reads) {
+    public List<List<Row>> readRows(long index, List<? extends Read> reads) {
       beginCall();
       return readReplicas(index, reads);
     }
 
     private void beginCall() {
-      scheduler.suspend();
+      scheduler.suspendCurrentTask();
       if (drawFault()) {
         throw new LedgerException(Code.UNAVAILABLE, "injected: timeout");
       }

@@ -41,7 +41,7 @@ final class SimulatedDevice {
   }
 
   /** Several calls may be in flight at once, as when a timed-out request is still running. */
-  void sync() {
+  void performSync() {
     for (PackageView view : heldByMember.values()) {
       if (random.nextBoolean()) {
         queueAction(
@@ -57,10 +57,10 @@ final class SimulatedDevice {
     var request = new SyncService.Request(selectActions(), held, random.nextInt(5) > 0);
     String deviceId = principal.id();
     client
-        .write(
-            ledger -> ledger.getSync().sync(principal, request),
+        .executeWrite(
+            ledger -> ledger.getSync().syncDevice(principal, request),
             model -> model.validateSync(deviceId, request.actions()),
-            (model, time) -> model.sync(deviceId, request, time))
+            (model, time) -> model.applySync(deviceId, request, time))
         .ifPresent(reply -> acceptReply(request, reply));
   }
 
@@ -82,7 +82,7 @@ final class SimulatedDevice {
   private void acceptReply(SyncService.Request request, SyncReply reply) {
     acknowledgedCount = Math.max(acknowledgedCount, (int) reply.acknowledgedThrough());
     if (!reply.complete()) {
-      checks.coverage().record("incomplete sync");
+      checks.coverage().recordSituation("incomplete sync");
       assertThat(client.getModel().listDeviceActions(principal.id()))
           .hasSizeGreaterThanOrEqualTo(acknowledgedCount);
       return;

@@ -22,7 +22,7 @@ final class SimulatedLog {
     entries.add(new Entry(new Position(0, startTime), Map.of(), null));
   }
 
-  Cluster.Commit append(Proposal proposal, long elapsedMicros) {
+  Cluster.Commit appendProposal(Proposal proposal, long elapsedMicros) {
     boolean admitted = proposal.getConditions().stream().allMatch(this::isMet);
     long systemTime = getLastPosition().systemTime() + elapsedMicros;
     var position =

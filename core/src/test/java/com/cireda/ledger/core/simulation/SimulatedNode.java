@@ -18,7 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A catalog and one replica of each partition. Each applies the log only when told to. */
+/** A catalog and one replica of each partition. Each applies the log only when called. */
 final class SimulatedNode {
   static final int PARTITION_COUNT = 3;
   private static final Map<String, RuleBundle> BUNDLES = new ConcurrentHashMap<>();
@@ -55,10 +55,10 @@ final class SimulatedNode {
     while (catalog.getPosition().index() < index) {
       SimulatedLog.Entry entry = log.getEntry(catalog.getPosition().index() + 1);
       if (entry.catalogChange() != null) {
-        catalog.apply(entry.position().systemTime(), entry.catalogChange(), catalogStore);
+        catalog.applyChange(entry.position().systemTime(), entry.catalogChange(), catalogStore);
         catalogStore.commit();
       }
-      catalog.advance(entry.position());
+      catalog.advancePosition(entry.position());
     }
   }
 
@@ -70,7 +70,7 @@ final class SimulatedNode {
 
   /** Applies the whole log and returns every stored row. */
   List<String> dumpRows() {
-    replicas.forEach(replica -> replica.advance(log.getLastPosition().index()));
+    replicas.forEach(replica -> replica.advanceTo(log.getLastPosition().index()));
     return Stream.concat(Stream.of(catalogStore), replicas.stream().map(replica -> replica.store))
         .flatMap(store -> store.dumpRows().stream())
         .toList();
@@ -95,7 +95,7 @@ final class SimulatedNode {
       restart();
     }
 
-    void advance(long index) {
+    void advanceTo(long index) {
       for (; appliedIndex < index; appliedIndex++) {
         applyNextEntry();
         store.commit();
@@ -111,8 +111,8 @@ final class SimulatedNode {
       restart();
     }
 
-    List<Row> read(long index, Read read) {
-      advance(index);
+    List<Row> readRows(long index, Read read) {
+      advanceTo(index);
       return read.execute(store);
     }
 
@@ -130,7 +130,7 @@ final class SimulatedNode {
     /** Evaluates at {@code index}, at or before this replica's, as when apply runs concurrently. */
     Recomputation prepareRecomputation(String memberId, long index) {
       long appliedTime = log.getEntry(index).position().systemTime();
-      return partition.getEvaluationPreparer().prepare(catalog, appliedTime, memberId);
+      return partition.getEvaluationPreparer().prepareRecomputation(catalog, appliedTime, memberId);
     }
 
     long getAppliedIndex() {
@@ -144,7 +144,7 @@ final class SimulatedNode {
       if (slice != null) {
         var imported = cluster.readReplicas(appliedIndex, Partition.listImports(catalog, slice));
         long readCount = store.getReadCount();
-        partition.apply(
+        partition.applySlice(
             catalog,
             entry.position().systemTime(),
             ignoresMemos ? removeMemos(slice) : slice,
@@ -154,7 +154,8 @@ final class SimulatedNode {
             && slice.getRecomputationsList().stream().anyMatch(Recomputation::hasResult)) {
           cluster
               .getCoverage()
-              .record(store.getReadCount() == readCount ? "memo applied" : "memo rejected");
+              .recordSituation(
+                  store.getReadCount() == readCount ? "memo applied" : "memo rejected");
         }
       }
     }

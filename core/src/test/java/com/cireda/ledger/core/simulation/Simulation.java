@@ -49,7 +49,7 @@ final class Simulation {
     var packages = new ArrayList<PackageView>();
     for (int index = 0; index < DEVICE_COUNT; index++) {
       var principal = writers.registerDevice("d" + index, "c" + index % 2);
-      addRequest(7, new SimulatedDevice(principal, random, client, checks, packages)::sync);
+      addRequest(7, new SimulatedDevice(principal, random, client, checks, packages)::performSync);
     }
     addRequest(25, writers::ingestBatch);
     addRequest(6, writers::sendHeartbeats);
@@ -112,7 +112,7 @@ final class Simulation {
   private void checkRecomputedState() {
     for (int partition = 0; partition < SimulatedNode.PARTITION_COUNT; partition++) {
       SimulatedNode.Replica replica = cluster.pickNode().getReplica(partition);
-      replica.advance(cluster.getLastPosition().index());
+      replica.advanceTo(cluster.getLastPosition().index());
       submitRecompute(partition, replica);
     }
     long recomputedAt = cluster.getLastPosition().systemTime();
@@ -153,12 +153,13 @@ final class Simulation {
           .addRecomputations(replica.prepareRecomputation(memberId, index));
     }
     cluster
-        .connect(time ->
+        .connectGateway(time ->
             client.applyWrite(
                 time,
                 (model, _) ->
-                    memberIds.forEach(id -> model.members.get(id).evaluate(model.bundle, time))))
-        .submit(proposal);
+                    memberIds.forEach(
+                        id -> model.members.get(id).evaluateMember(model.bundle, time))))
+        .submitProposal(proposal);
   }
 
   /** Returns any past system time, or one slightly in the future. */

@@ -99,7 +99,7 @@ final class Writers {
         Stream.generate(() -> facts.generateFact(sourceId, getNow()))
             .limit(random.nextInt(1, 6))
             .toList();
-    ingest(
+    ingestRows(
         sourceId,
         rows,
         random.nextInt(3) == 0 ? OptionalLong.of(drawTime(-60, 4)) : OptionalLong.empty());
@@ -108,14 +108,14 @@ final class Writers {
   void sendHeartbeats() {
     for (String sourceId : List.copyOf(sources.keySet())) {
       if (random.nextInt(8) > 0) {
-        ingest(sourceId, List.of(), OptionalLong.of(getNow()));
+        ingestRows(sourceId, List.of(), OptionalLong.of(getNow()));
       }
     }
   }
 
   void advanceClock() {
     long micros = TimeUnit.HOURS.toMicros(random.nextInt(1, random.nextInt(5) == 0 ? 300 : 40));
-    client.write(ledger -> ledger.getSetup().advanceClock(ROOT, micros), (_, _) -> {});
+    client.executeWrite(ledger -> ledger.getSetup().advanceClock(ROOT, micros), (_, _) -> {});
     putVisits();
   }
 
@@ -131,7 +131,7 @@ final class Writers {
               .setCancelled(random.nextInt(10) == 0)
               .build());
     }
-    client.write(
+    client.executeWrite(
         ledger -> ledger.getSetup().putVisits(ROOT, visits),
         (model, _) -> visits.forEach(visit -> model.visits.put(visit.getVisitId(), visit)));
   }
@@ -156,7 +156,7 @@ final class Writers {
     }
     IdentityChange change = builder.build();
     client
-        .write(
+        .executeWrite(
             ledger -> ledger.getIdentity().commitChange(ROOT, change),
             model -> model.validateChange(change),
             (model, time) -> model.changeIdentity(change, time))
@@ -166,7 +166,7 @@ final class Writers {
 
   Principal registerDevice(String deviceId, String clinicianId) {
     return client
-        .write(
+        .executeWrite(
             ledger -> ledger.getAccess().putDevice(ROOT, deviceId, clinicianId),
             (model, _) -> model.cliniciansByDevice.put(deviceId, clinicianId))
         .principal();
@@ -177,8 +177,8 @@ final class Writers {
   }
 
   private void activateBundle(String source) {
-    client.write(
-        ledger -> ledger.getRules().activate(ROOT, source),
+    client.executeWrite(
+        ledger -> ledger.getRules().activateBundle(ROOT, source),
         (model, _) -> model.bundle = SimulatedNode.compileBundle(source));
   }
 
@@ -192,13 +192,13 @@ final class Writers {
             .setMaxLagMicros(TimeUnit.HOURS.toMicros(random.nextInt(24, 120)))
             .build();
     var registration =
-        client.write(
+        client.executeWrite(
             ledger -> ledger.getAccess().putSource(ROOT, source),
             (model, _) -> model.facts.putSource(source));
     sources.put(sourceId, registration.principal());
   }
 
-  private void ingest(String sourceId, List<Fact> rows, OptionalLong watermark) {
+  private void ingestRows(String sourceId, List<Fact> rows, OptionalLong watermark) {
     String quarantineId = "q" + random.nextInt(2);
     var batch =
         new IngestionService.Batch(
@@ -209,13 +209,13 @@ final class Writers {
                 ? List.of(QuarantineItem.newBuilder().setQuarantineId(quarantineId).build())
                 : List.of(),
             random.nextBoolean() ? List.of(quarantineId) : List.of());
-    client.write(
-        ledger -> ledger.getIngestion().ingest(sources.get(sourceId), sourceId, _ -> batch),
+    client.executeWrite(
+        ledger -> ledger.getIngestion().ingestBatch(sources.get(sourceId), sourceId, _ -> batch),
         _ ->
             watermark.orElse(0) > getNow() + TimeUnit.MINUTES.toMicros(5)
                 ? Set.of(Code.FUTURE_WATERMARK)
                 : Set.of(),
-        (model, time) -> model.facts.ingest(batch, time));
+        (model, time) -> model.facts.ingestBatch(batch, time));
   }
 
   private void enrollMember(String memberId, List<Identifier> identifiers) {
@@ -227,7 +227,7 @@ final class Writers {
                 Demographics.newBuilder()
                     .setBirthDate(pickItem(List.of("1960-03-04", "1951-01-20"))))
             .build();
-    client.write(
+    client.executeWrite(
         ledger -> ledger.getSetup().enrollMembers(ROOT, List.of(member)),
         model -> model.validateEnrolment(member),
         (model, time) -> model.enrollMember(member, time));

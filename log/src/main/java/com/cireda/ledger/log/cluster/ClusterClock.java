@@ -38,7 +38,7 @@ public final class ClusterClock {
    * Keeps a reading as an offset from the monotonic clock. Network delay can only make it lag,
    * which is the safe direction: system time never goes back.
    */
-  void record(String nodeId, long clockMicros, long receivedNanos) {
+  void recordSample(String nodeId, long clockMicros, long receivedNanos) {
     offsetsMicros.put(nodeId, clockMicros - TimeUnit.NANOSECONDS.toMicros(receivedNanos));
   }
 

@@ -50,22 +50,22 @@ public final class ClusterView {
   }
 
   /** Records this node's own status, and polls the others if that is due. One thread calls this. */
-  public void refresh(NodeStatus ownStatus) {
+  public void refreshReports(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    record(new StatusReport(self, ownStatus, nowNanos, nowNanos));
-    clock.updateMedian(knownVoters.get().getCurrentList());
+    recordReport(new StatusReport(self, ownStatus, nowNanos, nowNanos));
+    clock.updateMedian(knownVoters.getVoterSet().getCurrentList());
     StatusReport current = leader;
     boolean leaderSilent =
         current == null || nowNanos - current.receivedNanos() > 2 * POLL_INTERVAL_NANOS;
     if (leaderSilent || pollRequested || nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS) {
       pollRequested = false;
       lastPollNanos = nowNanos;
-      Set<Peer> targets = new HashSet<>(Protos.listMembers(knownVoters.get()));
+      Set<Peer> targets = new HashSet<>(Protos.listMembers(knownVoters.getVoterSet()));
       if (current == null) {
         targets.addAll(initialVoters); // Former voters know their successors.
       }
       targets.removeIf(peer -> peer.nodeId().equals(self.nodeId()));
-      targets.forEach(this::poll);
+      targets.forEach(this::pollPeer);
     }
   }
 
@@ -101,7 +101,7 @@ public final class ClusterView {
 
   /** Returns why the latest poll failed, for each voter where it did. */
   public List<String> listFailures() {
-    return Protos.listMembers(knownVoters.get()).stream()
+    return Protos.listMembers(knownVoters.getVoterSet()).stream()
         .flatMap(peer -> Stream.ofNullable(failures.get(peer.nodeId())))
         .toList();
   }
@@ -114,7 +114,7 @@ public final class ClusterView {
     committedIndex.accumulateAndGet(index, Math::max);
   }
 
-  private void poll(Peer peer) {
+  private void pollPeer(Peer peer) {
     if (!outstandingPolls.add(peer)) {
       return;
     }
@@ -122,13 +122,13 @@ public final class ClusterView {
     var _ =
         connections
             .getConnection(peer)
-            .call(RpcMethod.STATUS, NodeStatus::parseFrom, knownVoters.get().toByteArray())
+            .call(RpcMethod.STATUS, NodeStatus::parseFrom, knownVoters.getVoterSet().toByteArray())
             .whenComplete((status, failure) -> {
               if (failure == null) {
                 failures.remove(peer.nodeId());
-                record(new StatusReport(peer, status, requestedNanos, System.nanoTime()));
+                recordReport(new StatusReport(peer, status, requestedNanos, System.nanoTime()));
               } else {
-                failures.put(peer.nodeId(), Futures.describe(failure));
+                failures.put(peer.nodeId(), Futures.describeFailure(failure));
                 reports.remove(peer.nodeId());
                 updateLeader();
               }
@@ -136,10 +136,10 @@ public final class ClusterView {
             });
   }
 
-  private void record(StatusReport report) {
+  private void recordReport(StatusReport report) {
     NodeStatus status = report.status();
-    knownVoters.offer(status.getVoters());
-    clock.record(status.getNodeId(), status.getClockMicros(), report.receivedNanos());
+    knownVoters.offerVoterSet(status.getVoters());
+    clock.recordSample(status.getNodeId(), status.getClockMicros(), report.receivedNanos());
     raiseCommittedIndex(status.getAppliedIndex());
     reports.put(status.getNodeId(), report);
     updateLeader();

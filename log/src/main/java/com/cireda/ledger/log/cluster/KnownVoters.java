@@ -12,7 +12,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The newest set of voters that this node has heard of, remembered across restarts. */
+/** The newest set of voters that this node has received, persisted across restarts. */
 public final class KnownVoters {
   private static final Logger LOG = LoggerFactory.getLogger(KnownVoters.class);
 
@@ -25,7 +25,7 @@ public final class KnownVoters {
     voters = VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(initialVoters)).build();
     if (Files.exists(file)) {
       try {
-        offer(VoterSet.parseFrom(Files.readAllBytes(file)));
+        offerVoterSet(VoterSet.parseFrom(Files.readAllBytes(file)));
       } catch (InvalidProtocolBufferException e) {
         LOG.warn("{} is corrupt; starting from the initial voters", file);
       }
@@ -33,11 +33,11 @@ public final class KnownVoters {
     savedVoters = voters;
   }
 
-  public VoterSet get() {
+  public VoterSet getVoterSet() {
     return voters;
   }
 
-  public synchronized void offer(VoterSet candidate) {
+  public synchronized void offerVoterSet(VoterSet candidate) {
     if (candidate.getCurrentCount() > 0
         && candidate.getSeenAt().getTerm() > 0
         && Protos.POSITION_ORDER.compare(candidate.getSeenAt(), voters.getSeenAt()) > 0) {
@@ -46,7 +46,7 @@ public final class KnownVoters {
   }
 
   /** Writes the set if its members or term have changed. One thread calls this. */
-  public void save() throws IOException {
+  public void saveVoterSet() throws IOException {
     VoterSet latest = voters;
     if (latest.getSeenAt().getTerm() != savedVoters.getSeenAt().getTerm()
         || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {

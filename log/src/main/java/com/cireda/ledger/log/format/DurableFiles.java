@@ -14,13 +14,13 @@ public final class DurableFiles {
   public static void writeAtomically(Path file, byte[] content) throws IOException {
     Path temporary = file.resolveSibling("pending.tmp");
     Files.write(temporary, content);
-    sync(temporary);
+    syncPath(temporary);
     Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.toAbsolutePath().resolveSibling("."));
+    syncPath(file.toAbsolutePath().resolveSibling("."));
   }
 
   /** Syncs a file's content or a directory's entries. */
-  public static void sync(Path path) throws IOException {
+  public static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }

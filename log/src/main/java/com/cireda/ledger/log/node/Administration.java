@@ -48,9 +48,10 @@ final class Administration {
       for (StatusReport holder : Sources.listHolders(view, index + 1)) {
         try (RpcConnection connection = transport.connect(holder.peer(), EXPORT_TIMEOUT)) {
           return Protos.toState(
-              Futures.await(connection.call(RpcMethod.EXPORT, StateSnapshot::parseFrom, request)));
+              Futures.awaitResult(
+                  connection.call(RpcMethod.EXPORT, StateSnapshot::parseFrom, request)));
         } catch (IOException e) {
-          lastFailure = Futures.describe(e);
+          lastFailure = Futures.describeFailure(e);
         }
       }
     } while (sleepBeforeRetry(deadlineNanos));
@@ -71,7 +72,7 @@ final class Administration {
       StatusReport leader = view.getLeader();
       if (leader != null) {
         try (RpcConnection connection = transport.connect(leader.peer(), CATCH_UP_TIMEOUT)) {
-          if (Futures.await(
+          if (Futures.awaitResult(
                   connection.call(RpcMethod.SET_VOTERS, SetVotersReply::parseFrom, request))
               .getCommitted()) {
             return;

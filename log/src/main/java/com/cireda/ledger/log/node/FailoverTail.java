@@ -48,7 +48,7 @@ final class FailoverTail implements LogTail {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     List<CommittedEntry> entries;
     do {
-      entries = read(Math.clamp(deadlineNanos - System.nanoTime(), 0, WAIT_STEP_NANOS));
+      entries = readEntries(Math.clamp(deadlineNanos - System.nanoTime(), 0, WAIT_STEP_NANOS));
     } while (entries.isEmpty() && deadlineNanos - System.nanoTime() > 0);
     if (!entries.isEmpty()) {
       lastBatchIndex = nextIndex;
@@ -62,13 +62,13 @@ final class FailoverTail implements LogTail {
     remoteReader.close();
   }
 
-  private List<CommittedEntry> read(long timeoutNanos)
+  private List<CommittedEntry> readEntries(long timeoutNanos)
       throws InterruptedException, LogTruncatedException {
     RaftSession session = voter.getSession();
     if (session != null && isUsable(session.getCommittedLog())) {
       try {
         List<CommittedEntry> entries =
-            session.getCommittedLog().read(nextIndex, partitions, timeoutNanos);
+            session.getCommittedLog().readEntries(nextIndex, partitions, timeoutNanos);
         if (entries.isEmpty()) {
           localLag.recordMiss(nextIndex);
         } else {
@@ -79,7 +79,7 @@ final class FailoverTail implements LogTail {
         LOG.debug("Reading index {} from another voter", nextIndex, e);
       }
     }
-    return remoteReader.read(nextIndex, timeoutNanos);
+    return remoteReader.readEntries(nextIndex, timeoutNanos);
   }
 
   private boolean isUsable(CommittedLog log) {

@@ -87,7 +87,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Receipt> submit(LogEntry entry) {
-    return submitter.submit(entry);
+    return submitter.submitEntry(entry);
   }
 
   @Override
@@ -166,7 +166,7 @@ public final class RatisLog implements ReplicatedLog {
     try {
       handOverLeadership();
     } catch (IOException e) {
-      LOG.info("Stopping without handing leadership over: {}", e.getMessage());
+      LOG.info("Stopping without transferring leadership: {}", e.getMessage());
     }
     stop();
   }
@@ -187,17 +187,17 @@ public final class RatisLog implements ReplicatedLog {
   private void start() throws IOException {
     transport.listen(config.bindHost(), config.self().port(), new RequestDispatcher(voter, view));
     submitter.start();
-    schedule(voter::supervise, TIMER_INTERVAL_MILLIS);
-    schedule(voter::performHousekeeping, HOUSEKEEPING_INTERVAL_MILLIS);
-    schedule(
+    scheduleTask(voter::superviseSession, TIMER_INTERVAL_MILLIS);
+    scheduleTask(voter::performHousekeeping, HOUSEKEEPING_INTERVAL_MILLIS);
+    scheduleTask(
         () -> {
           ownStatus = voter.getStatus();
-          view.refresh(ownStatus);
+          view.refreshReports(ownStatus);
         },
         TIMER_INTERVAL_MILLIS);
   }
 
-  private void schedule(Runnable task, long intervalMillis) {
+  private void scheduleTask(Runnable task, long intervalMillis) {
     var _ =
         timers.scheduleWithFixedDelay(
             () -> {

@@ -47,10 +47,10 @@ final class RemoteReader implements AutoCloseable {
   }
 
   /** Returns nothing after the timeout; the request stays outstanding for the next call. */
-  List<CommittedEntry> read(long firstIndex, long timeoutNanos)
+  List<CommittedEntry> readEntries(long firstIndex, long timeoutNanos)
       throws InterruptedException, LogTruncatedException {
     Request current =
-        request != null && request.firstIndex() == firstIndex ? request : send(firstIndex);
+        request != null && request.firstIndex() == firstIndex ? request : sendRequest(firstIndex);
     request = current;
     if (current == null) {
       TimeUnit.NANOSECONDS.sleep(timeoutNanos);
@@ -87,7 +87,7 @@ final class RemoteReader implements AutoCloseable {
     sourceLag.reset();
   }
 
-  private @Nullable Request send(long firstIndex) throws LogTruncatedException {
+  private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
     if (connection == null) {
       source = chooseSource(firstIndex);
       if (source == null) {

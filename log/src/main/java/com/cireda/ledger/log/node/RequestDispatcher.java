@@ -41,18 +41,19 @@ final class RequestDispatcher implements RpcHandler {
       Voter voter, ByteBuffer entry, long afterIndex) {
     RaftSession session = voter.getSession();
     return session == null
-        ? CompletableFuture.completedFuture(Sequencer.refuse("the node is not a voter"))
-        : session.getSequencer().submit(entry, afterIndex);
+        ? CompletableFuture.completedFuture(Sequencer.createRefusal("the node is not a voter"))
+        : session.getSequencer().submitEntry(entry, afterIndex);
   }
 
   @Override
-  public CompletableFuture<byte[]> handle(RpcMethod method, byte[] body) throws IOException {
+  public CompletableFuture<byte[]> handleCall(RpcMethod method, byte[] body) throws IOException {
     return switch (method) {
       case APPEND_ENTRIES -> voter.acceptReplication().getInbox().appendEntries(body);
-      case SUBMIT -> submit(ByteBuffer.wrap(body));
+      case SUBMIT -> handleSubmit(ByteBuffer.wrap(body));
       case STATUS -> Futures.runBlocking(() -> exchangeStatus(VoterSet.parseFrom(body)));
-      case READ -> Futures.runBlocking(() -> read(ReadRequest.parseFrom(body)));
-      case EXPORT -> Futures.runBlocking(() -> export(ExportRequest.parseFrom(body).getIndex()));
+      case READ -> Futures.runBlocking(() -> handleRead(ReadRequest.parseFrom(body)));
+      case EXPORT ->
+          Futures.runBlocking(() -> handleExport(ExportRequest.parseFrom(body).getIndex()));
       case SET_VOTERS -> Futures.runBlocking(() -> setVoters(VoterSet.parseFrom(body)));
       case INSTALL_SNAPSHOT ->
           Futures.runBlocking(() -> voter.acceptReplication().getInbox().installSnapshot(body));
@@ -64,27 +65,27 @@ final class RequestDispatcher implements RpcHandler {
     };
   }
 
-  private CompletableFuture<byte[]> submit(ByteBuffer body) {
+  private CompletableFuture<byte[]> handleSubmit(ByteBuffer body) {
     long afterIndex = body.getLong();
     return submitLocally(voter, body.slice(), afterIndex).thenApply(SubmitReply::toByteArray);
   }
 
   private byte[] exchangeStatus(VoterSet callerVoters) {
-    view.getKnownVoters().offer(callerVoters);
+    view.getKnownVoters().offerVoterSet(callerVoters);
     return voter.getStatus().toByteArray();
   }
 
-  private byte[] read(ReadRequest request)
+  private byte[] handleRead(ReadRequest request)
       throws IOException, InterruptedException, LogTruncatedException {
     BitSet partitions = BitSet.valueOf(request.getPartitions().toByteArray());
     return Protos.encodeEntries(
         voter
             .requireSession()
             .getCommittedLog()
-            .read(request.getFirstIndex(), partitions, READ_WAIT_NANOS));
+            .readEntries(request.getFirstIndex(), partitions, READ_WAIT_NANOS));
   }
 
-  private byte[] export(long index)
+  private byte[] handleExport(long index)
       throws IOException, InterruptedException, LogTruncatedException {
     return Protos.toSnapshot(
             voter.requireSession().getCommittedLog().awaitState(index, EXPORT_WAIT_NANOS))

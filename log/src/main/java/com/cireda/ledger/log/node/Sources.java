@@ -12,7 +12,7 @@ final class Sources {
   /**
    * Returns the responsive voters that retain {@code index}.
    *
-   * @throws LogTruncatedException if there is none, although the leader is among those asked
+   * @throws LogTruncatedException if there is none, although the leader is among those queried
    */
   static List<StatusReport> listHolders(ClusterView view, long index) throws LogTruncatedException {
     List<StatusReport> copies =

@@ -79,19 +79,20 @@ final class Submitter {
             TimeUnit.MILLISECONDS);
   }
 
-  CompletableFuture<Receipt> submit(LogEntry entry) {
+  CompletableFuture<Receipt> submitEntry(LogEntry entry) {
     Submission submission =
         new Submission(
             EntryFormat.encode(entry, lastSubmissionId.incrementAndGet()),
             System.nanoTime() + config.submitTimeout().toNanos());
     if (pendingBytes.addAndGet(countBytes(submission)) > MAX_PENDING_BYTES) {
-      abandon(submission, "more than " + MAX_PENDING_BYTES + " bytes are waiting for the log");
+      abandonSubmission(
+          submission, "more than " + MAX_PENDING_BYTES + " bytes are waiting for the log");
       return submission.getResult();
     }
     try {
-      eventLoop.execute(() -> enqueue(submission));
+      eventLoop.execute(() -> enqueueSubmission(submission));
     } catch (RejectedExecutionException e) {
-      abandon(submission, "the log is closed");
+      abandonSubmission(submission, "the log is closed");
     }
     return submission.getResult();
   }
@@ -106,9 +107,9 @@ final class Submitter {
     }
   }
 
-  private void enqueue(Submission submission) {
+  private void enqueueSubmission(Submission submission) {
     if (closed) {
-      abandon(submission, "the log is closed");
+      abandonSubmission(submission, "the log is closed");
     } else {
       waiting.add(submission);
       activateWaiting();
@@ -120,22 +121,22 @@ final class Submitter {
     abandonWhile(
         submission -> submission.isExpired(nowNanos),
         "no commit within " + config.submitTimeout().toMillis() + " ms");
-    active.forEach(this::attempt);
+    active.forEach(this::attemptSubmission);
     activateWaiting();
   }
 
   /** Visits the oldest first. */
   private void abandonWhile(Predicate<Submission> condition, String reason) {
     for (Submission submission : active.stream().takeWhile(condition).toList()) {
-      deactivate(submission);
-      abandon(submission, reason);
+      deactivateSubmission(submission);
+      abandonSubmission(submission, reason);
     }
     while (!waiting.isEmpty() && condition.test(waiting.element())) {
-      abandon(waiting.remove(), reason);
+      abandonSubmission(waiting.remove(), reason);
     }
   }
 
-  private void abandon(Submission submission, String reason) {
+  private void abandonSubmission(Submission submission, String reason) {
     pendingBytes.addAndGet(-countBytes(submission));
     submission.abandon(reason);
   }
@@ -145,17 +146,17 @@ final class Submitter {
       Submission submission = waiting.remove();
       active.add(submission);
       activeBytes += countBytes(submission);
-      attempt(submission);
+      attemptSubmission(submission);
     }
   }
 
-  private boolean deactivate(Submission submission) {
+  private boolean deactivateSubmission(Submission submission) {
     boolean wasActive = active.remove(submission);
     activeBytes -= wasActive ? countBytes(submission) : 0;
     return wasActive;
   }
 
-  private void attempt(Submission submission) {
+  private void attemptSubmission(Submission submission) {
     StatusReport leader = view.getLeader();
     if (leader == null) {
       submission.setLastFailure("there is no leader");
@@ -165,7 +166,7 @@ final class Submitter {
         submission.beginAttempt(leader.status().getTerm(), view.getCommittedIndex());
     if (attempt != null) {
       var _ =
-          send(leader.peer(), submission.getEntry(), attempt.afterIndex())
+          sendEntry(leader.peer(), submission.getEntry(), attempt.afterIndex())
               .exceptionally(Submitter::toReply)
               .thenAcceptAsync(reply -> handleReply(submission, attempt, reply), eventLoop);
     }
@@ -175,7 +176,7 @@ final class Submitter {
     if (reply.getResult() != SubmitReply.Result.COMMITTED) {
       submission.failAttempt(attempt, reply);
       view.pollSoon();
-    } else if (deactivate(submission)) {
+    } else if (deactivateSubmission(submission)) {
       pendingBytes.addAndGet(-countBytes(submission));
       view.raiseCommittedIndex(reply.getIndex());
       submission
@@ -186,7 +187,7 @@ final class Submitter {
     }
   }
 
-  private CompletableFuture<SubmitReply> send(Peer leader, byte[] entry, long afterIndex) {
+  private CompletableFuture<SubmitReply> sendEntry(Peer leader, byte[] entry, long afterIndex) {
     if (!leader.nodeId().equals(config.self().nodeId())) {
       return connections
           .getConnection(leader)
@@ -210,7 +211,7 @@ final class Submitter {
             Futures.getRootCause(failure) instanceof NotSentException
                 ? SubmitReply.Result.REFUSED
                 : SubmitReply.Result.UNKNOWN)
-        .setReason(Futures.describe(failure))
+        .setReason(Futures.describeFailure(failure))
         .build();
   }
 }

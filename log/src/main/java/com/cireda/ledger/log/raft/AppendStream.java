@@ -67,7 +67,7 @@ final class AppendStream {
   /** The future completes if the follower needs the snapshot, and fails on any error. */
   CompletableFuture<Void> sendUntilSnapshotNeeded() {
     long intervalMillis = appender.getHeartbeatIntervalMillis();
-    eventLoop.execute(() -> runStep(() -> probe(log.getNextIndex())));
+    eventLoop.execute(() -> runStep(() -> sendProbe(log.getNextIndex())));
     ScheduledFuture<?> timer =
         eventLoop.scheduleWithFixedDelay(
             () -> runStep(this::sendHeartbeatIfIdle),
@@ -106,9 +106,9 @@ final class AppendStream {
     }
   }
 
-  private void probe(long index) throws IOException {
+  private void sendProbe(long index) throws IOException {
     nextIndex = index;
-    send(List.of(), 0);
+    sendEntries(List.of(), 0);
   }
 
   private void sendNews() throws IOException {
@@ -141,7 +141,7 @@ final class AppendStream {
       }
     } else if (Math.min(log.getLastCommittedIndex(), nextIndex - 1) > sentCommitIndex
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {
-      send(List.of(), 0);
+      sendEntries(List.of(), 0);
     }
   }
 
@@ -157,7 +157,7 @@ final class AppendStream {
     if (!probing
         && !sentSinceHeartbeatCheck
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {
-      send(List.of(), 0);
+      sendEntries(List.of(), 0);
     }
     sentSinceHeartbeatCheck = false;
   }
@@ -174,10 +174,10 @@ final class AppendStream {
       entries.add(entry);
       byteCount += entry.getSerializedSize();
     }
-    send(entries, byteCount);
+    sendEntries(entries, byteCount);
   }
 
-  private void send(List<LogEntryProto> entries, int byteCount) throws IOException {
+  private void sendEntries(List<LogEntryProto> entries, int byteCount) throws IOException {
     TermIndex previous = appender.getPrevious(nextIndex);
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(log.getLastCommittedIndex(), lastIndex);
@@ -255,7 +255,7 @@ final class AppendStream {
           throw new IOException(
               "the follower's log changed; it expects index " + reply.getNextIndex());
         }
-        probe(chooseProbeIndex(reply));
+        sendProbe(chooseProbeIndex(reply));
       }
       case NOT_LEADER, UNRECOGNIZED -> {
         appender.onFollowerTerm(reply.getTerm());

@@ -89,7 +89,7 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setAttemptedToInstallSnapshot();
     try {
       while (isRunning()) {
-        replicate(thread.next());
+        replicateLog(thread.next());
         if (getLeaderState().isFollowerBootstrapping(getFollower())) {
           // Makes Ratis check whether adding this voter has timed out.
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
@@ -119,7 +119,7 @@ final class FollowerAppender extends LogAppenderBase {
     return Comparator.naturalOrder();
   }
 
-  private void replicate(EventLoop eventLoop) throws InterruptedException {
+  private void replicateLog(EventLoop eventLoop) throws InterruptedException {
     Peer peer = RaftPeers.toPeer(getFollower().getPeer());
     try (RpcConnection connection = transport.connect(peer, REPLY_TIMEOUT, eventLoop)) {
       while (isRunning()) {
@@ -180,7 +180,7 @@ final class FollowerAppender extends LogAppenderBase {
     for (InstallSnapshotRequestProto request :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       InstallSnapshotReplyProto reply =
-          Futures.await(
+          Futures.awaitResult(
               connection.call(
                   RpcMethod.INSTALL_SNAPSHOT,
                   InstallSnapshotReplyProto::parseFrom,

@@ -64,7 +64,7 @@ public final class Leadership {
       // A leader that removes itself stops serving until the others' election timeout.
       Optional<String> successor = chooseSuccessor(nodeIds::contains);
       if (successor.isPresent()) {
-        Futures.await(transferTo(successor.get()));
+        Futures.awaitResult(transferTo(successor.get()));
         return false;
       }
     }
@@ -91,7 +91,7 @@ public final class Leadership {
     String successor =
         chooseSuccessor(nodeId -> true)
             .orElseThrow(() -> new IOException("no other voter is ready to lead"));
-    RaftClientReply reply = Futures.await(transferTo(successor));
+    RaftClientReply reply = Futures.awaitResult(transferTo(successor));
     if (!reply.isSuccess() && division.getInfo().isLeader()) {
       throw new IOException("handover to " + successor + " failed", reply.getException());
     }
@@ -107,7 +107,7 @@ public final class Leadership {
       chooseSuccessor(nodeId -> true)
           .ifPresent(successor -> {
             LOG.warn(
-                "The disk of {} is slower than its followers'; handing over to {}",
+                "The disk of {} is slower than its followers'; transferring leadership to {}",
                 division.getId(),
                 successor);
             var _ = transferTo(successor);

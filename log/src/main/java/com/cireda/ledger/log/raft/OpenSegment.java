@@ -27,7 +27,7 @@ public record OpenSegment(Path file, long validByteCount, boolean damaged) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
         if (segment != null && file.getFileName().toString().contains("inprogress")) {
-          return Optional.of(scan(segment));
+          return Optional.of(scanSegment(segment));
         }
       }
     }
@@ -44,7 +44,7 @@ public record OpenSegment(Path file, long validByteCount, boolean damaged) {
     }
   }
 
-  private static OpenSegment scan(LogSegmentPath segment) throws IOException {
+  private static OpenSegment scanSegment(LogSegmentPath segment) throws IOException {
     AtomicLong entryBytes = new AtomicLong();
     boolean damaged = false;
     try {

@@ -96,7 +96,7 @@ public final class RaftInbox {
       throw new IOException("term " + request.getLeaderTerm() + " has ended");
     }
     // Ratis discards queued writes when it installs a snapshot, and never completes their futures.
-    Futures.await(earlierAppends);
+    Futures.awaitResult(earlierAppends);
     return ((RaftServerProtocol) division).installSnapshot(request).toByteArray();
   }
 
@@ -122,7 +122,7 @@ public final class RaftInbox {
         .toByteArray();
   }
 
-  /** Ratis commits only what it has synced, and forgets the rest of a commit index it was sent. */
+  /** Ratis commits only what it has synced, and discards the rest of a commit index it was sent. */
   private void repeatCommitNotice() {
     AppendEntriesRequestProto notice = commitNotice;
     RaftLog log = division.getRaftLog();

@@ -75,7 +75,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           .setTerm(gate.getMinTerm())
           .build();
     }
-    return Futures.await(
+    return Futures.awaitResult(
         getConnection(request.getServerRequest())
             .call(RpcMethod.REQUEST_VOTE, RequestVoteReplyProto::parseFrom, request.toByteArray()));
   }
@@ -83,7 +83,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    return Futures.await(
+    return Futures.awaitResult(
         getConnection(request.getServerRequest())
             .call(
                 RpcMethod.START_ELECTION,

@@ -148,7 +148,7 @@ public final class RaftSession implements AutoCloseable {
   public @Nullable String findFailure() {
     Throwable cause = failure.get();
     if (cause != null) {
-      return Futures.describe(cause);
+      return Futures.describeFailure(cause);
     }
     return division.getInfo().isAlive() && division.getRaftLog().isOpened()
         ? null
@@ -172,7 +172,7 @@ public final class RaftSession implements AutoCloseable {
   }
 
   /** Returns the parts of the node's status that Ratis knows, with the voters in its log. */
-  public NodeStatus.Builder describe() {
+  public NodeStatus.Builder getNodeStatus() {
     LogPosition lastEntry = getLastEntry();
     RaftConfiguration voters = division.getRaftConf();
     return NodeStatus.newBuilder()

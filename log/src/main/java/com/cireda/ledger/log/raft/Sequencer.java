@@ -49,7 +49,7 @@ public final class Sequencer {
     this.accepting = accepting;
   }
 
-  public static SubmitReply refuse(String reason) {
+  public static SubmitReply createRefusal(String reason) {
     return createFailure(SubmitReply.Result.REFUSED, reason);
   }
 
@@ -59,12 +59,13 @@ public final class Sequencer {
    * @param entry an encoded entry, which this method modifies and keeps
    * @param afterIndex an index that was committed before the first attempt was sent
    */
-  public CompletableFuture<SubmitReply> submit(ByteBuffer entry, long afterIndex) {
+  public CompletableFuture<SubmitReply> submitEntry(ByteBuffer entry, long afterIndex) {
     EntryFormat.checkVersion(entry);
     // Read first: if the term changes from here on, the append is refused.
     long term = division.getInfo().getCurrentTerm();
     if (!accepting.getAsBoolean()) {
-      return CompletableFuture.completedFuture(refuse(division.getId() + " is not the leader"));
+      return CompletableFuture.completedFuture(
+          createRefusal(division.getId() + " is not the leader"));
     }
     long submissionId = EntryFormat.getSubmissionId(entry);
     CompletableFuture<SubmitReply> result = new CompletableFuture<>();
@@ -73,16 +74,16 @@ public final class Sequencer {
       return earlier;
     }
     CompletableFuture<SubmitReply> reply =
-        switch (recentSubmissions.search(submissionId, afterIndex)) {
+        switch (recentSubmissions.findSubmission(submissionId, afterIndex)) {
           case RecentSubmissions.Search.Found(Receipt receipt) ->
               CompletableFuture.completedFuture(toReply(receipt));
           case RecentSubmissions.Search.TooOld() ->
               CompletableFuture.completedFuture(
                   createFailure(
                       SubmitReply.Result.TOO_OLD,
-                      "the leader no longer remembers the entries after " + afterIndex));
+                      "the leader no longer retains the entries after " + afterIndex));
           case RecentSubmissions.Search.Absent() ->
-              append(entry, term).thenApply(raftReply -> toReply(submissionId, raftReply));
+              appendEntry(entry, term).thenApply(raftReply -> toReply(submissionId, raftReply));
         };
     var _ =
         reply.whenComplete((value, failure) -> {
@@ -90,7 +91,7 @@ public final class Sequencer {
           result.complete(
               failure == null
                   ? value
-                  : createFailure(SubmitReply.Result.UNKNOWN, Futures.describe(failure)));
+                  : createFailure(SubmitReply.Result.UNKNOWN, Futures.describeFailure(failure)));
         });
     return result;
   }
@@ -99,13 +100,13 @@ public final class Sequencer {
   void tickIfIdle(long intervalNanos) {
     if (System.nanoTime() - lastAppendNanos >= intervalNanos && accepting.getAsBoolean()) {
       var _ =
-          append(
+          appendEntry(
               ByteBuffer.wrap(EntryFormat.encode(LogEntry.EMPTY, RecentSubmissions.NO_ID)),
               division.getInfo().getCurrentTerm());
     }
   }
 
-  private CompletableFuture<RaftClientReply> append(ByteBuffer entry, long term) {
+  private CompletableFuture<RaftClientReply> appendEntry(ByteBuffer entry, long term) {
     lastAppendNanos = System.nanoTime();
     EntryFormat.setClockMicros(entry, clock.readMicros());
     RaftClientRequest request =
@@ -126,12 +127,12 @@ public final class Sequencer {
 
   private SubmitReply toReply(long submissionId, RaftClientReply reply) {
     if (reply.isSuccess()
-        && recentSubmissions.search(submissionId, reply.getLogIndex() - 1)
+        && recentSubmissions.findSubmission(submissionId, reply.getLogIndex() - 1)
             instanceof RecentSubmissions.Search.Found(Receipt receipt)) {
       return toReply(receipt);
     }
     return createFailure(
-        SubmitReply.Result.UNKNOWN, division.getId() + " lost or is handing over leadership");
+        SubmitReply.Result.UNKNOWN, division.getId() + " lost or is transferring leadership");
   }
 
   private static SubmitReply toReply(Receipt receipt) {

@@ -12,7 +12,7 @@ public final class VoteGate {
   private volatile boolean recovered;
 
   /** Every set of terms is sufficient by itself, so the least demanding parts are kept. */
-  public void offer(RecoveryTerms offered) {
+  public void offerTerms(RecoveryTerms offered) {
     RecoveryTerms current = terms;
     terms =
         current == null

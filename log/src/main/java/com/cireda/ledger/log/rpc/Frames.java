@@ -23,7 +23,7 @@ final class Frames {
     return new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
   }
 
-  static ByteBuf encode(Channel channel, int code, int callId, FrameBody body) {
+  static ByteBuf encodeFrame(Channel channel, int code, int callId, FrameBody body) {
     int frameBytes = HEADER_BYTES + body.byteCount();
     ByteBuf frame = channel.alloc().directBuffer(frameBytes);
     frame.writeInt(frameBytes - Integer.BYTES).writeByte(code).writeInt(callId);

@@ -17,11 +17,11 @@ public final class Futures {
   private Futures() {}
 
   /** Blocks for the result, and reports every failure as an {@link IOException}. */
-  public static <T> T await(CompletableFuture<T> future) throws IOException {
+  public static <T> T awaitResult(CompletableFuture<T> future) throws IOException {
     try {
       return future.get();
     } catch (ExecutionException e) {
-      throw new IOException(describe(e), e.getCause());
+      throw new IOException(describeFailure(e), e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for a reply");
@@ -48,7 +48,7 @@ public final class Futures {
     return failure.getCause() == null ? failure : getRootCause(failure.getCause());
   }
 
-  public static String describe(Throwable failure) {
+  public static String describeFailure(Throwable failure) {
     Throwable cause = getRootCause(failure);
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
   }

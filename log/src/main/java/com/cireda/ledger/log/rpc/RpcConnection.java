@@ -66,7 +66,7 @@ public final class RpcConnection implements AutoCloseable {
 
   public <T> CompletableFuture<T> call(RpcMethod method, Decoder<T> decoder, FrameBody body) {
     Call call = new Call(method, body, new CompletableFuture<>());
-    if (!runInEventLoop(() -> send(call))) {
+    if (!runInEventLoop(() -> sendCall(call))) {
       call.reply().completeExceptionally(new NotSentException("the log is closed"));
     }
     return call.reply()
@@ -85,10 +85,10 @@ public final class RpcConnection implements AutoCloseable {
 
   @Override
   public void close() {
-    runInEventLoop(() -> fail("connection closed"));
+    runInEventLoop(() -> failConnection("connection closed"));
   }
 
-  void attach(Channel newChannel, SslHandler tls) {
+  void attachChannel(Channel newChannel, SslHandler tls) {
     channel = newChannel;
     newChannel
         .pipeline()
@@ -107,7 +107,7 @@ public final class RpcConnection implements AutoCloseable {
     }
   }
 
-  void fail(String reason) {
+  void failConnection(String reason) {
     if (!closeReason.complete(peer.nodeId() + ": " + reason)) {
       return;
     }
@@ -133,7 +133,7 @@ public final class RpcConnection implements AutoCloseable {
     }
   }
 
-  private void send(Call call) {
+  private void sendCall(Call call) {
     if (isClosed()) {
       call.reply().completeExceptionally(new NotSentException(closeReason.join()));
     } else if (!established) {
@@ -143,24 +143,24 @@ public final class RpcConnection implements AutoCloseable {
         lastProgressNanos = System.nanoTime();
       }
       sentCalls.put(++lastCallId, call.reply());
-      write(call.method(), call.body());
+      writeFrame(call.method(), call.body());
     }
   }
 
   private void sendQueuedCalls() {
     for (Call call = unsentCalls.poll(); call != null; call = unsentCalls.poll()) {
-      send(call);
+      sendCall(call);
     }
   }
 
-  private void write(RpcMethod method, FrameBody body) {
+  private void writeFrame(RpcMethod method, FrameBody body) {
     Channel target = Objects.requireNonNull(channel);
-    var _ = target.writeAndFlush(Frames.encode(target, method.code, lastCallId, body));
+    var _ = target.writeAndFlush(Frames.encodeFrame(target, method.code, lastCallId, body));
   }
 
   private void checkTimeout() {
     if (!sentCalls.isEmpty() && System.nanoTime() - lastProgressNanos > timeoutNanos) {
-      fail("no reply for " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms");
+      failConnection("no reply for " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms");
     }
   }
 
@@ -181,10 +181,10 @@ public final class RpcConnection implements AutoCloseable {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
           established = true;
-          write(RpcMethod.HELLO, FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
+          writeFrame(RpcMethod.HELLO, FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
           sendQueuedCalls();
         } else {
-          fail("TLS handshake failed: " + Futures.describe(handshake.cause()));
+          failConnection("TLS handshake failed: " + Futures.describeFailure(handshake.cause()));
         }
       }
     }
@@ -194,7 +194,7 @@ public final class RpcConnection implements AutoCloseable {
       int code = frame.readByte();
       CompletableFuture<byte[]> reply = sentCalls.remove(frame.readInt());
       if (reply == null) {
-        fail("reply to an unknown call");
+        failConnection("reply to an unknown call");
       } else if (code == Frames.SUCCESS) {
         reply.complete(ByteBufUtil.getBytes(frame));
       } else {
@@ -205,12 +205,12 @@ public final class RpcConnection implements AutoCloseable {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      fail("connection lost");
+      failConnection("connection lost");
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fail(Futures.describe(cause));
+      failConnection(Futures.describeFailure(cause));
     }
   }
 }

@@ -5,5 +5,5 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves requests on an I/O thread, in each connection's order. It owns {@code body}. */
 public interface RpcHandler {
-  CompletableFuture<byte[]> handle(RpcMethod method, byte[] body) throws IOException;
+  CompletableFuture<byte[]> handleCall(RpcMethod method, byte[] body) throws IOException;
 }

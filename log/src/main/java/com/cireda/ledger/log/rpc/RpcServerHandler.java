@@ -35,19 +35,20 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     }
     Channel channel = context.channel();
     var _ =
-        dispatch(method, body)
+        dispatchCall(method, body)
             .whenComplete((reply, failure) -> {
               if (channel.isActive()) {
                 var _ =
                     channel.writeAndFlush(
-                        Frames.encode(
+                        Frames.encodeFrame(
                             channel,
                             failure == null ? Frames.SUCCESS : Frames.FAILURE,
                             callId,
                             FrameBody.of(
                                 failure == null
                                     ? reply
-                                    : Futures.describe(failure).getBytes(StandardCharsets.UTF_8))));
+                                    : Futures.describeFailure(failure)
+                                        .getBytes(StandardCharsets.UTF_8))));
               }
             });
   }
@@ -58,12 +59,12 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = context.close();
   }
 
-  private CompletableFuture<byte[]> dispatch(RpcMethod method, byte[] body) {
+  private CompletableFuture<byte[]> dispatchCall(RpcMethod method, byte[] body) {
     try {
       if (!hello.equals(expectedHello)) {
         throw new IOException("caller expected " + hello + " but reached " + expectedHello);
       }
-      return handler.handle(method, body);
+      return handler.handleCall(method, body);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -86,7 +86,7 @@ public final class RpcTransport implements AutoCloseable {
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
-          "cannot listen on " + host + ":" + port + ": " + Futures.describe(bound.cause()),
+          "cannot listen on " + host + ":" + port + ": " + Futures.describeFailure(bound.cause()),
           bound.cause());
     }
   }
@@ -112,13 +112,13 @@ public final class RpcTransport implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    connection.attach(channel, createClientTlsHandler(channel, peer));
+                    connection.attachChannel(channel, createClientTlsHandler(channel, peer));
                   }
                 })
             .connect(peer.host(), peer.port())
             .addListener(connected -> {
               if (!connected.isSuccess()) {
-                connection.fail(Futures.describe(connected.cause()));
+                connection.failConnection(Futures.describeFailure(connected.cause()));
               }
             });
     return connection;

@@ -37,7 +37,7 @@ public final class CommittedLog {
   }
 
   /** Returns a bounded batch from {@code firstIndex} on, or nothing after the timeout. */
-  public List<CommittedEntry> read(long firstIndex, BitSet partitions, long timeoutNanos)
+  public List<CommittedEntry> readEntries(long firstIndex, BitSet partitions, long timeoutNanos)
       throws IOException, InterruptedException, LogTruncatedException {
     List<Outcome> outcomes = history.awaitOutcomes(firstIndex, MAX_BATCH_ENTRIES, timeoutNanos);
     List<CommittedEntry> entries = new ArrayList<>(outcomes.size());

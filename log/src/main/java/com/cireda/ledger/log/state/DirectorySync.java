@@ -30,7 +30,7 @@ final class DirectorySync {
       synced = false;
     }
     if (!synced) {
-      DurableFiles.sync(directory);
+      DurableFiles.syncPath(directory);
       synced = nowNanos - seenNanos > TIMESTAMP_RESOLUTION_NANOS;
     }
   }

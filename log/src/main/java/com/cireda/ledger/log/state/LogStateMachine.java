@@ -43,7 +43,7 @@ public final class LogStateMachine extends BaseStateMachine {
 
   /**
    * @param initialState the first snapshot, when this voter creates the cluster
-   * @param failureListener told when the log can no longer be written or read
+   * @param failureListener notified when the log can no longer be written or read
    */
   public LogStateMachine(@Nullable LogState initialState, Consumer<Throwable> failureListener) {
     this.initialState = initialState;
@@ -72,8 +72,8 @@ public final class LogStateMachine extends BaseStateMachine {
         return; // A snapshot from the leader is replacing this one.
       }
       LogState state = history.computeState(index);
-      snapshots.save(entry.getTerm(), state);
-      history.rebase(state);
+      snapshots.saveSnapshot(entry.getTerm(), state);
+      history.rebaseOnState(state);
     }
     var _ = raftLog.purge(index);
   }
@@ -86,7 +86,7 @@ public final class LogStateMachine extends BaseStateMachine {
     snapshots.init(storage);
     segmentDirectory = new DirectorySync(storage.getStorageDir().getCurrentDir().toPath());
     if (initialState != null) {
-      snapshots.save(0, initialState);
+      snapshots.saveSnapshot(0, initialState);
     }
     reinitialize();
   }
@@ -100,10 +100,10 @@ public final class LogStateMachine extends BaseStateMachine {
   public synchronized void reinitialize() throws IOException {
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot != null) {
-      LogState state = snapshots.load(snapshot);
+      LogState state = snapshots.loadSnapshot(snapshot);
       machine = new RegisterMachine(state);
       recentSubmissions.reset(state.index());
-      history.rebase(state);
+      history.rebaseOnState(state);
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     lifeCycleState = LifeCycle.State.RUNNING;
@@ -137,8 +137,10 @@ public final class LogStateMachine extends BaseStateMachine {
     EntryFormat.checkVersion(entry);
     try {
       Outcome outcome =
-          machine.decide(EntryFormat.decodeAdmission(entry), EntryFormat.getClockMicros(entry));
-      apply(logEntry.getTerm(), logEntry.getIndex(), EntryFormat.getSubmissionId(entry), outcome);
+          machine.decideOutcome(
+              EntryFormat.decodeAdmission(entry), EntryFormat.getClockMicros(entry));
+      applyOutcome(
+          logEntry.getTerm(), logEntry.getIndex(), EntryFormat.getSubmissionId(entry), outcome);
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("entry " + logEntry.getIndex() + " is malformed", e);
     }
@@ -148,7 +150,11 @@ public final class LogStateMachine extends BaseStateMachine {
   /** Raft's own entries count as empty ones, which keeps indexes dense. */
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
-    apply(term, index, RecentSubmissions.NO_ID, machine.decide(Admission.getDefaultInstance(), 0));
+    applyOutcome(
+        term,
+        index,
+        RecentSubmissions.NO_ID,
+        machine.decideOutcome(Admission.getDefaultInstance(), 0));
   }
 
   /** Ratis calls this before each sync of the open segment. */
@@ -167,13 +173,13 @@ public final class LogStateMachine extends BaseStateMachine {
     failureListener.accept(cause);
   }
 
-  private void apply(long term, long index, long submissionId, Outcome outcome) {
+  private void applyOutcome(long term, long index, long submissionId, Outcome outcome) {
     if (index != machine.getIndex() + 1) {
       throw new IllegalStateException("entry " + index + " does not follow " + machine.getIndex());
     }
-    machine.apply(outcome);
-    recentSubmissions.append(submissionId, outcome);
-    history.append(outcome);
+    machine.applyOutcome(outcome);
+    recentSubmissions.appendOutcome(submissionId, outcome);
+    history.appendOutcome(outcome);
     updateLastAppliedTermIndex(term, index);
   }
 }

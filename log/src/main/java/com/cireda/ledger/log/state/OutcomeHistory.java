@@ -27,7 +27,7 @@ final class OutcomeHistory {
     return lastIndex;
   }
 
-  void append(Outcome outcome) {
+  void appendOutcome(Outcome outcome) {
     lock.lock();
     try {
       outcomes.add(outcome);
@@ -39,7 +39,7 @@ final class OutcomeHistory {
   }
 
   /** Drops the outcomes that {@code state} covers, which may be more than there are. */
-  void rebase(LogState state) {
+  void rebaseOnState(LogState state) {
     lock.lock();
     try {
       outcomes.subList(0, (int) Math.min(state.index() - base.index(), outcomes.size())).clear();
@@ -90,7 +90,7 @@ final class OutcomeHistory {
       lock.unlock();
     }
     RegisterMachine machine = new RegisterMachine(start);
-    replayed.forEach(machine::apply);
+    replayed.forEach(machine::applyOutcome);
     return machine.toState();
   }
 }

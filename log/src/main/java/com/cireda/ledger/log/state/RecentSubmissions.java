@@ -4,7 +4,7 @@ import com.cireda.ledger.log.Receipt;
 
 /** The submission ids and receipts of the latest entries, which truncation does not affect. */
 public final class RecentSubmissions {
-  /** The id of entries that nobody retries. */
+  /** The id of entries that are never retried. */
   public static final long NO_ID = 0;
 
   /** Covers the submit timeout at 50,000 entries a second. */
@@ -22,12 +22,12 @@ public final class RecentSubmissions {
 
     record Absent() implements Search {}
 
-    /** Part of the range is no longer remembered. */
+    /** Part of the range is no longer retained. */
     record TooOld() implements Search {}
   }
 
   /** Searches the applied entries after {@code afterIndex}. */
-  public synchronized Search search(long submissionId, long afterIndex) {
+  public synchronized Search findSubmission(long submissionId, long afterIndex) {
     long forgottenIndex = Math.max(startIndex, lastIndex - CAPACITY);
     for (long index = Math.max(afterIndex, forgottenIndex) + 1; index <= lastIndex; index++) {
       int slot = toSlot(index);
@@ -43,7 +43,7 @@ public final class RecentSubmissions {
     lastIndex = snapshotIndex;
   }
 
-  synchronized void append(long submissionId, Outcome outcome) {
+  synchronized void appendOutcome(long submissionId, Outcome outcome) {
     int slot = toSlot(++lastIndex);
     submissionIds[slot] = submissionId;
     systemTimesMicros[slot] = outcome.systemTimeMicros();

@@ -24,7 +24,7 @@ final class RegisterMachine {
   }
 
   /** Returns the outcome of the next entry, without changing the state. */
-  Outcome decide(Admission admission, long clockMicros) {
+  Outcome decideOutcome(Admission admission, long clockMicros) {
     boolean admitted = isAdmitted(admission);
     long offsetMicros = clockOffsetMicros + (admitted ? admission.getClockAdvanceMicros() : 0);
     // An entry of Raft's own has no clock reading, so the offset must not apply to it.
@@ -34,7 +34,7 @@ final class RegisterMachine {
         timeMicros, offsetMicros, admitted, admitted ? listWrites(admission) : List.of());
   }
 
-  void apply(Outcome outcome) {
+  void applyOutcome(Outcome outcome) {
     index++;
     systemTimeMicros = outcome.systemTimeMicros();
     clockOffsetMicros = outcome.clockOffsetMicros();

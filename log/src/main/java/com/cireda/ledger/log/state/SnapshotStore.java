@@ -26,26 +26,26 @@ final class SnapshotStore extends SimpleStateMachineStorage {
         }
       };
 
-  void save(long term, LogState state) throws IOException {
+  void saveSnapshot(long term, LogState state) throws IOException {
     File file = getSnapshotFile(term, state.index());
     DurableFiles.writeAtomically(file.toPath(), Protos.toSnapshot(state).toByteArray());
     MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    DurableFiles.sync(file.getParentFile().toPath());
+    DurableFiles.syncPath(file.getParentFile().toPath());
     updateLatestSnapshot(
         new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), term, state.index()));
     cleanupOldSnapshots(RETENTION);
   }
 
-  LogState load(SingleFileSnapshotInfo snapshot) throws IOException {
+  LogState loadSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
     Path file = snapshot.getFile().getPath();
     MD5Hash digest = snapshot.getFile().getFileDigest();
     if (digest != null && !digest.equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
       throw new IOException("checksum mismatch in " + file);
     }
     // Ratis does not sync a snapshot that it installs.
-    DurableFiles.sync(file);
-    DurableFiles.sync(file.resolveSibling("."));
-    DurableFiles.sync(file.resolveSibling(".."));
+    DurableFiles.syncPath(file);
+    DurableFiles.syncPath(file.resolveSibling("."));
+    DurableFiles.syncPath(file.resolveSibling(".."));
     LogState state = Protos.toState(StateSnapshot.parseFrom(Files.readAllBytes(file)));
     if (state.index() != snapshot.getIndex()) {
       throw new IOException(file + " holds index " + state.index());

@@ -69,11 +69,11 @@ public final class LogDirectory implements AutoCloseable {
     return countBytes(getRaftDirectory().toFile());
   }
 
-  /** Keeps an unreadable log for salvage, in place of any earlier one. */
+  /** Keeps an unreadable log for manual recovery, replacing any earlier one. */
   void moveRaftDirectoryAside() throws IOException {
     FileUtils.deleteFully(getDamagedDirectory());
     Files.move(getRaftDirectory(), getDamagedDirectory());
-    DurableFiles.sync(root);
+    DurableFiles.syncPath(root);
   }
 
   /** Renames first, so that a crash cannot leave part of a log. */

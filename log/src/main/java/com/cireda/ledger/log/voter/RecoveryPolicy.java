@@ -33,7 +33,8 @@ final class RecoveryPolicy {
    * @param others the replies to requests sent after this voter's restart
    * @param earlierVotesExpired whether no candidate can still count a vote from before the restart
    */
-  static Decision decide(NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
+  static Decision decideRecovery(
+      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
     VoterSet voters = own.getVoters();
     Map<String, NodeStatus> replies = new HashMap<>();
     Stream.concat(others.stream(), Stream.of(own))
@@ -72,7 +73,7 @@ final class RecoveryPolicy {
     return new Decision.Wait(
         "a reply from "
             + (silentIds.isEmpty() ? "a leader" : "log voters " + silentIds)
-            + ", because this node has restarted and cannot tell whether its log is complete"
+            + ", because this node has restarted and cannot determine whether its log is complete"
             + (own.getLastEntry().getIndex() >= 0 ? VOUCH_HINT : ""));
   }
 
@@ -95,7 +96,8 @@ final class RecoveryPolicy {
     VoterSet voters = own.getVoters();
     boolean quorumLost =
         listVoterLists(voters)
-            .anyMatch(list -> count(list, statuses, RecoveryPolicy::isEmpty) > list.size() / 2);
+            .anyMatch(
+                list -> countVoters(list, statuses, RecoveryPolicy::isEmpty) > list.size() / 2);
     if (quorumLost && !hasLeader && statuses.stream().noneMatch(NodeStatus::getVouched)) {
       return new Decision.Wait(
           "the disks of log voters "
@@ -117,7 +119,7 @@ final class RecoveryPolicy {
   private static boolean hasQuorum(
       VoterSet voters, List<NodeStatus> statuses, Predicate<NodeStatus> counted) {
     return listVoterLists(voters)
-        .allMatch(list -> count(list, statuses, counted) > list.size() / 2);
+        .allMatch(list -> countVoters(list, statuses, counted) > list.size() / 2);
   }
 
   private static Stream<List<PeerAddress>> listVoterLists(VoterSet voters) {
@@ -125,7 +127,7 @@ final class RecoveryPolicy {
         .filter(list -> !list.isEmpty());
   }
 
-  private static long count(
+  private static long countVoters(
       List<PeerAddress> list, List<NodeStatus> statuses, Predicate<NodeStatus> counted) {
     return statuses.stream()
         .filter(counted)

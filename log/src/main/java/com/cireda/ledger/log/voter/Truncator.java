@@ -15,7 +15,7 @@ final class Truncator {
   private final AtomicLong requestedIndex = new AtomicLong();
   private long nextRunNanos = System.nanoTime();
 
-  void request(long index) {
+  void requestTruncation(long index) {
     requestedIndex.accumulateAndGet(index, Math::max);
   }
 

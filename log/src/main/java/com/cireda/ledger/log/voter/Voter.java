@@ -45,7 +45,7 @@ public final class Voter implements AutoCloseable {
   private final Truncator truncator = new Truncator();
   private volatile VoteGate gate = new VoteGate();
   private volatile @Nullable RaftSession session;
-  private volatile @Nullable String obstacle;
+  private volatile @Nullable String waitReason;
   private volatile boolean vouched;
   private volatile long retainedBytes;
   private volatile long invitedNanos = System.nanoTime() - INVITATION_NANOS;
@@ -65,7 +65,7 @@ public final class Voter implements AutoCloseable {
     return session;
   }
 
-  /** Returns the session for a leader's request, which also tells a non-voter to start one. */
+  /** Returns the session for a leader's request, which also makes a non-voter start one. */
   public RaftSession acceptReplication() throws IOException {
     invitedNanos = System.nanoTime();
     return requireSession();
@@ -89,17 +89,17 @@ public final class Voter implements AutoCloseable {
       RecoveryTerms terms = currentGate.getTerms();
       status =
           current
-              .describe()
+              .getNodeStatus()
               .setAvailable(true)
               .setRecovered(currentGate.isRecovered())
               .setVouched(vouched);
       status.setTerm(Math.max(status.getTerm(), terms == null ? 0 : terms.minTerm()));
-      view.getKnownVoters().offer(status.getVoters());
+      view.getKnownVoters().offerVoterSet(status.getVoters());
     }
     return status
         .setNodeId(config.self().nodeId())
         .setClockMicros(view.getClock().readLocalMicros())
-        .setVoters(view.getKnownVoters().get())
+        .setVoters(view.getKnownVoters().getVoterSet())
         .setDamaged(!status.getRecovered() && directory.hasDamagedCopy())
         .setInitialStateHash(initialStateHash)
         .build();
@@ -107,7 +107,7 @@ public final class Voter implements AutoCloseable {
 
   /** Returns what keeps this node from being a healthy voter, if it is meant to be one. */
   public @Nullable String getObstacle() {
-    return obstacle;
+    return waitReason;
   }
 
   public long getRetainedBytes() {
@@ -115,7 +115,7 @@ public final class Voter implements AutoCloseable {
   }
 
   public void truncateThrough(long index) {
-    truncator.request(index);
+    truncator.requestTruncation(index);
   }
 
   public void vouchForDisk() {
@@ -129,7 +129,7 @@ public final class Voter implements AutoCloseable {
   }
 
   /** One thread calls this periodically. */
-  public void supervise() {
+  public void superviseSession() {
     try {
       RaftSession current = session;
       String failure = current == null ? null : current.findFailure();
@@ -146,14 +146,14 @@ public final class Voter implements AutoCloseable {
         startSessionIfNeeded();
       }
     } catch (IOException | RuntimeException e) {
-      String reason = "the log's storage to work again: " + Futures.describe(e);
+      String reason = "the log's storage to work again: " + Futures.describeFailure(e);
       // Ratis also stops a server that has been removed from the voters.
-      if (!reason.equals(obstacle)
-          && Protos.isMember(view.getKnownVoters().get(), config.self().nodeId())) {
+      if (!reason.equals(waitReason)
+          && Protos.isMember(view.getKnownVoters().getVoterSet(), config.self().nodeId())) {
         LOG.warn("Node {} is waiting for {}", config.self().nodeId(), reason);
         LOG.debug("Cause", e);
       }
-      obstacle = reason;
+      waitReason = reason;
       nextStartNanos = System.nanoTime() + RESTART_DELAY_NANOS;
       close();
     }
@@ -164,7 +164,7 @@ public final class Voter implements AutoCloseable {
     RaftSession current = session;
     retainedBytes = directory.countRaftBytes();
     try {
-      view.getKnownVoters().save();
+      view.getKnownVoters().saveVoterSet();
       if (current != null) {
         truncator.truncateIfDue(current);
       }
@@ -199,10 +199,10 @@ public final class Voter implements AutoCloseable {
     current.performLeaderDuties();
     if (!gate.isRecovered()) {
       switch (decideRecovery()) {
-        case RecoveryPolicy.Decision.Wait(String reason) -> obstacle = reason;
+        case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
         case RecoveryPolicy.Decision.Proceed(RecoveryTerms terms) -> {
-          gate.offer(terms);
-          obstacle = "this node's log to catch up with index " + terms.target().getIndex();
+          gate.offerTerms(terms);
+          waitReason = "this node's log to catch up with index " + terms.target().getIndex();
         }
         case RecoveryPolicy.Decision.CreateCluster ignored -> {
           close(); // The directory is empty: a crash interrupted an earlier creation.
@@ -213,7 +213,7 @@ public final class Voter implements AutoCloseable {
       gate.checkCaughtUp(current.getLastEntry());
     }
     if (gate.isRecovered()) {
-      obstacle = null;
+      waitReason = null;
       if (view.getLeader() != null) {
         vouched = false;
       }
@@ -225,9 +225,9 @@ public final class Voter implements AutoCloseable {
       reopenSession();
       return;
     }
-    VoterSet voters = view.getKnownVoters().get();
+    VoterSet voters = view.getKnownVoters().getVoterSet();
     if (!Protos.isMember(voters, config.self().nodeId()) && !isInvited()) {
-      obstacle = null;
+      waitReason = null;
       return;
     }
     List<Peer> current = Protos.toPeers(voters.getCurrentList());
@@ -236,7 +236,7 @@ public final class Voter implements AutoCloseable {
             ? current
             : List.of();
     switch (decideRecovery()) {
-      case RecoveryPolicy.Decision.Wait(String reason) -> obstacle = reason;
+      case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
       case RecoveryPolicy.Decision.Proceed ignored ->
           startSession(new RaftSession.Seed(group, null));
       case RecoveryPolicy.Decision.CreateCluster ignored -> {
@@ -253,7 +253,7 @@ public final class Voter implements AutoCloseable {
     Optional<OpenSegment> segment = OpenSegment.find(directory.getRaftDirectory());
     if (segment.isPresent()) {
       if (segment.get().damaged()
-          && view.getKnownVoters().get().getCurrentCount() == 1
+          && view.getKnownVoters().getVoterSet().getCurrentCount() == 1
           && !vouched) {
         throw new IOException(
             segment.get().file()
@@ -270,7 +270,7 @@ public final class Voter implements AutoCloseable {
       Throwable cause = Futures.getRootCause(e);
       if (cause instanceof FileSystemException
           || cause instanceof Error
-          || view.getKnownVoters().get().getCurrentCount() == 1) {
+          || view.getKnownVoters().getVoterSet().getCurrentCount() == 1) {
         throw e; // Not corruption, or no other copy to rebuild from.
       }
       LOG.error(
@@ -303,7 +303,7 @@ public final class Voter implements AutoCloseable {
             .filter(report -> !report.peer().nodeId().equals(config.self().nodeId()))
             .toList();
     long voteLifetimeNanos = RaftSession.getVoteLifetime(config).toNanos();
-    return RecoveryPolicy.decide(
+    return RecoveryPolicy.decideRecovery(
         getStatus(),
         reports.stream().map(StatusReport::status).toList(),
         reports.stream()
@@ -319,7 +319,7 @@ public final class Voter implements AutoCloseable {
     return leader != null
         && !isInvited()
         && leader.status().getVotersCommitted()
-        && !Protos.isMember(view.getKnownVoters().get(), config.self().nodeId())
+        && !Protos.isMember(view.getKnownVoters().getVoterSet(), config.self().nodeId())
         && !Protos.isMember(leader.status().getVoters(), config.self().nodeId());
   }
 }

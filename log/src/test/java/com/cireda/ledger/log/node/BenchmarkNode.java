@@ -64,7 +64,7 @@ final class BenchmarkNode {
         .daemon()
         .start(() -> node.runLoad(BULK_ENTRY_BYTES, BULK_MEGABYTES_PER_SECOND * 5, false));
     for (String line = IO.readln(); line != null; line = IO.readln()) {
-      IO.println(line.equals("reset") ? node.reset() : node.formatReport());
+      IO.println(line.equals("reset") ? node.resetStatistics() : node.formatReport());
     }
   }
 
@@ -111,7 +111,7 @@ final class BenchmarkNode {
         log.openTail(1, IntStream.range(0, PARTITION_COUNT).boxed().collect(Collectors.toSet()))) {
       while (true) {
         for (CommittedEntry entry : tail.poll(TestCluster.TIMEOUT)) {
-          record(entry);
+          recordEntry(entry);
           log.truncateThrough(entry.index() - 40_000);
         }
       }
@@ -120,7 +120,7 @@ final class BenchmarkNode {
     }
   }
 
-  private synchronized void record(CommittedEntry entry) {
+  private synchronized void recordEntry(CommittedEntry entry) {
     for (Slice slice : entry.slices()) {
       byteCount += slice.data().remaining();
     }
@@ -130,7 +130,7 @@ final class BenchmarkNode {
     }
   }
 
-  private synchronized LogStatus.Role reset() {
+  private synchronized LogStatus.Role resetStatistics() {
     waitsNanos = LongStream.builder();
     byteCount = 0;
     startNanos = System.nanoTime();

@@ -46,7 +46,7 @@ final class Entries {
         null);
   }
 
-  static Map<String, Receipt> write(ReplicatedLog log, String prefix, int entryCount) {
+  static Map<String, Receipt> writeEntries(ReplicatedLog log, String prefix, int entryCount) {
     Map<String, CompletableFuture<Receipt>> futures = new HashMap<>();
     for (int i = 0; i < entryCount; i++) {
       futures.put(prefix + i, log.submit(createEntry(prefix + i)));
@@ -56,7 +56,7 @@ final class Entries {
   }
 
   /** Reads the range inclusively, checking that indexes are dense and times strictly increase. */
-  static List<CommittedEntry> read(
+  static List<CommittedEntry> readEntries(
       ReplicatedLog log, long firstIndex, long lastIndex, Set<Integer> partitions)
       throws InterruptedException, LogTruncatedException {
     List<CommittedEntry> entries = new ArrayList<>();
@@ -78,7 +78,7 @@ final class Entries {
   /** Returns every text from {@code firstIndex} on with its receipt, and fails on a duplicate. */
   static Map<String, Receipt> readTexts(ReplicatedLog log, long firstIndex)
       throws InterruptedException, LogTruncatedException {
-    return read(log, firstIndex, log.submitBarrier().join().index(), Set.of(0)).stream()
+    return readEntries(log, firstIndex, log.submitBarrier().join().index(), Set.of(0)).stream()
         .filter(entry -> !entry.slices().isEmpty())
         .collect(
             Collectors.toMap(

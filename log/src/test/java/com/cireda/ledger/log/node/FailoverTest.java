@@ -2,7 +2,7 @@ package com.cireda.ledger.log.node;
 
 import static com.cireda.ledger.log.node.Entries.createEntry;
 import static com.cireda.ledger.log.node.Entries.createIncrement;
-import static com.cireda.ledger.log.node.Entries.read;
+import static com.cireda.ledger.log.node.Entries.readEntries;
 import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.truncateThrough;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,25 +31,26 @@ class FailoverTest {
   @Test
   void submissionsAndTailsOnANonVoterSurviveCrashesOfTheLeader() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll();
-        Workload workload = new Workload(cluster.get(3));
-        LogTail tail = cluster.get(3).openTail(1, Set.of(0))) {
+        Workload workload = new Workload(cluster.getLog(3));
+        LogTail tail = cluster.getLog(3).openTail(1, Set.of(0))) {
       List<CommittedEntry> tailed = new ArrayList<>();
       for (int round = 0; round < 3; round++) {
         int leader = cluster.findLeader();
         workload.waitForProgress();
-        cluster.crash(leader);
+        cluster.crashNodes(leader);
         workload.waitForProgress();
-        long committedIndex = cluster.get(3).getStatus().committedIndex();
+        long committedIndex = cluster.getLog(3).getStatus().committedIndex();
         while (tailed.size() < committedIndex) {
           tailed.addAll(tail.poll(TestCluster.TIMEOUT));
         }
-        cluster.start(leader);
+        cluster.startNodes(leader);
         cluster.waitUntilHealthy();
       }
-      Map<String, Receipt> expected = workload.finish();
+      Map<String, Receipt> expected = workload.stopAndGetReceipts();
       for (int node = 0; node < 4; node++) {
-        assertThat(readTexts(cluster.get(node), 1)).isEqualTo(expected);
-        assertThat(read(cluster.get(node), 1, tailed.size(), Set.of(0))).isEqualTo(tailed);
+        assertThat(readTexts(cluster.getLog(node), 1)).isEqualTo(expected);
+        assertThat(readEntries(cluster.getLog(node), 1, tailed.size(), Set.of(0)))
+            .isEqualTo(tailed);
       }
     }
   }
@@ -57,22 +58,22 @@ class FailoverTest {
   @Test
   void restartOfEveryVoterKeepsTimesAdmissionsAndRegisters() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      long truncatedIndex = cluster.get(0).submit(createIncrement("cursor", 0)).join().index();
-      cluster.get(0).submit(createIncrement("cursor", 0)).join();
-      long lastIndex = cluster.get(0).submit(createIncrement("cursor", 1)).join().index();
+      long truncatedIndex = cluster.getLog(0).submit(createIncrement("cursor", 0)).join().index();
+      cluster.getLog(0).submit(createIncrement("cursor", 0)).join();
+      long lastIndex = cluster.getLog(0).submit(createIncrement("cursor", 1)).join().index();
       List<CommittedEntry> expected =
-          read(cluster.get(0), truncatedIndex + 1, lastIndex, Set.of(0));
+          readEntries(cluster.getLog(0), truncatedIndex + 1, lastIndex, Set.of(0));
       for (int node = 0; node < 3; node++) {
-        truncateThrough(cluster.get(node), truncatedIndex);
+        truncateThrough(cluster.getLog(node), truncatedIndex);
       }
-      cluster.crash(0, 1, 2);
+      cluster.crashNodes(0, 1, 2);
       cluster.startAll();
       for (int node = 0; node < 3; node++) {
-        assertThat(read(cluster.get(node), truncatedIndex + 1, lastIndex, Set.of(0)))
+        assertThat(readEntries(cluster.getLog(node), truncatedIndex + 1, lastIndex, Set.of(0)))
             .isEqualTo(expected);
       }
-      assertThat(cluster.get(1).submit(createIncrement("cursor", 2)).join().admitted()).isTrue();
-      assertThatThrownBy(() -> readTexts(cluster.get(1), truncatedIndex))
+      assertThat(cluster.getLog(1).submit(createIncrement("cursor", 2)).join().admitted()).isTrue();
+      assertThatThrownBy(() -> readTexts(cluster.getLog(1), truncatedIndex))
           .isInstanceOfSatisfying(
               LogTruncatedException.class,
               e -> assertThat(e.getFirstRetainedIndex()).isEqualTo(truncatedIndex + 1));
@@ -84,9 +85,9 @@ class FailoverTest {
     try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
       cluster.submitTimeout = Duration.ofSeconds(1);
       int leader = cluster.startAll().findLeader();
-      cluster.crash((leader + 1) % 3, (leader + 2) % 3);
+      cluster.crashNodes((leader + 1) % 3, (leader + 2) % 3);
       cluster.waitUntilWaitingFor(leader, "a log leader; unreachable voters: n");
-      assertThatThrownBy(() -> cluster.get(leader).submit(createEntry("refused")).join())
+      assertThatThrownBy(() -> cluster.getLog(leader).submit(createEntry("refused")).join())
           .cause()
           .isInstanceOfSatisfying(
               SubmitException.class,
@@ -100,11 +101,11 @@ class FailoverTest {
       cluster.clocks.put(0, Clock.offset(Clock.systemUTC(), Duration.ofDays(365)));
       cluster.startAll();
       for (int leader = cluster.findLeader(); leader != 0; leader = cluster.findLeader()) {
-        cluster.get(leader).handOverLeadership();
+        cluster.getLog(leader).handOverLeadership();
       }
       Instant systemTime =
           Instant.EPOCH.plus(
-              cluster.get(0).submitBarrier().join().systemTimeMicros(), ChronoUnit.MICROS);
+              cluster.getLog(0).submitBarrier().join().systemTimeMicros(), ChronoUnit.MICROS);
       assertThat(systemTime)
           .isBetween(Instant.now().minusSeconds(600), Instant.now().plusSeconds(600));
     }

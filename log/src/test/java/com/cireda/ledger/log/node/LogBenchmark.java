@@ -37,12 +37,12 @@ public final class LogBenchmark {
       for (NodeProcess node : nodes) {
         node.readReply();
       }
-      nodes.forEach(node -> node.send("start"));
+      nodes.forEach(node -> node.sendCommand("start"));
       Thread.sleep(Duration.ofSeconds(WARMUP_SECONDS));
       List<NodeProcess> survivors = new ArrayList<>();
       NodeProcess leader = null;
       for (NodeProcess node : nodes) {
-        if (node.call("reset").equals("LEADER") && !FAULT_SIGNAL.isEmpty()) {
+        if (node.executeCommand("reset").equals("LEADER") && !FAULT_SIGNAL.isEmpty()) {
           leader = node;
         } else {
           survivors.add(node);
@@ -53,7 +53,7 @@ public final class LogBenchmark {
       }
       Thread.sleep(Duration.ofSeconds(SECONDS));
       for (NodeProcess node : survivors) {
-        IO.println(node.call("report"));
+        IO.println(node.executeCommand("report"));
       }
     } finally {
       nodes.forEach(NodeProcess::close);

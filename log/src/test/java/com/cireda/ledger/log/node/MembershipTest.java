@@ -25,30 +25,30 @@ class MembershipTest {
   @Test
   void votersAreAddedReplacedAndRemovedUnderLoad() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 5, 1).startAll();
-        Workload workload = new Workload(cluster.get(4))) {
+        Workload workload = new Workload(cluster.getLog(4))) {
       workload.waitForProgress();
-      cluster.get(4).setVoters(cluster.getPeers(0, 1, 2));
+      cluster.getLog(4).setVoters(cluster.getPeers(0, 1, 2));
       cluster.waitUntilHealthy();
       workload.waitForProgress();
 
-      cluster.crash(1);
-      cluster.get(4).setVoters(cluster.getPeers(0, 2, 3));
+      cluster.crashNodes(1);
+      cluster.getLog(4).setVoters(cluster.getPeers(0, 2, 3));
       cluster.waitUntilHealthy();
       workload.waitForProgress();
 
-      cluster.get(4).setVoters(cluster.getPeers(2, 3, 4));
+      cluster.getLog(4).setVoters(cluster.getPeers(2, 3, 4));
       workload.waitForProgress();
-      Map<String, Receipt> expected = workload.finish();
+      Map<String, Receipt> expected = workload.stopAndGetReceipts();
       TestCluster.waitUntil(
           "the removed voter deletes its copy",
-          () -> cluster.get(0).getStatus().retainedBytes() == 0);
-      assertThat(readTexts(cluster.get(0), 1)).isEqualTo(expected);
+          () -> cluster.getLog(0).getStatus().retainedBytes() == 0);
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
 
       // Its configuration names only itself as a voter, but it must not create a second log.
-      cluster.crash(0);
-      cluster.start(0);
-      assertThat(readTexts(cluster.get(0), 1)).isEqualTo(expected);
-      assertThat(cluster.get(0).getStatus().voters()).isEqualTo(cluster.getPeers(2, 3, 4));
+      cluster.crashNodes(0);
+      cluster.startNodes(0);
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+      assertThat(cluster.getLog(0).getStatus().voters()).isEqualTo(cluster.getPeers(2, 3, 4));
     }
   }
 
@@ -56,18 +56,18 @@ class MembershipTest {
   void newClusterContinuesFromAnExportedState() throws Exception {
     LogState state;
     try (TestCluster original = new TestCluster(directory.resolve("original"), 1, 1).startAll()) {
-      original.get(0).submit(createIncrement("cursor", 0)).join();
+      original.getLog(0).submit(createIncrement("cursor", 0)).join();
       LogEntry advance =
           new LogEntry(List.of(), List.of(), List.of(), null, null, Duration.ofDays(3));
-      state = original.get(0).exportState(original.get(0).submit(advance).join().index());
+      state = original.getLog(0).exportState(original.getLog(0).submit(advance).join().index());
     }
     assertThat(state.clockOffsetMicros()).isEqualTo(TimeUnit.DAYS.toMicros(3));
     try (TestCluster restored = new TestCluster(directory.resolve("restored"), 3, 3)) {
       restored.initialState = state;
-      Receipt receipt = restored.startAll().get(1).submit(createIncrement("cursor", 1)).join();
+      Receipt receipt = restored.startAll().getLog(1).submit(createIncrement("cursor", 1)).join();
       assertThat(receipt.admitted()).isTrue();
       assertThat(receipt.systemTimeMicros()).isGreaterThan(state.systemTimeMicros() + 1_000);
-      assertThat(readTexts(restored.get(2), state.index() + 1))
+      assertThat(readTexts(restored.getLog(2), state.index() + 1))
           .containsExactly(Map.entry("cursor=1", receipt));
     }
   }
@@ -75,15 +75,15 @@ class MembershipTest {
   @Test
   void nodeWithAnotherAuthoritysCertificateIsRefused() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 2, 1)) {
-      cluster.start(0);
+      cluster.startNodes(0);
       cluster.waitUntilHealthy();
-      TlsFiles other = TestCertificates.create(directory.resolve("other"));
+      TlsFiles other = TestCertificates.createFiles(directory.resolve("other"));
       cluster.tls =
           new TlsFiles(other.certificate(), other.privateKey(), cluster.tls.certificateAuthority());
       cluster.submitTimeout = Duration.ofMillis(500);
-      cluster.start(1);
+      cluster.startNodes(1);
       cluster.waitUntilWaitingFor(1, "unreachable voters: n0");
-      assertThatThrownBy(() -> cluster.get(1).submitBarrier().join())
+      assertThatThrownBy(() -> cluster.getLog(1).submitBarrier().join())
           .hasCauseInstanceOf(SubmitException.class);
     }
   }
@@ -94,7 +94,7 @@ class MembershipTest {
       Files.createDirectories(cluster.getDirectory(0));
       Files.writeString(
           cluster.getDirectory(0).resolve("identity"), "format 2, cluster test, node n0");
-      assertThatThrownBy(() -> cluster.start(0))
+      assertThatThrownBy(() -> cluster.startNodes(0))
           .hasMessageContaining("names format 2")
           .hasMessageContaining("expected format 1");
     }

@@ -1,7 +1,7 @@
 package com.cireda.ledger.log.node;
 
 import static com.cireda.ledger.log.node.Entries.readTexts;
-import static com.cireda.ledger.log.node.Entries.write;
+import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.log.Peer;
@@ -29,16 +29,16 @@ class NetworkFaultTest {
     try (TestCluster cluster = new TestCluster(directory, 3, 3);
         NodeProcess paused =
             new NodeProcess(NodeProcess.class, List.of(), cluster.createConfig(0))) {
-      cluster.start(1, 2);
+      cluster.startNodes(1, 2);
       cluster.waitUntilHealthy();
       TestCluster.waitUntil("n0 leads", () -> makeFirstNodeLead(cluster, paused));
       paused.sendSignal("STOP");
-      paused.send("barrier");
-      Map<String, Receipt> expected = write(cluster.get(1), "while paused", 100);
+      paused.sendCommand("barrier");
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(1), "while paused", 100);
       paused.sendSignal("CONT");
       assertThat(Long.parseLong(paused.readReply()))
           .isGreaterThan(expected.values().stream().mapToLong(Receipt::index).max().orElseThrow());
-      assertThat(readTexts(cluster.get(2), 1)).isEqualTo(expected);
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
     }
   }
 
@@ -56,22 +56,22 @@ class NetworkFaultTest {
       followerProxy.startDiscarding();
       proxies.get((leader + 2) % 3).startDiscarding();
       String text = "x".repeat(100_000);
-      CompletableFuture<Receipt> receipt = cluster.get(3).submit(Entries.createEntry(text));
+      CompletableFuture<Receipt> receipt = cluster.getLog(3).submit(Entries.createEntry(text));
       TestCluster.waitUntil(
           "the entry is lost in flight",
           () -> followerProxy.getDiscardedByteCount() > text.length());
       for (TcpProxy proxy : proxies) {
         proxy.resetConnections();
       }
-      assertThat(Map.of(text, receipt.join())).isEqualTo(readTexts(cluster.get(3), 1));
+      assertThat(Map.of(text, receipt.join())).isEqualTo(readTexts(cluster.getLog(3), 1));
 
-      try (Workload workload = new Workload(cluster.get(0), cluster.get(3))) {
+      try (Workload workload = new Workload(cluster.getLog(0), cluster.getLog(3))) {
         for (int round = 0; round < 6; round++) {
           workload.waitForProgress();
           proxies.get(round % 3).resetConnections();
         }
-        assertThat(workload.finish())
-            .isEqualTo(readTexts(cluster.get(3), receipt.join().index() + 1));
+        assertThat(workload.stopAndGetReceipts())
+            .isEqualTo(readTexts(cluster.getLog(3), receipt.join().index() + 1));
       }
     } finally {
       for (TcpProxy proxy : proxies) {
@@ -82,10 +82,10 @@ class NetworkFaultTest {
 
   private static boolean makeFirstNodeLead(TestCluster cluster, NodeProcess firstNode) {
     try {
-      String role = firstNode.call("role");
+      String role = firstNode.executeCommand("role");
       if (role.equals("FOLLOWER")) {
-        cluster.get(1).handOverLeadership();
-        cluster.get(2).handOverLeadership();
+        cluster.getLog(1).handOverLeadership();
+        cluster.getLog(2).handOverLeadership();
       }
       return role.equals("LEADER");
     } catch (IOException e) {

@@ -66,11 +66,11 @@ final class NodeProcess implements AutoCloseable {
             new Peer(arguments[1], TestCluster.HOST, Integer.parseInt(arguments[2])),
             voters,
             directory,
-            TestCertificates.locate(directory.getParent()),
+            TestCertificates.locateFiles(directory.getParent()),
             LogState.INITIAL));
   }
 
-  void send(String command) {
+  void sendCommand(String command) {
     commands.println(command);
   }
 
@@ -78,8 +78,8 @@ final class NodeProcess implements AutoCloseable {
     return replies.readLine();
   }
 
-  String call(String command) throws IOException {
-    send(command);
+  String executeCommand(String command) throws IOException {
+    sendCommand(command);
     return readReply();
   }
 

@@ -49,14 +49,14 @@ class RandomFaultsTest {
   @Test
   void everyAcknowledgedEntryIsTailedOnceWithItsReceipt(@TempDir Path directory) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, OBSERVER + 1, VOTER_COUNT).startAll();
-        Workload workload = new Workload(cluster.get(OBSERVER))) {
+        Workload workload = new Workload(cluster.getLog(OBSERVER))) {
       for (int round = 0; round < FAULT_COUNT; round++) {
         injectFault(cluster, workload, Fault.values()[round % Fault.values().length]);
         cluster.waitUntilHealthy();
         workload.waitForProgress();
         tailAndTruncate(cluster);
       }
-      Map<String, Receipt> acknowledged = workload.finish();
+      Map<String, Receipt> acknowledged = workload.stopAndGetReceipts();
       tailAndTruncate(cluster);
       assertThat(tailed).as("seed %d", SEED).isEqualTo(acknowledged);
     }
@@ -69,12 +69,12 @@ class RandomFaultsTest {
       voters.set(voters.indexOf(node), spare);
       spare = node;
       cluster
-          .get(OBSERVER)
+          .getLog(OBSERVER)
           .setVoters(cluster.getPeers(voters.stream().mapToInt(voter -> voter).toArray()));
       for (int voter : voters) {
         TestCluster.waitUntil(
             "n" + voter + " votes",
-            () -> cluster.get(voter).getStatus().role() != LogStatus.Role.NON_VOTER);
+            () -> cluster.getLog(voter).getStatus().role() != LogStatus.Role.NON_VOTER);
       }
       return;
     }
@@ -82,9 +82,9 @@ class RandomFaultsTest {
         fault == Fault.CRASH_ALL
             ? voters.stream().mapToInt(voter -> voter).toArray()
             : new int[] {node};
-    cluster.crash(crashed);
+    cluster.crashNodes(crashed);
     if (fault == Fault.EMPTY_DISK) {
-      cluster.wipe(node);
+      cluster.wipeDisk(node);
     } else if (fault == Fault.OLD_DISK && nodesWithCopies.remove(node)) {
       cluster.restoreDiskCopy(node);
     } else {
@@ -96,21 +96,21 @@ class RandomFaultsTest {
       if (random.nextBoolean()) {
         // Rolls a segment and deletes it, so that the node returns behind the start of the log.
         cluster
-            .get(OBSERVER)
+            .getLog(OBSERVER)
             .submit(new LogEntry(List.of(), List.of(), List.of(), ByteBuffer.allocate(8_300_000)))
             .join();
         workload.waitForProgress();
         tailAndTruncate(cluster);
       }
     }
-    cluster.start(crashed);
+    cluster.startNodes(crashed);
   }
 
   /** Also checks that every running voter agrees on the entries. */
   private void tailAndTruncate(TestCluster cluster) throws Exception {
-    long lastIndex = cluster.get(OBSERVER).submitBarrier().join().index();
+    long lastIndex = cluster.getLog(OBSERVER).submitBarrier().join().index();
     List<CommittedEntry> entries =
-        Entries.read(cluster.get(OBSERVER), tailedIndex + 1, lastIndex, Set.of(0));
+        Entries.readEntries(cluster.getLog(OBSERVER), tailedIndex + 1, lastIndex, Set.of(0));
     for (CommittedEntry entry : entries) {
       for (Slice slice : entry.slices()) {
         assertThat(tailed.put(Entries.decodeText(slice.data()), Entries.toReceipt(entry)))
@@ -119,9 +119,9 @@ class RandomFaultsTest {
       }
     }
     List<ReplicatedLog> running =
-        voters.stream().map(cluster::get).filter(Objects::nonNull).toList();
+        voters.stream().map(cluster::getLog).filter(Objects::nonNull).toList();
     for (ReplicatedLog log : running) {
-      assertThat(Entries.read(log, tailedIndex + 1, lastIndex, Set.of(0)))
+      assertThat(Entries.readEntries(log, tailedIndex + 1, lastIndex, Set.of(0)))
           .as("seed %d", SEED)
           .isEqualTo(entries);
     }

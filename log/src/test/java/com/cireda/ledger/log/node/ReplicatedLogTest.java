@@ -2,10 +2,10 @@ package com.cireda.ledger.log.node;
 
 import static com.cireda.ledger.log.node.Entries.createIncrement;
 import static com.cireda.ledger.log.node.Entries.encodeText;
-import static com.cireda.ledger.log.node.Entries.read;
+import static com.cireda.ledger.log.node.Entries.readEntries;
 import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.toReceipt;
-import static com.cireda.ledger.log.node.Entries.write;
+import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -50,15 +50,15 @@ class ReplicatedLogTest {
 
   @Test
   void everyNodeSubmitsAndReadsTheSameEntries() throws Exception {
-    long firstIndex = cluster.get(0).submitBarrier().join().index();
+    long firstIndex = cluster.getLog(0).submitBarrier().join().index();
     Map<String, Receipt> expected = new HashMap<>();
     for (int node = 0; node < 4; node++) {
-      expected.putAll(write(cluster.get(node), "from" + node + "-", 100));
+      expected.putAll(writeEntries(cluster.getLog(node), "from" + node + "-", 100));
     }
     for (int node = 0; node < 4; node++) {
-      assertThat(readTexts(cluster.get(node), firstIndex)).isEqualTo(expected);
+      assertThat(readTexts(cluster.getLog(node), firstIndex)).isEqualTo(expected);
     }
-    assertThat(cluster.get(NON_VOTER).getStatus().role()).isEqualTo(LogStatus.Role.NON_VOTER);
+    assertThat(cluster.getLog(NON_VOTER).getStatus().role()).isEqualTo(LogStatus.Role.NON_VOTER);
   }
 
   @Test
@@ -72,9 +72,9 @@ class ReplicatedLogTest {
             encodeText("broadcast"),
             ByteBuffer.allocate(0),
             Duration.ZERO);
-    Receipt receipt = cluster.get(0).submit(entry).join();
+    Receipt receipt = cluster.getLog(0).submit(entry).join();
     for (int node : List.of(0, NON_VOTER)) {
-      assertThat(read(cluster.get(node), receipt.index(), receipt.index(), Set.of(2, 70)))
+      assertThat(readEntries(cluster.getLog(node), receipt.index(), receipt.index(), Set.of(2, 70)))
           .containsExactly(
               new CommittedEntry(
                   receipt.index(),
@@ -90,7 +90,7 @@ class ReplicatedLogTest {
   void oneOfSeveralCompareAndSetsIsAdmittedAndTheVoidOnesCarryNothing() throws Exception {
     List<Receipt> receipts =
         IntStream.range(0, 20)
-            .mapToObj(i -> cluster.get(i % 4).submit(createIncrement("contended", 0)))
+            .mapToObj(i -> cluster.getLog(i % 4).submit(createIncrement("contended", 0)))
             .toList()
             .stream()
             .map(CompletableFuture::join)
@@ -98,7 +98,7 @@ class ReplicatedLogTest {
     assertThat(receipts).filteredOn(Receipt::admitted).hasSize(1);
     for (Receipt receipt : receipts) {
       CommittedEntry entry =
-          read(cluster.get(1), receipt.index(), receipt.index(), Set.of(0)).getFirst();
+          readEntries(cluster.getLog(1), receipt.index(), receipt.index(), Set.of(0)).getFirst();
       assertThat(toReceipt(entry)).isEqualTo(receipt);
       assertThat(entry.slices()).hasSize(receipt.admitted() ? 1 : 0);
     }
@@ -108,9 +108,9 @@ class ReplicatedLogTest {
   void exportReturnsTheStateAtThatIndex() throws Exception {
     LogEntry entry =
         new LogEntry(List.of(), List.of(new Update.ToEntryIndex("exported")), List.of(), null);
-    Receipt first = cluster.get(0).submit(entry).join();
-    cluster.get(0).submit(entry).join();
-    LogState state = cluster.get(NON_VOTER).exportState(first.index());
+    Receipt first = cluster.getLog(0).submit(entry).join();
+    cluster.getLog(0).submit(entry).join();
+    LogState state = cluster.getLog(NON_VOTER).exportState(first.index());
     assertThat(state.index()).isEqualTo(first.index());
     assertThat(state.systemTimeMicros()).isEqualTo(first.systemTimeMicros());
     assertThat(state.registers()).containsEntry("exported", first.index());
@@ -118,9 +118,10 @@ class ReplicatedLogTest {
 
   @Test
   void ticksAdvanceTimeWhenIdle() throws Exception {
-    Receipt start = cluster.get(0).submitBarrier().join();
+    Receipt start = cluster.getLog(0).submitBarrier().join();
     CommittedEntry later =
-        read(cluster.get(NON_VOTER), start.index(), start.index() + 3, Set.of()).getLast();
+        readEntries(cluster.getLog(NON_VOTER), start.index(), start.index() + 3, Set.of())
+            .getLast();
     assertThat(later.systemTimeMicros()).isGreaterThan(start.systemTimeMicros() + 1_000);
   }
 
@@ -128,27 +129,30 @@ class ReplicatedLogTest {
   void entryNearTheLimitCommitsAndOnePastItIsRefused() throws Exception {
     ByteBuffer data = ByteBuffer.allocate(LogEntry.MAX_BYTES - 100).putInt(1_000_000, 7);
     Receipt receipt =
-        cluster.get(NON_VOTER).submit(new LogEntry(List.of(), List.of(), List.of(), data)).join();
+        cluster
+            .getLog(NON_VOTER)
+            .submit(new LogEntry(List.of(), List.of(), List.of(), data))
+            .join();
     ByteBuffer delivered =
-        read(cluster.get(NON_VOTER), receipt.index(), receipt.index(), Set.of())
+        readEntries(cluster.getLog(NON_VOTER), receipt.index(), receipt.index(), Set.of())
             .getFirst()
             .broadcast();
     assertThat(delivered.position()).isZero();
     assertThat(data.mismatch(delivered)).isEqualTo(-1);
     LogEntry oversized =
         new LogEntry(List.of(), List.of(), List.of(), ByteBuffer.allocate(LogEntry.MAX_BYTES));
-    assertThatThrownBy(() -> cluster.get(0).submit(oversized))
+    assertThatThrownBy(() -> cluster.getLog(0).submit(oversized))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("exceeds the limit");
   }
 
   @Test
   void handoverUnderLoadLosesAndDoublesNothing() throws Exception {
-    long firstIndex = cluster.get(0).submitBarrier().join().index();
-    try (Workload workload = new Workload(cluster.get(0), cluster.get(NON_VOTER))) {
+    long firstIndex = cluster.getLog(0).submitBarrier().join().index();
+    try (Workload workload = new Workload(cluster.getLog(0), cluster.getLog(NON_VOTER))) {
       for (int round = 0; round < 3; round++) {
         workload.waitForProgress();
-        ReplicatedLog leader = cluster.get(cluster.findLeader());
+        ReplicatedLog leader = cluster.getLog(cluster.findLeader());
         long term = leader.getStatus().term();
         leader.handOverLeadership();
         TestCluster.waitUntil(
@@ -158,7 +162,7 @@ class ReplicatedLogTest {
                     && leader.getStatus().role() == LogStatus.Role.FOLLOWER);
       }
       workload.waitForProgress();
-      assertThat(workload.finish()).isEqualTo(readTexts(cluster.get(1), firstIndex));
+      assertThat(workload.stopAndGetReceipts()).isEqualTo(readTexts(cluster.getLog(1), firstIndex));
     }
   }
 }

@@ -3,7 +3,7 @@ package com.cireda.ledger.log.node;
 import static com.cireda.ledger.log.node.Entries.createIncrement;
 import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.truncateThrough;
-import static com.cireda.ledger.log.node.Entries.write;
+import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,22 +30,22 @@ class ReturningVoterTest {
   @Test
   void oldDiskCannotFormAQuorumWhileTheCompleteCopyIsDown() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      cluster.crash(1);
+      cluster.crashNodes(1);
       cluster.copyDisk(1);
-      cluster.start(1);
+      cluster.startNodes(1);
       cluster.waitUntilHealthy();
-      cluster.crash(2);
-      Map<String, Receipt> expected = write(cluster.get(0), "on 0 and 1 only-", 500);
-      cluster.crash(0, 1);
+      cluster.crashNodes(2);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "on 0 and 1 only-", 500);
+      cluster.crashNodes(0, 1);
       cluster.restoreDiskCopy(1);
-      cluster.start(1, 2);
+      cluster.startNodes(1, 2);
 
       cluster.waitUntilWaitingFor(1, "a reply from log voters [n0]");
-      assertNoCommit(cluster.get(1));
+      assertNoCommit(cluster.getLog(1));
 
-      cluster.start(0);
+      cluster.startNodes(0);
       for (int node = 0; node < 3; node++) {
-        assertThat(readTexts(cluster.get(node), 1)).isEqualTo(expected);
+        assertThat(readTexts(cluster.getLog(node), 1)).isEqualTo(expected);
       }
     }
   }
@@ -53,13 +53,13 @@ class ReturningVoterTest {
   @Test
   void restartedVoterWaitsBesideADeadOneUntilAnOperatorVouches() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      Map<String, Receipt> expected = write(cluster.get(0), "entry", 50);
-      cluster.crash(0, 1);
-      cluster.start(1);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(0, 1);
+      cluster.startNodes(1);
       cluster.waitUntilWaitingFor(1, "vouch");
-      assertNoCommit(cluster.get(2));
-      cluster.get(1).vouchForDisk();
-      assertThat(readTexts(cluster.get(2), 1)).isEqualTo(expected);
+      assertNoCommit(cluster.getLog(2));
+      cluster.getLog(1).vouchForDisk();
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
     }
   }
 
@@ -69,34 +69,35 @@ class ReturningVoterTest {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       int leader = cluster.findLeader();
       int follower = (leader + 1) % 3;
-      cluster.crash(follower);
+      cluster.crashNodes(follower);
       cluster.copyDisk(follower);
-      cluster.start(follower);
-      long truncatedIndex = cluster.get(leader).submit(createIncrement("cursor", 0)).join().index();
-      Map<String, Receipt> expected = write(cluster.get(leader), "entry", 200);
+      cluster.startNodes(follower);
+      long truncatedIndex =
+          cluster.getLog(leader).submit(createIncrement("cursor", 0)).join().index();
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(leader), "entry", 200);
       cluster.waitUntilHealthy();
 
-      cluster.crash(follower);
+      cluster.crashNodes(follower);
       cluster.restoreDiskCopy(follower);
-      cluster.start(follower);
+      cluster.startNodes(follower);
       cluster.waitUntilHealthy();
 
-      truncateThrough(cluster.get(leader), truncatedIndex);
-      cluster.crash(follower);
-      cluster.wipe(follower);
-      cluster.start(follower);
+      truncateThrough(cluster.getLog(leader), truncatedIndex);
+      cluster.crashNodes(follower);
+      cluster.wipeDisk(follower);
+      cluster.startNodes(follower);
       cluster.waitUntilHealthy();
 
-      cluster.crash(follower);
+      cluster.crashNodes(follower);
       overwriteByte(cluster.findFile(follower, "snapshot\\.\\d+_\\d+"), 3);
-      cluster.start(follower);
+      cluster.startNodes(follower);
       cluster.waitUntilHealthy();
       assertThat(cluster.getDirectory(follower).resolve("damaged")).isDirectory();
 
-      cluster.get(leader).setVoters(cluster.getPeers(follower));
-      cluster.crash(leader, (leader + 2) % 3);
-      assertThat(readTexts(cluster.get(follower), truncatedIndex + 1)).isEqualTo(expected);
-      assertThat(cluster.get(follower).submit(createIncrement("cursor", 1)).join().admitted())
+      cluster.getLog(leader).setVoters(cluster.getPeers(follower));
+      cluster.crashNodes(leader, (leader + 2) % 3);
+      assertThat(readTexts(cluster.getLog(follower), truncatedIndex + 1)).isEqualTo(expected);
+      assertThat(cluster.getLog(follower).submit(createIncrement("cursor", 1)).join().admitted())
           .isTrue();
     }
   }
@@ -104,13 +105,13 @@ class ReturningVoterTest {
   @Test
   void tornWritesOnEveryVoterDoNotStopTheRestart() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      Map<String, Receipt> expected = write(cluster.get(0), "entry", 50);
-      cluster.crash(0, 1, 2);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(0, 1, 2);
       for (int node = 0; node < 3; node++) {
         appendTornEntry(cluster, node);
       }
       cluster.startAll();
-      assertThat(readTexts(cluster.get(0), 1)).isEqualTo(expected);
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
   }
 
@@ -118,45 +119,45 @@ class ReturningVoterTest {
   void twoEmptyDisksOfThreeNeedAnOperator() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
       truncateThrough(
-          cluster.get(2), cluster.get(0).submit(createIncrement("cursor", 0)).join().index());
-      cluster.crash(0, 1, 2);
-      cluster.wipe(0);
-      cluster.wipe(1);
-      cluster.start(0, 1, 2);
+          cluster.getLog(2), cluster.getLog(0).submit(createIncrement("cursor", 0)).join().index());
+      cluster.crashNodes(0, 1, 2);
+      cluster.wipeDisk(0);
+      cluster.wipeDisk(1);
+      cluster.startNodes(0, 1, 2);
       cluster.waitUntilWaitingFor(2, "the disks of log voters [n0, n1]");
-      assertThatThrownBy(() -> cluster.get(0).vouchForDisk())
+      assertThatThrownBy(() -> cluster.getLog(0).vouchForDisk())
           .hasMessageContaining("no copy of the log");
-      cluster.get(2).vouchForDisk();
+      cluster.getLog(2).vouchForDisk();
       cluster.waitUntilHealthy();
-      assertThat(cluster.get(0).submit(createIncrement("cursor", 1)).join().admitted()).isTrue();
+      assertThat(cluster.getLog(0).submit(createIncrement("cursor", 1)).join().admitted()).isTrue();
     }
   }
 
   @Test
   void oneOfFiveVotersRecoversWhileAnotherIsDead() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 5, 5).startAll()) {
-      Map<String, Receipt> expected = write(cluster.get(0), "entry", 50);
-      cluster.crash(3, 4);
-      cluster.wipe(3);
-      cluster.start(3);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(3, 4);
+      cluster.wipeDisk(3);
+      cluster.startNodes(3);
       cluster.waitUntilHealthy();
-      cluster.crash(2);
-      assertThat(readTexts(cluster.get(3), 1)).isEqualTo(expected);
+      cluster.crashNodes(2);
+      assertThat(readTexts(cluster.getLog(3), 1)).isEqualTo(expected);
     }
   }
 
   @Test
   void singleVoterRestartsAloneButNeedsAnOperatorToDiscardDamage() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
-      Map<String, Receipt> expected = write(cluster.get(0), "entry", 50);
-      cluster.crash(0);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(0);
       cluster.startAll();
-      cluster.crash(0);
+      cluster.crashNodes(0);
       appendTornEntry(cluster, 0);
-      cluster.start(0);
+      cluster.startNodes(0);
       cluster.waitUntilWaitingFor(0, "has no other copy");
-      cluster.get(0).vouchForDisk();
-      assertThat(readTexts(cluster.get(0), 1)).isEqualTo(expected);
+      cluster.getLog(0).vouchForDisk();
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
   }
 

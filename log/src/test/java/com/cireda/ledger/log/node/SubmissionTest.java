@@ -11,11 +11,11 @@ class SubmissionTest {
 
   @Test
   void refusedAttemptsLeaveTheEntryNotCommitted() {
-    fail(submission.beginAttempt(1, 10), SubmitReply.Result.TOO_OLD);
+    failAttempt(submission.beginAttempt(1, 10), SubmitReply.Result.TOO_OLD);
     Submission.Attempt second = submission.beginAttempt(1, 20);
     assertThat(second.afterIndex()).isEqualTo(20);
-    fail(second, SubmitReply.Result.REFUSED);
-    assertThat(abandon()).isEqualTo(SubmitException.Outcome.NOT_COMMITTED);
+    failAttempt(second, SubmitReply.Result.REFUSED);
+    assertThat(abandonSubmission()).isEqualTo(SubmitException.Outcome.NOT_COMMITTED);
   }
 
   @Test
@@ -24,15 +24,15 @@ class SubmissionTest {
     assertThat(submission.beginAttempt(1, 20)).isNull();
     Submission.Attempt second = submission.beginAttempt(2, 30);
     assertThat(second.afterIndex()).isEqualTo(10);
-    fail(second, SubmitReply.Result.REFUSED);
-    assertThat(abandon()).isEqualTo(SubmitException.Outcome.UNKNOWN);
+    failAttempt(second, SubmitReply.Result.REFUSED);
+    assertThat(abandonSubmission()).isEqualTo(SubmitException.Outcome.UNKNOWN);
   }
 
-  private void fail(Submission.Attempt attempt, SubmitReply.Result result) {
+  private void failAttempt(Submission.Attempt attempt, SubmitReply.Result result) {
     submission.failAttempt(attempt, SubmitReply.newBuilder().setResult(result).build());
   }
 
-  private SubmitException.Outcome abandon() {
+  private SubmitException.Outcome abandonSubmission() {
     submission.abandon("timeout");
     return ((SubmitException) submission.getResult().exceptionNow()).getOutcome();
   }

@@ -28,8 +28,8 @@ final class TcpProxy implements AutoCloseable {
                   try (client;
                       Socket server = new Socket(InetAddress.getByName(targetHost), peer.port())) {
                     sockets.add(client);
-                    var _ = Futures.runBlocking(() -> forward(server, client));
-                    return forward(client, server);
+                    var _ = Futures.runBlocking(() -> forwardBytes(server, client));
+                    return forwardBytes(client, server);
                   }
                 });
           }
@@ -58,7 +58,7 @@ final class TcpProxy implements AutoCloseable {
     resetConnections();
   }
 
-  private Socket forward(Socket source, Socket target) throws IOException {
+  private Socket forwardBytes(Socket source, Socket target) throws IOException {
     try (source;
         target) {
       target.setTcpNoDelay(true);

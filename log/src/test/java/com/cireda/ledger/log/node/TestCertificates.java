@@ -24,14 +24,14 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 final class TestCertificates {
   private TestCertificates() {}
 
-  static TlsFiles locate(Path directory) {
+  static TlsFiles locateFiles(Path directory) {
     Path certificate = directory.resolve("certificate.pem");
     return new TlsFiles(certificate, directory.resolve("key.pem"), certificate);
   }
 
-  static TlsFiles create(Path directory) throws IOException {
+  static TlsFiles createFiles(Path directory) throws IOException {
     Files.createDirectories(directory);
-    TlsFiles files = locate(directory);
+    TlsFiles files = locateFiles(directory);
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);

@@ -52,7 +52,7 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodeCount, int voterCount) throws IOException {
     this.directory = directory;
     this.voterCount = voterCount;
-    tls = TestCertificates.create(directory);
+    tls = TestCertificates.createFiles(directory);
     for (int node = 0; node < nodeCount; node++) {
       peers.add(new Peer("n" + node, HOST, findFreePort()));
     }
@@ -83,22 +83,22 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster startAll() throws IOException {
-    start(IntStream.range(0, peers.size()).toArray());
+    startNodes(IntStream.range(0, peers.size()).toArray());
     waitUntilHealthy();
     return this;
   }
 
-  void start(int... startedNodes) throws IOException {
+  void startNodes(int... startedNodes) throws IOException {
     for (int node : startedNodes) {
       nodes.put(node, (RatisLog) RatisLog.open(createConfig(node)));
     }
   }
 
-  void crash(int... crashedNodes) {
+  void crashNodes(int... crashedNodes) {
     Arrays.stream(crashedNodes).mapToObj(nodes::remove).forEach(RatisLog::stop);
   }
 
-  void wipe(int node) throws IOException {
+  void wipeDisk(int node) throws IOException {
     FileUtils.deleteFully(getDirectory(node));
   }
 
@@ -113,7 +113,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void restoreDiskCopy(int node) throws IOException {
-    wipe(node);
+    wipeDisk(node);
     Files.move(directory.resolve("copy-" + node), getDirectory(node));
   }
 
@@ -127,7 +127,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  ReplicatedLog get(int node) {
+  ReplicatedLog getLog(int node) {
     return nodes.get(node);
   }
 
@@ -164,7 +164,8 @@ final class TestCluster implements AutoCloseable {
     waitUntil(
         "n" + node + " waits for " + text,
         () ->
-            get(node).getStatus().waitingFor().stream().anyMatch(reason -> reason.contains(text)));
+            getLog(node).getStatus().waitingFor().stream()
+                .anyMatch(reason -> reason.contains(text)));
   }
 
   @Override

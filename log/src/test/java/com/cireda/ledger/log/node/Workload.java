@@ -37,8 +37,8 @@ final class Workload implements AutoCloseable {
     TestCluster.waitUntil("more entries commit", () -> receipts.size() >= expectedCount);
   }
 
-  /** Stops the writers and returns what they were told. */
-  Map<String, Receipt> finish() {
+  /** Stops the writers and returns their receipts. */
+  Map<String, Receipt> stopAndGetReceipts() {
     close();
     writers.forEach(CompletableFuture::join);
     return receipts;

@@ -16,7 +16,7 @@ class VoteGateTest {
   void votesOnlyAfterCatchingUpAndOnlyInLaterTerms() {
     gate.checkCaughtUp(TARGET);
     assertThat(gate.mayVoteFor(TARGET, 9, false)).isFalse();
-    gate.offer(new RecoveryTerms(5, TARGET, false));
+    gate.offerTerms(new RecoveryTerms(5, TARGET, false));
     gate.checkCaughtUp(BEHIND);
     assertThat(gate.mayVoteFor(TARGET, 9, false)).isFalse();
     gate.checkCaughtUp(TARGET);
@@ -26,7 +26,7 @@ class VoteGateTest {
 
   @Test
   void votesEarlyOnlyForTheMostCompleteLog() {
-    gate.offer(new RecoveryTerms(5, TARGET, true));
+    gate.offerTerms(new RecoveryTerms(5, TARGET, true));
     assertThat(gate.mayVoteFor(BEHIND, 6, false)).isFalse();
     assertThat(gate.mayVoteFor(TARGET, 6, false)).isTrue();
     assertThat(gate.isRecovered()).isFalse();

@@ -16,17 +16,19 @@ class RegisterMachineTest {
   void timeStrictlyIncreasesWhenTheClockStandsOrGoesBack() {
     assertThat(
             LongStream.of(6_000, 6_000, 100, 7_000)
-                .map(clock -> apply(Admission.newBuilder(), clock).systemTimeMicros()))
+                .map(clock -> applyAdmission(Admission.newBuilder(), clock).systemTimeMicros()))
         .containsExactly(6_000L, 6_001L, 6_002L, 7_000L);
   }
 
   @Test
   void clockAdvanceAppliesToItsOwnEntryAndAllLaterOnes() {
-    assertThat(apply(Admission.newBuilder().setClockAdvanceMicros(500), 6_000).systemTimeMicros())
-        .isEqualTo(6_500);
-    assertThat(apply(Admission.newBuilder(), 7_000).systemTimeMicros()).isEqualTo(7_500);
     assertThat(
-            apply(
+            applyAdmission(Admission.newBuilder().setClockAdvanceMicros(500), 6_000)
+                .systemTimeMicros())
+        .isEqualTo(6_500);
+    assertThat(applyAdmission(Admission.newBuilder(), 7_000).systemTimeMicros()).isEqualTo(7_500);
+    assertThat(
+            applyAdmission(
                     Admission.newBuilder()
                         .setClockAdvanceMicros(RegisterMachine.MAX_CLOCK_OFFSET_MICROS),
                     8_000)
@@ -43,14 +45,14 @@ class RegisterMachineTest {
             .addUpdates(Admission.Update.newBuilder().setKey("a").setValue(0))
             .addUpdates(Admission.Update.newBuilder().setKey("b"))
             .setClockAdvanceMicros(1);
-    assertThat(apply(admission, 6_000).admitted()).isTrue();
-    assertThat(apply(admission, 7_000).admitted()).isFalse();
+    assertThat(applyAdmission(admission, 6_000).admitted()).isTrue();
+    assertThat(applyAdmission(admission, 7_000).admitted()).isFalse();
     assertThat(machine.toState()).isEqualTo(new LogState(12, 7_001, 1, Map.of("a", 0L, "b", 11L)));
   }
 
-  private Outcome apply(Admission.Builder admission, long clockMicros) {
-    Outcome outcome = machine.decide(admission.build(), clockMicros);
-    machine.apply(outcome);
+  private Outcome applyAdmission(Admission.Builder admission, long clockMicros) {
+    Outcome outcome = machine.decideOutcome(admission.build(), clockMicros);
+    machine.applyOutcome(outcome);
     return outcome;
   }
 }

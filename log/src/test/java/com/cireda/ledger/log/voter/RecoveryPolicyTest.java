@@ -19,60 +19,64 @@ class RecoveryPolicyTest {
 
   @Test
   void oneOfThreeNeedsBothOthersEvenIfTheLeaderHasReplied() {
-    assertThat(decide(3, true, createLeader(1))).isInstanceOf(RecoveryPolicy.Decision.Wait.class);
-    assertThat(decide(3, true, createLeader(1), createRecovered(2).setTerm(6)))
+    assertThat(decideRecovery(3, true, createLeader(1)))
+        .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
+    assertThat(decideRecovery(3, true, createLeader(1), createRecovered(2).setTerm(6)))
         .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(6, LONG_LOG, false)));
   }
 
   @Test
   void oneOfFiveNeedsThreeRecoveredVotersIncludingTheCurrentLeader() {
-    assertThat(decide(5, true, createLeader(1), createRecovered(2), createRecovered(3)))
+    assertThat(decideRecovery(5, true, createLeader(1), createRecovered(2), createRecovered(3)))
         .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG, false)));
     assertThat(
             List.of(
-                decide(5, true, createLeader(1), createRecovered(2)),
-                decide(5, true, createLeader(1), createRecovered(2), createRecovering(3)),
-                decide(5, true, createRecovered(1), createRecovered(2), createRecovered(3)),
-                decide(5, true, createLeader(1), createRecovered(2), createRecovered(3).setTerm(5)),
-                decide(5, true, createLeader(1), createRecovered(2), createRecovered(7)),
-                decide(5, false, createLeader(1), createRecovered(2), createRecovered(3))))
+                decideRecovery(5, true, createLeader(1), createRecovered(2)),
+                decideRecovery(5, true, createLeader(1), createRecovered(2), createRecovering(3)),
+                decideRecovery(5, true, createRecovered(1), createRecovered(2), createRecovered(3)),
+                decideRecovery(
+                    5, true, createLeader(1), createRecovered(2), createRecovered(3).setTerm(5)),
+                decideRecovery(5, true, createLeader(1), createRecovered(2), createRecovered(7)),
+                decideRecovery(5, false, createLeader(1), createRecovered(2), createRecovered(3))))
         .hasOnlyElementsOfType(RecoveryPolicy.Decision.Wait.class);
   }
 
   @Test
   void afterAPowerCutRecoveringVotersCountOnceAllHaveReplied() {
     assertThat(
-            decide(
+            decideRecovery(
                 3,
                 false,
                 createRecovering(1).setLastEntry(LONG_LOG).setTerm(4),
                 createRecovering(2)))
         .isEqualTo(new RecoveryPolicy.Decision.Proceed(new RecoveryTerms(4, LONG_LOG, true)));
-    assertThat(decide(3, true, createRecovering(1), createRecovering(2).setAvailable(false)))
+    assertThat(
+            decideRecovery(3, true, createRecovering(1), createRecovering(2).setAvailable(false)))
         .isInstanceOf(RecoveryPolicy.Decision.Wait.class);
   }
 
   @Test
   void clusterIsCreatedOnlyIfNoVoterEverHadALogAndAllAgreeOnTheInitialState() {
     NodeStatus own = createEmpty(0).setVoters(createVoters(2).clearSeenAt()).build();
-    assertThat(RecoveryPolicy.decide(own, List.of(createEmpty(1).build()), true))
+    assertThat(RecoveryPolicy.decideRecovery(own, List.of(createEmpty(1).build()), true))
         .isInstanceOf(RecoveryPolicy.Decision.CreateCluster.class);
     assertThat(
             List.of(
-                RecoveryPolicy.decide(own, List.of(), true),
-                RecoveryPolicy.decide(own, List.of(createEmpty(1).setDamaged(true).build()), true),
-                RecoveryPolicy.decide(
+                RecoveryPolicy.decideRecovery(own, List.of(), true),
+                RecoveryPolicy.decideRecovery(
+                    own, List.of(createEmpty(1).setDamaged(true).build()), true),
+                RecoveryPolicy.decideRecovery(
                     own, List.of(createEmpty(1).setInitialStateHash(1).build()), true),
-                RecoveryPolicy.decide(
+                RecoveryPolicy.decideRecovery(
                     own.toBuilder().setVoters(createVoters(2)).build(),
                     List.of(createEmpty(1).build()),
                     true)))
         .hasOnlyElementsOfType(RecoveryPolicy.Decision.Wait.class);
   }
 
-  private static RecoveryPolicy.Decision decide(
+  private static RecoveryPolicy.Decision decideRecovery(
       int voterCount, boolean earlierVotesExpired, NodeStatus.Builder... others) {
-    return RecoveryPolicy.decide(
+    return RecoveryPolicy.decideRecovery(
         createRecovering(0).setVoters(createVoters(voterCount)).build(),
         Stream.of(others).map(NodeStatus.Builder::build).toList(),
         earlierVotesExpired);

@@ -126,7 +126,7 @@ public final class Backups implements AutoCloseable {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
         Files.move(incomplete, directory);
-        DurableFiles.sync(config.backupDir());
+        DurableFiles.syncPath(config.backupDir());
         return describeComplete(directory, manifest);
       } finally {
         StoreDirectory.deleteRecursively(incomplete);
@@ -136,7 +136,7 @@ public final class Backups implements AutoCloseable {
           directory,
           State.FAILED,
           0,
-          "the log outgrew logRetentionMiB during the backup; raise it or copyMiBPerSecond");
+          "the log exceeded logRetentionMiB during the backup; raise it or copyMiBPerSecond");
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Backup to {} failed", directory, e);
       return new Status(directory, State.FAILED, 0, e.toString());
@@ -147,7 +147,7 @@ public final class Backups implements AutoCloseable {
       throws IOException, InterruptedException, LogTruncatedException {
     var stores = new StoreDirectory(directory, engine);
     for (int storeId = Replica.CATALOG_ID; storeId < config.partitionCount(); storeId++) {
-      checkpoints.copy(storeId, stores);
+      checkpoints.copyCheckpoint(storeId, stores);
     }
     long index = cluster.commitBarrier().index();
     var manifest =

@@ -50,7 +50,7 @@ public final class Restore {
     Topology topology =
         PlacementPlanner.planInitial(config.initialNodes(), config.partitionCount());
     copyStore(backup, Replica.CATALOG_ID, stores);
-    try (Store catalog = stores.open(Replica.CATALOG_ID)) {
+    try (Store catalog = stores.openStore(Replica.CATALOG_ID)) {
       // The versions continue, because the log's registers and the stored rows do.
       Topology saved = Topology.decode(Objects.requireNonNull(catalog.getAttachment()));
       catalog.replaceAttachment(
@@ -72,7 +72,7 @@ public final class Restore {
       Files.copy(file, copy.resolve(file.getFileName()));
     }
     try {
-      stores.install(storeId, copy);
+      stores.installStore(storeId, copy);
     } catch (StoreException e) {
       throw new IOException(source + " cannot be restored: " + e.getMessage(), e);
     }

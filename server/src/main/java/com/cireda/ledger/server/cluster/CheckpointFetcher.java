@@ -58,14 +58,15 @@ public final class CheckpointFetcher implements CheckpointSource {
   }
 
   @Override
-  public void copy(int storeId, StoreDirectory target) throws IOException, InterruptedException {
+  public void copyCheckpoint(int storeId, StoreDirectory target)
+      throws IOException, InterruptedException {
     var failures = new ArrayList<String>();
     for (NodeAddress source : listSources(storeId)) {
       Path directory = Files.createDirectory(target.newTemporaryPath());
       try {
         long startNanos = System.nanoTime();
-        long byteCount = download(source, storeId, directory);
-        target.install(storeId, directory);
+        long byteCount = downloadCheckpoint(source, storeId, directory);
+        target.installStore(storeId, directory);
         LOG.info(
             "Copied {} from {}: {} bytes in {} ms",
             Replica.formatName(storeId),
@@ -100,7 +101,7 @@ public final class CheckpointFetcher implements CheckpointSource {
     return shuffled;
   }
 
-  private long download(NodeAddress source, int storeId, Path directory)
+  private long downloadCheckpoint(NodeAddress source, int storeId, Path directory)
       throws IOException, InterruptedException {
     CheckpointListing listing =
         transport.callBulk(

@@ -33,7 +33,7 @@ public final class ClusterLoad {
     return report.getApplyLagMillis() > HIGH_LAG_MILLIS + 2 * signals.applyLagMillis();
   }
 
-  public void update(Topology topology, Reports reports) {
+  public void updateFromReports(Topology topology, Reports reports) {
     double lagMillis = 0;
     double storagePressure = 0;
     for (int partition = 0; partition < topology.placements().size(); partition++) {

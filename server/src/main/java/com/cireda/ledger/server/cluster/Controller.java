@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves the topology and the voters toward their plans. It acts on the log's leader and keeps no
- * state of its own; a topology entry is conditional, so a deposed leader's is void.
+ * state of its own; a topology entry is conditional, so a former leader's is void.
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
@@ -43,7 +43,7 @@ public final class Controller {
   }
 
   /** Takes at most one step. */
-  public void reconcile() throws IOException {
+  public void reconcileTopology() throws IOException {
     LogStatus status = log.getStatus();
     if (status.role() != LogStatus.Role.LEADER || !replicas.isCaughtUp()) {
       return;

@@ -50,7 +50,7 @@ public final class LogCluster implements Cluster {
   }
 
   @Override
-  public Commit submit(Proposal proposal) {
+  public Commit submitProposal(Proposal proposal) {
     return submitEntry(toEntry(proposal));
   }
 
@@ -100,8 +100,8 @@ public final class LogCluster implements Cluster {
   }
 
   @Override
-  public List<List<Row>> read(long index, List<? extends Read> reads) {
-    return router.read(index, reads);
+  public List<List<Row>> readRows(long index, List<? extends Read> reads) {
+    return router.readRows(index, reads);
   }
 
   private Commit submitEntry(LogEntry entry) {

@@ -16,7 +16,7 @@ import java.util.concurrent.Executors;
 
 /** Answers the requests of other nodes, off the I/O thread where they can block. */
 public final class PeerService implements AutoCloseable {
-  /** Bounds the reads that wait here; the caller asks again if it still needs the answer. */
+  /** Bounds the reads that wait here; the caller retries if it still needs the answer. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(1);
 
   private static final int FILE_THREAD_COUNT = 4;
@@ -42,7 +42,7 @@ public final class PeerService implements AutoCloseable {
   public CompletableFuture<byte[]> handleRequest(PeerRequest request) {
     return switch (request.getKindCase()) {
       case GET_REPORT -> CompletableFuture.completedFuture(reports.getLast(nodeId).toByteArray());
-      case READ -> runAsync(Thread::startVirtualThread, () -> read(request.getRead()));
+      case READ -> runAsync(Thread::startVirtualThread, () -> serveReads(request.getRead()));
       case OPEN_CHECKPOINT_STORE_ID ->
           runAsync(
               fileThreads,
@@ -59,10 +59,10 @@ public final class PeerService implements AutoCloseable {
     };
   }
 
-  private byte[] read(ReadBatch batch) throws IOException, InterruptedException {
+  private byte[] serveReads(ReadBatch batch) throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
     List<List<Row>> results =
-        reader.read(batch.getIndex(), ReadCodec.decodeReads(batch), deadlineNanos);
+        reader.readRows(batch.getIndex(), ReadCodec.decodeReads(batch), deadlineNanos);
     if (results == null) {
       throw new IOException("a partition has not reached index " + batch.getIndex());
     }

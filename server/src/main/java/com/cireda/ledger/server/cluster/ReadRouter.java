@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each read to a replica of its partition: the local one if it serves, otherwise one batch
- * per remote node. A failed or slow attempt is repeated on another replica; the first answer wins.
+ * per remote node. A failed or slow attempt is repeated on another replica; the first answer is
+ * used.
  */
 public final class ReadRouter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -54,12 +55,12 @@ public final class ReadRouter {
     localReader = new LocalReader(replicas);
   }
 
-  /** As {@link com.cireda.ledger.core.service.Cluster#read}. */
-  public List<List<Row>> read(long index, List<? extends Read> reads) {
+  /** As {@link com.cireda.ledger.core.service.Cluster#readRows}. */
+  public List<List<Row>> readRows(long index, List<? extends Read> reads) {
     try {
       long startNanos = System.nanoTime();
       if (reads.stream().allMatch(read -> isServedLocally(read.partition()))) {
-        var results = localReader.read(index, reads, startNanos + getFirstHedgeDelayNanos());
+        var results = localReader.readRows(index, reads, startNanos + getFirstHedgeDelayNanos());
         return results != null ? results : new HedgedRead(index, reads, startNanos).run(false);
       }
       return new HedgedRead(index, reads, startNanos).run(true);
@@ -84,7 +85,7 @@ public final class ReadRouter {
     return load.isStraggler(reports.getLast(candidateId));
   }
 
-  /** The reads of one partition, and the nodes that are not to be asked again yet. */
+  /** The reads of one partition, and the nodes that are not to be retried yet. */
   private record Group(int partition, List<Integer> readIndexes, Set<String> askedNodeIds) {}
 
   /** The outcome of one attempt; {@code results} is null if it failed. */
@@ -114,7 +115,7 @@ public final class ReadRouter {
       }
     }
 
-    /** Unless this is the {@code firstAttempt}, two replicas are asked at once. */
+    /** Unless this is the {@code firstAttempt}, two replicas are queried at once. */
     List<List<Row>> run(boolean firstAttempt) throws InterruptedException {
       if (!firstAttempt) {
         startAttempts(List.copyOf(unanswered.values()));
@@ -175,7 +176,7 @@ public final class ReadRouter {
       groupsByNode.forEach((chosenId, batch) -> startAttempt(topology, chosenId, batch));
     }
 
-    /** Prefers a serving node that keeps up, then this node, then one that is asked anyway. */
+    /** Prefers a serving node that keeps up, then this node, then one that is queried anyway. */
     private @Nullable String chooseNode(Topology topology, Group group, Set<String> chosenIds) {
       String bestId = null;
       double bestScore = -1;
@@ -204,7 +205,7 @@ public final class ReadRouter {
       }
       var _ =
           transport
-              .send(
+              .sendRequest(
                   topology.findMember(chosenId).orElseThrow().address(),
                   PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch)),
                   ReadCodec::decodeResults)
@@ -213,7 +214,7 @@ public final class ReadRouter {
 
     private @Nullable List<List<Row>> readHere(List<Read> batch) {
       try {
-        return localReader.read(index, batch, deadlineNanos);
+        return localReader.readRows(index, batch, deadlineNanos);
       } catch (InterruptedException _) {
         return null;
       }

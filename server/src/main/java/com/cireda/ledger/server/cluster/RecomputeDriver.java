@@ -55,7 +55,7 @@ public final class RecomputeDriver {
     while (replicas.isCaughtUp()) {
       Map<Integer, PartitionReplica> driven = findDrivenReplicas();
       Catalog catalog = cluster.getCatalog();
-      queue.update(List.copyOf(driven.values()), catalog);
+      queue.updatePartitions(List.copyOf(driven.values()), catalog);
       if (!runStep(driven, catalog)) {
         return;
       }
@@ -115,7 +115,8 @@ public final class RecomputeDriver {
           replica
               .getPartition()
               .getEvaluationPreparer()
-              .prepare(catalog, replica.getProgress().systemTime(), candidate.memberId());
+              .prepareRecomputation(
+                  catalog, replica.getProgress().systemTime(), candidate.memberId());
       proposal.editSlice(candidate.partition()).addRecomputations(recomputation);
       targets.add(replica);
       byteCount += recomputation.getSerializedSize();
@@ -125,7 +126,7 @@ public final class RecomputeDriver {
               || System.nanoTime() - deadlineNanos >= 0;
     }
     if (!step.isEmpty()) {
-      long index = cluster.submit(proposal).position().index();
+      long index = cluster.submitProposal(proposal).position().index();
       // One step at a time: a slow replica slows the steps down instead of queueing them.
       PartitionReplica.awaitAll(targets, index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
       step.values().forEach(queue::completeCandidate);

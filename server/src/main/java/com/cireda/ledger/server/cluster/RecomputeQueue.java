@@ -62,7 +62,7 @@ final class RecomputeQueue {
           Comparator.comparingLong(Candidate::nextVisitStart).thenComparing(Candidate::memberId));
   private final Queue<Candidate> sweep = new ArrayDeque<>();
 
-  /** The partitions that may still start a sweep before the next {@link #update}. */
+  /** The partitions that may still start a sweep before the next {@link #updatePartitions}. */
   private int sweepableCount;
 
   private List<Backlog> rotation = List.of();
@@ -75,7 +75,7 @@ final class RecomputeQueue {
   private long nextScanNanos = System.nanoTime();
 
   /** Collects the members of {@code driven} that became out of date since the last call. */
-  void update(List<PartitionReplica> driven, Catalog catalog) {
+  void updatePartitions(List<PartitionReplica> driven, Catalog catalog) {
     backlogs.values().removeIf(backlog -> !driven.contains(backlog.replica));
     rotation =
         driven.stream()

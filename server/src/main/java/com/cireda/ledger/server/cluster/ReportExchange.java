@@ -46,7 +46,7 @@ public final class ReportExchange {
 
   /** Completes {@code report} with the state of the replicas, publishes it and polls the peers. */
   public void exchangeReports(NodeReport.Builder report) {
-    // A node that was paused or cut off must not conclude that the others are dead.
+    // A node that was paused or partitioned must not conclude that the others are dead.
     long nowNanos = System.nanoTime();
     if (!replicas.isReceivingEntries() || nowNanos - lastPassNanos > MAX_PASS_INTERVAL.toNanos()) {
       reports.restartTimeouts();
@@ -99,7 +99,7 @@ public final class ReportExchange {
   private void pollReport(Member member) {
     var _ =
         transport
-            .send(
+            .sendRequest(
                 member.address(),
                 PeerRequest.newBuilder().setGetReport(true),
                 NodeReport::parseFrom)

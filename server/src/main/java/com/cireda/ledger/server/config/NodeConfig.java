@@ -58,26 +58,26 @@ public record NodeConfig(
               new SimpleModule().addSerializer(Path.class, ToStringSerializer.instance));
 
   public NodeConfig {
-    require(node != null, "node is missing");
-    require(dataDir != null, "dataDir is missing");
-    require(tls != null, "tls is missing");
-    require(initialNodes != null && !initialNodes.isEmpty(), "initialNodes is missing");
-    require(initialVoters != null && !initialVoters.isEmpty(), "initialVoters is missing");
+    checkSetting(node != null, "node is missing");
+    checkSetting(dataDir != null, "dataDir is missing");
+    checkSetting(tls != null, "tls is missing");
+    checkSetting(initialNodes != null && !initialNodes.isEmpty(), "initialNodes is missing");
+    checkSetting(initialVoters != null && !initialVoters.isEmpty(), "initialVoters is missing");
     initialNodes = List.copyOf(initialNodes);
     initialVoters = List.copyOf(initialVoters);
     List<String> nodeIds = initialNodes.stream().map(NodeAddress::id).distinct().toList();
-    require(nodeIds.size() == initialNodes.size(), "initialNodes repeats an id");
-    require(nodeIds.containsAll(initialVoters), "initialVoters must be ids of initialNodes");
+    checkSetting(nodeIds.size() == initialNodes.size(), "initialNodes repeats an id");
+    checkSetting(nodeIds.containsAll(initialVoters), "initialVoters must be ids of initialNodes");
     requireSecret("clusterSecret", clusterSecret);
     requireSecret("adminToken", adminToken);
-    require(
+    checkSetting(
         partitionCount >= 1 && partitionCount <= MAX_PARTITION_COUNT,
         "partitionCount must be between 1 and " + MAX_PARTITION_COUNT + ": " + partitionCount);
-    require(
+    checkSetting(
         memoryBudgetMiB >= MIN_MEMORY_BUDGET_MIB,
         "memoryBudgetMiB must be at least " + MIN_MEMORY_BUDGET_MIB + ": " + memoryBudgetMiB);
-    require(clusterId != null && !clusterId.isBlank(), "clusterId must not be empty");
-    require(bindHost != null && backupDir != null, "bindHost and backupDir must not be null");
+    checkSetting(clusterId != null && !clusterId.isBlank(), "clusterId must not be empty");
+    checkSetting(bindHost != null && backupDir != null, "bindHost and backupDir must not be null");
     requirePositive("deadNodeTimeoutSeconds", deadNodeTimeoutSeconds);
     requirePositive("flushIntervalMiB", flushIntervalMiB);
     requirePositive("logRetentionMiB", logRetentionMiB);
@@ -114,9 +114,9 @@ public record NodeConfig(
           readDefaults().setAll(MAPPER.readValue(Files.readAllBytes(file), ObjectNode.class));
       NodeConfig parsed = MAPPER.treeToValue(fields, NodeConfig.class);
       return parsed
-          .with("dataDir", directory.resolve(parsed.dataDir))
-          .with("backupDir", directory.resolve(parsed.backupDir))
-          .with("tls", parsed.tls.resolveAgainst(directory));
+          .withSetting("dataDir", directory.resolve(parsed.dataDir))
+          .withSetting("backupDir", directory.resolve(parsed.backupDir))
+          .withSetting("tls", parsed.tls.resolveAgainst(directory));
     } catch (JsonProcessingException e) {
       String reason =
           e.getCause() instanceof IllegalArgumentException cause
@@ -127,7 +127,7 @@ public record NodeConfig(
   }
 
   /** Returns a validated copy in which the JSON field {@code name} has {@code value}. */
-  public NodeConfig with(String name, Object value) {
+  public NodeConfig withSetting(String name, Object value) {
     ObjectNode fields = MAPPER.valueToTree(this);
     return MAPPER.convertValue(fields.set(name, MAPPER.valueToTree(value)), NodeConfig.class);
   }
@@ -150,16 +150,16 @@ public record NodeConfig(
   }
 
   private static void requirePositive(String field, int value) {
-    require(value > 0, field + " must be positive: " + value);
+    checkSetting(value > 0, field + " must be positive: " + value);
   }
 
   private static void requireSecret(String field, String value) {
-    require(
+    checkSetting(
         value != null && value.length() >= MIN_SECRET_LENGTH,
         field + " must have at least " + MIN_SECRET_LENGTH + " characters");
   }
 
-  private static void require(boolean condition, String message) {
+  private static void checkSetting(boolean condition, String message) {
     if (!condition) {
       throw new IllegalArgumentException(message);
     }

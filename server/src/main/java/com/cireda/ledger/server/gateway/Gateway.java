@@ -47,7 +47,7 @@ public final class Gateway implements AutoCloseable {
             new NodeBackpressure(runtime),
             System::nanoTime);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    NodeMetrics.register(meters, runtime, admission);
+    NodeMetrics.registerMeters(meters, runtime, admission);
     server =
         new HttpsServer(
             new HttpsServer.Binding(
@@ -55,9 +55,13 @@ public final class Gateway implements AutoCloseable {
                 config.node().httpPort(),
                 config.tls().certFile(),
                 config.tls().keyFile()),
-            RoutingTable.create(config, runtime, ledger, tokens, meters),
+            RoutingTable.createRoutes(config, runtime, ledger, tokens, meters),
             new ExchangeContext(
-                tokens, ledger.getAccess()::authenticate, runtime::isReady, admission, meters));
+                tokens,
+                ledger.getAccess()::authenticatePrincipal,
+                runtime::isReady,
+                admission,
+                meters));
   }
 
   /** Returns once the port accepts connections; the node need not be ready yet. */

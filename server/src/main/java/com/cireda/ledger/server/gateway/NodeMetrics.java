@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 final class NodeMetrics {
   private NodeMetrics() {}
 
-  static void register(MeterRegistry meters, NodeRuntime runtime, Admission admission) {
+  static void registerMeters(MeterRegistry meters, NodeRuntime runtime, Admission admission) {
     new JvmMemoryMetrics().bindTo(meters);
     new ProcessorMetrics().bindTo(meters);
     new FileDescriptorMetrics().bindTo(meters);

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 final class RoutingTable {
   private RoutingTable() {}
 
-  static List<Route> create(
+  static List<Route> createRoutes(
       NodeConfig config,
       NodeRuntime runtime,
       Ledger ledger,

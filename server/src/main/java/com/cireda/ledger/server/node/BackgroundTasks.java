@@ -21,7 +21,7 @@ final class BackgroundTasks implements AutoCloseable {
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().factory());
 
-  void repeat(String name, Duration delay, Task task) {
+  void schedulePeriodicTask(String name, Duration delay, Task task) {
     threads.execute(() -> {
       Thread.currentThread().setName(name);
       try {

@@ -27,7 +27,7 @@ public final class Node implements AutoCloseable {
   public static Node start(NodeConfig config) throws IOException {
     var node = new Node();
     try {
-      node.open(config);
+      node.openComponents(config);
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -35,7 +35,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  private void open(NodeConfig config) throws IOException {
+  private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = resources.add(DataDirectory.lock(config.dataDir()));
     ReplicatedLog log = resources.add(RatisLog.open(createLogConfig(config, data)));
     NodeServices services = new NodeServices(config, data, log, resources);
@@ -64,7 +64,7 @@ public final class Node implements AutoCloseable {
     terminated.await();
   }
 
-  /** Stops serving, flushes the replicas, and then hands the log's leadership over. */
+  /** Stops serving, flushes the replicas, and then transfers the log's leadership. */
   @Override
   public void close() {
     resources.close();

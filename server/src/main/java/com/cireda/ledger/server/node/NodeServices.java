@@ -86,7 +86,7 @@ final class NodeServices implements NodeRuntime {
         resources.add(createThreadPool("apply-", Runtime.getRuntime().availableProcessors()));
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
-        new ApplyContext(config.partitionCount(), bundles::get, applyThreads, router::read);
+        new ApplyContext(config.partitionCount(), bundles::get, applyThreads, router::readRows);
     var fetcher = new CheckpointFetcher(config, replicas, transport, reports, load);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
@@ -103,12 +103,12 @@ final class NodeServices implements NodeRuntime {
     var exchange = new ReportExchange(nodeId, log, replicas, transport, reports);
     var controller = new Controller(config, log, cluster, replicas, reports);
     var tasks = resources.add(new BackgroundTasks());
-    tasks.repeat("supervisor", Duration.ofMillis(50), supervisor::reconcile);
-    tasks.repeat("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
-    tasks.repeat("recompute", Duration.ofMillis(50), recomputation::drainMembers);
-    tasks.repeat("controller", Duration.ofMillis(200), controller::reconcile);
-    tasks.repeat("flush", Duration.ofMillis(200), storage::flushDueReplicas);
-    tasks.repeat(
+    tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
+    tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
+    tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
+    tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
+    tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
+    tasks.schedulePeriodicTask(
         "housekeeping",
         Duration.ofMillis(250),
         () -> {
@@ -135,12 +135,12 @@ final class NodeServices implements NodeRuntime {
             .setReady(health.isReady())
             .setStoragePressure(storage.getPressure())
             .setPinsLog(backups.isRunning()));
-    load.update(replicas.getTopology(), reports);
+    load.updateFromReports(replicas.getTopology(), reports);
   }
 
   private void finishStartup() {
     if (!health.hasStarted() && health.isMember() && supervisor.hasStartedReplicas()) {
-      new Ledger(cluster).getRules().bootstrap(RuleBundles.readBundledSource());
+      new Ledger(cluster).getRules().bootstrapRules(RuleBundles.readBundledSource());
       health.markStarted();
     }
   }
@@ -204,7 +204,7 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
-  public void compact() {
+  public void compactStores() {
     // Native code would hold the calling virtual thread's carrier for the whole compaction.
     CompletableFuture.runAsync(
             () -> replicas.listReplicas().forEach(replica -> replica.getStore().compact()),

@@ -18,9 +18,9 @@ public record ApplyContext(
     Executor executor,
     ImportReader importReader) {
 
-  /** Reads other partitions, as {@link com.cireda.ledger.core.service.Cluster#read} does. */
+  /** Reads other partitions, as {@link com.cireda.ledger.core.service.Cluster#readRows} does. */
   @FunctionalInterface
   public interface ImportReader {
-    List<List<Row>> read(long index, List<? extends Read> reads);
+    List<List<Row>> readRows(long index, List<? extends Read> reads);
   }
 }

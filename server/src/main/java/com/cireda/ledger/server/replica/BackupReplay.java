@@ -23,15 +23,18 @@ public final class BackupReplay {
     try {
       var catalog =
           new CatalogReplica(
-              directory.open(Replica.CATALOG_ID), context.partitionCount(), context.ruleCompiler());
+              directory.openStore(Replica.CATALOG_ID),
+              context.partitionCount(),
+              context.ruleCompiler());
       opened.add(catalog);
       var partitions = new ArrayList<PartitionReplica>();
       for (int number = 0; number < context.partitionCount(); number++) {
         partitions.add(
-            new PartitionReplica(number, directory.open(number), catalog.getCatalog(), context));
+            new PartitionReplica(
+                number, directory.openStore(number), catalog.getCatalog(), context));
         opened.add(partitions.getLast());
       }
-      replay(index, catalog, partitions, log);
+      replayLog(index, catalog, partitions, log);
       for (Replica replica : opened) {
         replica.saveProgress();
         replica.getStore().flush();
@@ -41,7 +44,7 @@ public final class BackupReplay {
     }
   }
 
-  private static void replay(
+  private static void replayLog(
       long index, CatalogReplica catalog, List<PartitionReplica> partitions, ReplicatedLog log)
       throws IOException, InterruptedException, LogTruncatedException {
     SliceRouter router = SliceRouter.createFor(partitions.size(), partitions);
@@ -50,11 +53,11 @@ public final class BackupReplay {
     long deadlineNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
     try (var cursor = new TailCursor(log.openTail(nextIndex, numbers))) {
       while (nextIndex <= index) {
-        CommittedEntry entry = cursor.poll();
+        CommittedEntry entry = cursor.pollEntry();
         if (entry != null) {
-          catalog.apply(entry);
+          catalog.applyEntry(entry);
           if (entry.index() > router.getPosition().index()) {
-            router.route(entry);
+            router.routeEntry(entry);
           }
           nextIndex++;
           deadlineNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();

@@ -41,7 +41,7 @@ public final class CatalogReplica extends Replica {
   }
 
   /** Applies the next entry, or ignores one that the store already contains. */
-  void apply(CommittedEntry entry) throws InvalidProtocolBufferException {
+  void applyEntry(CommittedEntry entry) throws InvalidProtocolBufferException {
     if (entry.index() <= catalog.getPosition().index()) {
       return;
     }
@@ -56,12 +56,12 @@ public final class CatalogReplica extends Replica {
         writes.putAttachment(encodedTopology.toByteArray());
       }
       if (broadcast != null) {
-        catalog.apply(position.systemTime(), CatalogChange.parseFrom(broadcast), writes);
+        catalog.applyChange(position.systemTime(), CatalogChange.parseFrom(broadcast), writes);
       }
-      commit(position, writes);
+      commitWrites(position, writes);
       topology = nextTopology;
     }
-    catalog.advance(position);
+    catalog.advancePosition(position);
   }
 
   private Topology decodeTopology(byte[] encoded) {

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 
 /**
  * Replays the log into newly opened replicas from a tail of its own, so that serving replicas do
- * not wait, and hands each one to the dispatcher when it is near the head.
+ * not wait, and passes each one to the dispatcher when it is near the head.
  */
 final class CatchUp implements Runnable {
   /** The most entries that are routed while the dispatcher is paused for a hand-over. */
@@ -65,11 +65,11 @@ final class CatchUp implements Runnable {
   private void routeThrough(TailCursor cursor, long index)
       throws InterruptedException, LogTruncatedException {
     while (router.getPosition().index() < index) {
-      CommittedEntry entry = cursor.poll();
+      CommittedEntry entry = cursor.pollEntry();
       if (entry == null) {
         return;
       }
-      router.route(entry);
+      router.routeEntry(entry);
     }
   }
 
@@ -86,9 +86,9 @@ final class CatchUp implements Runnable {
       }
       for (PartitionReplica replica : List.copyOf(replicas)) {
         if (isDrained(replica) && dispatcher.isSubscribed(replica.getStoreId())) {
-          router.remove(replica);
+          router.removeReplica(replica);
           replicas.remove(replica);
-          dispatcher.getRouter().add(replica);
+          dispatcher.getRouter().addReplica(replica);
           replica.markCaughtUp();
         }
       }

@@ -8,5 +8,5 @@ public interface CheckpointSource {
   boolean isAvailable(int storeId);
 
   /** Installs a recent checkpoint of the store in {@code target}, replacing the store there. */
-  void copy(int storeId, StoreDirectory target) throws IOException, InterruptedException;
+  void copyCheckpoint(int storeId, StoreDirectory target) throws IOException, InterruptedException;
 }

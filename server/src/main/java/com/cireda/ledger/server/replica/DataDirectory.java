@@ -27,7 +27,7 @@ public final class DataDirectory implements AutoCloseable {
   public static DataDirectory lock(Path root) throws IOException {
     Files.createDirectories(
         root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-    DurableFiles.sync(root.resolve(".."));
+    DurableFiles.syncPath(root.resolve(".."));
     if (Files.exists(root.resolve(RESTORE_MARKER_FILE))) {
       throw new IOException(root + " holds an incomplete restore; delete it and restore again");
     }
@@ -63,7 +63,7 @@ public final class DataDirectory implements AutoCloseable {
 
   public void finishRestore() throws IOException {
     Files.delete(root.resolve(RESTORE_MARKER_FILE));
-    DurableFiles.sync(root);
+    DurableFiles.syncPath(root);
   }
 
   @Override

@@ -21,7 +21,7 @@ public final class DigestHistory {
   }
 
   /** Called by the applying thread after each commit. */
-  void record(StoreState state) {
+  void recordDigest(StoreState state) {
     if (getInterval(state) != getInterval(latest)) {
       synchronized (this) {
         intervalEnds.put(latest.commitIndex(), latest.digest());

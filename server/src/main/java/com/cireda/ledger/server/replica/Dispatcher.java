@@ -29,7 +29,7 @@ final class Dispatcher {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("dispatcher").daemon().factory());
 
-  /** Held while entries are routed. Fair, so hand-overs get a turn. */
+  /** Held while entries are routed. Fair, so handovers are not starved. */
   private final Lock lock = new ReentrantLock(true);
 
   private Set<Integer> subscribedPartitions = Set.of();
@@ -94,10 +94,10 @@ final class Dispatcher {
       throws InterruptedException, LogTruncatedException, InvalidProtocolBufferException {
     Topology topology = catalog.getTopology();
     Set<Integer> partitions = topology.findPartitions(nodeId);
-    subscribe(partitions);
+    subscribeToPartitions(partitions);
     try (LogTail tail = log.openTail(router.getPosition().index() + 1, partitions)) {
       while (!catalog.isStopped()) {
-        dispatch(tail.poll(POLL_TIMEOUT));
+        dispatchEntries(tail.poll(POLL_TIMEOUT));
         if (catalog.getTopology().version() != topology.version()) {
           topology = catalog.getTopology();
           if (!topology.findPartitions(nodeId).equals(partitions)) {
@@ -108,7 +108,7 @@ final class Dispatcher {
     }
   }
 
-  private void subscribe(Set<Integer> partitions) {
+  private void subscribeToPartitions(Set<Integer> partitions) {
     lock.lock();
     try {
       // A replica whose slices the tail omits would otherwise appear to progress without them.
@@ -119,13 +119,13 @@ final class Dispatcher {
     }
   }
 
-  private void dispatch(List<CommittedEntry> entries)
+  private void dispatchEntries(List<CommittedEntry> entries)
       throws InterruptedException, InvalidProtocolBufferException {
     lock.lockInterruptibly();
     try {
       for (CommittedEntry entry : entries) {
-        catalog.apply(entry);
-        router.route(entry);
+        catalog.applyEntry(entry);
+        router.routeEntry(entry);
         lastEntryNanos = System.nanoTime();
       }
     } finally {

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count consecutive failures without serving in between
  */
-record Fault(String description, Remedy remedy, int count, long retryAtNanos) {
+record Fault(String description, RecoveryAction recoveryAction, int count, long retryAtNanos) {
   private static final Duration RETRY_STEP = Duration.ofMillis(250);
   private static final int MAX_RETRY_STEP_COUNT = 20;
 
-  enum Remedy {
+  enum RecoveryAction {
     /** Open the same files again and replay the log. */
     REOPEN,
     /** Copy a peer's checkpoint; keep trying the same files while no peer has one. */
@@ -29,39 +29,40 @@ record Fault(String description, Remedy remedy, int count, long retryAtNanos) {
   static Fault of(Throwable cause, @Nullable Fault previous) {
     int count = previous == null ? 1 : previous.count + 1;
     long delayNanos = RETRY_STEP.toNanos() * Math.min(count - 1, MAX_RETRY_STEP_COUNT);
-    return new Fault(describe(cause), chooseRemedy(cause), count, System.nanoTime() + delayNanos);
+    return new Fault(
+        describeCause(cause), chooseRecoveryAction(cause), count, System.nanoTime() + delayNanos);
   }
 
   boolean isDue() {
-    return remedy != Remedy.HALT && System.nanoTime() - retryAtNanos >= 0;
+    return recoveryAction != RecoveryAction.HALT && System.nanoTime() - retryAtNanos >= 0;
   }
 
-  Fault withRemedy(Remedy next) {
+  Fault withRecoveryAction(RecoveryAction next) {
     return new Fault(description, next, count, retryAtNanos);
   }
 
-  private static Remedy chooseRemedy(Throwable cause) {
+  private static RecoveryAction chooseRecoveryAction(Throwable cause) {
     return switch (cause) {
       case StoreException e ->
           switch (e.getReason()) {
-            case CORRUPT -> Remedy.COPY;
-            case IO_ERROR, CLOSED -> Remedy.REOPEN;
-            case UNSUPPORTED_FORMAT -> Remedy.HALT;
+            case CORRUPT -> RecoveryAction.COPY;
+            case IO_ERROR, CLOSED -> RecoveryAction.REOPEN;
+            case UNSUPPORTED_FORMAT -> RecoveryAction.HALT;
           };
       case ReplicaException e ->
           switch (e.getReason()) {
-            case DIVERGED -> Remedy.DISCARD;
-            case QUEUE_FULL -> Remedy.REOPEN;
-            case INCOMPATIBLE -> Remedy.HALT;
+            case DIVERGED -> RecoveryAction.DISCARD;
+            case QUEUE_FULL -> RecoveryAction.REOPEN;
+            case INCOMPATIBLE -> RecoveryAction.HALT;
           };
-      case IOException _, OutOfMemoryError _ -> Remedy.REOPEN;
+      case IOException _, OutOfMemoryError _ -> RecoveryAction.REOPEN;
       // A truncated log, or an exception in apply, which a damaged value can cause.
-      default -> Remedy.COPY;
+      default -> RecoveryAction.COPY;
     };
   }
 
   /** Omits the message of an exception in apply, which could quote patient data. */
-  private static String describe(Throwable cause) {
+  private static String describeCause(Throwable cause) {
     return switch (cause) {
       case StoreException _, ReplicaException _, LogTruncatedException _, IOException _ ->
           String.valueOf(cause.getMessage());

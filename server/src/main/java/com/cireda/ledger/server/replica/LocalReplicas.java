@@ -44,7 +44,7 @@ public final class LocalReplicas {
 
   /** Returns whether the catalog reached {@code index} before the deadline. */
   public boolean awaitCatalog(long index, long deadlineNanos) throws InterruptedException {
-    return requireDispatcher().getRouter().await(index, deadlineNanos);
+    return requireDispatcher().getRouter().awaitIndex(index, deadlineNanos);
   }
 
   /** Returns the latest topology that this process has seen. */

@@ -69,7 +69,7 @@ public final class PartitionReplica extends Replica {
       Collection<PartitionReplica> replicas, long index, long deadlineNanos)
       throws InterruptedException {
     for (PartitionReplica replica : replicas) {
-      if (index > replica.initialIndex && !replica.router.await(index, deadlineNanos)) {
+      if (index > replica.initialIndex && !replica.router.awaitIndex(index, deadlineNanos)) {
         return false;
       }
     }
@@ -143,7 +143,7 @@ public final class PartitionReplica extends Replica {
   }
 
   /** Queues a slice, blocking while the queue is full and is being applied. */
-  void enqueue(Task task) throws InterruptedException {
+  void enqueueTask(Task task) throws InterruptedException {
     if (task.position().index() > initialIndex && addTask(task)) {
       context.executor().execute(this::applyQueuedSlices);
     }
@@ -183,7 +183,7 @@ public final class PartitionReplica extends Replica {
     }
   }
 
-  /** Waits for the giving partitions on a virtual thread, which frees the apply thread. */
+  /** Waits for the source partitions on a virtual thread, which frees the apply thread. */
   private void startImport(Position position, Slice slice, List<? extends Read> imports) {
     setImporting(true);
     Thread.startVirtualThread(() -> {
@@ -202,9 +202,9 @@ public final class PartitionReplica extends Replica {
   private @Nullable List<List<Row>> readImports(long index, List<? extends Read> imports) {
     while (!isStopped()) {
       try {
-        return context.importReader().read(index, imports);
+        return context.importReader().readRows(index, imports);
       } catch (LedgerException _) {
-        // No replica of a giving partition has reached the index yet.
+        // No replica of a source partition has reached the index yet.
       }
     }
     return null;
@@ -227,8 +227,8 @@ public final class PartitionReplica extends Replica {
   /** Applies the head of the queue and returns the next task, if any. */
   private @Nullable Task applySlice(Position position, Slice slice, List<List<Row>> importedRows) {
     var writes = new WriteSet();
-    partition.apply(catalog, position.systemTime(), slice, importedRows, writes);
-    commit(position, writes);
+    partition.applySlice(catalog, position.systemTime(), slice, importedRows, writes);
+    commitWrites(position, writes);
     synchronized (this) {
       queue.remove();
       waiters.releaseThrough(getUnappliedIndex() - 1);

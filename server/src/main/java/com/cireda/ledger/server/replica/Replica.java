@@ -58,7 +58,7 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
 
   /** Stores the progress, so that the log can be truncated past entries that changed nothing. */
   public void saveProgress() {
-    store.advance(getProgress());
+    store.advancePosition(getProgress());
   }
 
   public void fail(Throwable cause) {
@@ -86,9 +86,9 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
     caughtUp = true;
   }
 
-  void commit(Position position, WriteSet writes) {
+  void commitWrites(Position position, WriteSet writes) {
     store.commit(position, writes);
-    digests.record(store.getState());
+    digests.recordDigest(store.getState());
   }
 
   /** Stops and closes the store, flushing it first to shorten the next replay. */
@@ -97,7 +97,7 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
     stop();
     try (store) {
       if (store.getFailure() == null) {
-        store.advance(progress);
+        store.advancePosition(progress);
         store.flush();
       }
     } catch (StoreException e) {

@@ -17,7 +17,8 @@ import java.util.concurrent.Executors;
 
 /**
  * Keeps the open replicas equal to those that the topology assigns to this node: opens missing
- * ones, replaces failed ones and deletes the rest. One thread calls {@link #reconcile} repeatedly.
+ * ones, replaces failed ones and deletes the rest. One thread calls {@link #reconcileReplicas}
+ * repeatedly.
  */
 public final class ReplicaSupervisor implements AutoCloseable {
   /** Opening and closing a store mostly waits for fsync. */
@@ -46,7 +47,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */
-  public void reconcile() throws IOException, InterruptedException, ExecutionException {
+  public void reconcileReplicas() throws IOException, InterruptedException, ExecutionException {
     Dispatcher dispatcher = replicas.getDispatcher();
     if (dispatcher == null) {
       openCatalog();
@@ -64,11 +65,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
       return;
     }
     long headIndex = commitBarrier();
-    if (!recovery.prepare(Replica.CATALOG_ID, headIndex)) {
+    if (!recovery.prepareStore(Replica.CATALOG_ID, headIndex)) {
       return;
     }
     CatalogReplica catalog =
-        recovery.open(
+        recovery.openReplica(
             Replica.CATALOG_ID,
             headIndex,
             store -> new CatalogReplica(store, context.partitionCount(), context.ruleCompiler()));
@@ -88,9 +89,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
       PartitionReplica replica = replicas.findPartition(partition);
       boolean isAssigned = assigned.contains(partition);
       if (replica == null && !isAssigned) {
-        recovery.delete(partition);
+        recovery.deleteStore(partition);
       } else if (replica == null) {
-        if (recovery.prepare(partition, dispatcher.getRouter().getPosition().index())) {
+        if (recovery.prepareStore(partition, dispatcher.getRouter().getPosition().index())) {
           prepared.add(partition);
         }
       } else if (!isAssigned || replica.isStopped() || replica.getFailure() != null) {
@@ -121,7 +122,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private void openPartition(Dispatcher dispatcher, int partition, long headIndex) {
     replicas.setPartition(
         partition,
-        recovery.open(
+        recovery.openReplica(
             partition,
             headIndex,
             store ->
@@ -136,7 +137,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private void closePartition(Dispatcher dispatcher, PartitionReplica replica) {
     replicas.setPartition(replica.getStoreId(), null);
     closeReplica(replica);
-    dispatcher.getRouter().remove(replica);
+    dispatcher.getRouter().removeReplica(replica);
   }
 
   private void closeReplica(Replica replica) {
@@ -167,10 +168,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
   /** Describes the stores of this node that do not serve, grouped by what they wait for. */
   public List<String> listProblems() {
     if (!replicas.isCaughtUp()) {
-      return List.of("the catalog waits for " + recovery.describe(Replica.CATALOG_ID));
+      return List.of("the catalog waits for " + recovery.describeStatus(Replica.CATALOG_ID));
     }
     return listUnservedPartitions().stream()
-        .collect(groupingBy(recovery::describe, TreeMap::new, toList()))
+        .collect(groupingBy(recovery::describeStatus, TreeMap::new, toList()))
         .entrySet()
         .stream()
         .map(group -> "partitions " + group.getValue() + " wait for " + group.getKey())
@@ -187,7 +188,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
         .toList();
   }
 
-  /** Flushes and closes every replica. The caller has stopped calling {@link #reconcile}. */
+  /**
+   * Flushes and closes every replica. The caller has stopped calling {@link #reconcileReplicas}.
+   */
   @Override
   public void close() {
     recovery.close();

@@ -37,7 +37,7 @@ final class SliceRouter {
             .min(Comparator.comparingLong(Position::index))
             .orElseThrow();
     var router = new SliceRouter(partitionCount, earliest);
-    group.forEach(router::add);
+    group.forEach(router::addReplica);
     return router;
   }
 
@@ -52,12 +52,12 @@ final class SliceRouter {
   }
 
   /** Adds a replica that has queued or stored every slice through {@link #getPosition}. */
-  void add(PartitionReplica replica) {
+  void addReplica(PartitionReplica replica) {
     replicas.set(replica.getStoreId(), replica);
     replica.setRouter(this);
   }
 
-  void remove(PartitionReplica replica) {
+  void removeReplica(PartitionReplica replica) {
     replicas.compareAndSet(replica.getStoreId(), replica, null);
   }
 
@@ -70,14 +70,15 @@ final class SliceRouter {
     }
   }
 
-  void route(CommittedEntry entry) throws InterruptedException {
+  void routeEntry(CommittedEntry entry) throws InterruptedException {
     var entryPosition = new Position(entry.index(), entry.systemTimeMicros());
     long offset = logOffset.addAndGet(measureBytes(entry));
     long nowNanos = System.nanoTime();
     for (Slice slice : entry.slices()) {
       PartitionReplica replica = replicas.get(slice.partition());
       if (replica != null) {
-        replica.enqueue(new PartitionReplica.Task(entryPosition, slice.data(), offset, nowNanos));
+        replica.enqueueTask(
+            new PartitionReplica.Task(entryPosition, slice.data(), offset, nowNanos));
       }
     }
     synchronized (this) {
@@ -96,7 +97,7 @@ final class SliceRouter {
   }
 
   /** Returns whether {@code index} was routed before the deadline. */
-  boolean await(long index, long deadlineNanos) throws InterruptedException {
+  boolean awaitIndex(long index, long deadlineNanos) throws InterruptedException {
     if (position.index() >= index) {
       return true;
     }

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import static com.cireda.ledger.log.format.DurableFiles.sync;
+import static com.cireda.ledger.log.format.DurableFiles.syncPath;
 
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
@@ -35,18 +35,18 @@ public final class StoreDirectory {
     return Files.exists(getPath(storeId));
   }
 
-  public Store open(int storeId) {
-    return engine.open(getPath(storeId));
+  public Store openStore(int storeId) {
+    return engine.openStore(getPath(storeId));
   }
 
   Store openOrCreate(int storeId) throws IOException {
     if (!contains(storeId)) {
       Path created = newTemporaryPath();
-      engine.create(created).close();
+      engine.createStore(created).close();
       Files.move(created, getPath(storeId), StandardCopyOption.ATOMIC_MOVE);
-      sync(root);
+      syncPath(root);
     }
-    return open(storeId);
+    return openStore(storeId);
   }
 
   /** Returns an unused path on the stores' file system. */
@@ -55,20 +55,20 @@ public final class StoreDirectory {
   }
 
   /** Syncs and verifies the checkpoint in {@code source}, then replaces the store with it. */
-  public void install(int storeId, Path source) throws IOException {
+  public void installStore(int storeId, Path source) throws IOException {
     for (Path file : listFiles(source)) {
-      sync(file);
+      syncPath(file);
     }
-    sync(source);
-    try (Store store = engine.open(source)) {
+    syncPath(source);
+    try (Store store = engine.openStore(source)) {
       store.verifyChecksums();
     }
-    delete(storeId);
+    deleteStore(storeId);
     Files.move(source, getPath(storeId), StandardCopyOption.ATOMIC_MOVE);
-    sync(root);
+    syncPath(root);
   }
 
-  void delete(int storeId) throws IOException {
+  void deleteStore(int storeId) throws IOException {
     if (contains(storeId)) {
       Path deleted = newTemporaryPath();
       Files.move(getPath(storeId), deleted, StandardCopyOption.ATOMIC_MOVE);
@@ -77,11 +77,11 @@ public final class StoreDirectory {
   }
 
   /** Takes a diverged store out of use for good, and keeps the latest one for diagnosis. */
-  void quarantine(int storeId) throws IOException {
+  void quarantineStore(int storeId) throws IOException {
     Path quarantined = root.resolve("diverged");
     deleteRecursively(quarantined);
     Files.move(getPath(storeId), quarantined, StandardCopyOption.ATOMIC_MOVE);
-    sync(root);
+    syncPath(root);
   }
 
   public long getUsableBytes() throws IOException {

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.server.replica.Fault.Remedy;
+import com.cireda.ledger.server.replica.Fault.RecoveryAction;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
@@ -40,13 +40,13 @@ final class StoreRecovery implements AutoCloseable {
     Fault fault = Fault.of(cause, faults.get(storeId));
     faults.put(storeId, fault);
     LOG.warn(
-        "{} stopped ({}); remedy: {}",
+        "{} stopped ({}); recovery action: {}",
         Replica.formatName(storeId),
         fault.description(),
-        fault.remedy());
+        fault.recoveryAction());
   }
 
-  /** Forgets the fault of a store that serves again. */
+  /** Clears the fault of a store that serves again. */
   void clearFault(int storeId) {
     if (faults.remove(storeId) != null) {
       LOG.info("{} has recovered", Replica.formatName(storeId));
@@ -63,32 +63,32 @@ final class StoreRecovery implements AutoCloseable {
   }
 
   /** Whether the store's files can be opened now. If they need a copy first, this starts it. */
-  boolean prepare(int storeId, long headIndex) throws IOException {
+  boolean prepareStore(int storeId, long headIndex) throws IOException {
     if (isWaiting(storeId)) {
       return false;
     }
     Fault fault = faults.get(storeId);
-    Remedy remedy = fault == null ? Remedy.REOPEN : fault.remedy();
-    if (remedy == Remedy.DISCARD) {
-      directory.quarantine(storeId);
-      remedy = Remedy.COPY;
-      setRemedy(storeId, remedy);
+    RecoveryAction recoveryAction = fault == null ? RecoveryAction.REOPEN : fault.recoveryAction();
+    if (recoveryAction == RecoveryAction.DISCARD) {
+      directory.quarantineStore(storeId);
+      recoveryAction = RecoveryAction.COPY;
+      setRecoveryAction(storeId, recoveryAction);
     }
     boolean prefersCopy =
-        remedy == Remedy.COPY
+        recoveryAction == RecoveryAction.COPY
             || (headIndex > MAX_REPLAY_ENTRY_COUNT && !directory.contains(storeId));
     if (prefersCopy && checkpoints.isAvailable(storeId)) {
       copying.add(storeId);
-      copier.execute(() -> copy(storeId));
+      copier.execute(() -> copyStore(storeId));
       return false;
     }
     return true;
   }
 
-  private void copy(int storeId) {
+  private void copyStore(int storeId) {
     try {
-      checkpoints.copy(storeId, directory);
-      setRemedy(storeId, Remedy.REOPEN);
+      checkpoints.copyCheckpoint(storeId, directory);
+      setRecoveryAction(storeId, RecoveryAction.REOPEN);
     } catch (IOException | StoreException e) {
       // The next attempt opens the local files, so a peer's failure cannot block a usable store.
       recordFault(storeId, new IOException("copy failed: " + e.getMessage()));
@@ -99,8 +99,8 @@ final class StoreRecovery implements AutoCloseable {
     }
   }
 
-  private void setRemedy(int storeId, Remedy remedy) {
-    faults.computeIfPresent(storeId, (_, fault) -> fault.withRemedy(remedy));
+  private void setRecoveryAction(int storeId, RecoveryAction recoveryAction) {
+    faults.computeIfPresent(storeId, (_, fault) -> fault.withRecoveryAction(recoveryAction));
   }
 
   /**
@@ -108,7 +108,8 @@ final class StoreRecovery implements AutoCloseable {
    *
    * @param headIndex an index committed after the store was last written
    */
-  <T extends Replica> @Nullable T open(int storeId, long headIndex, Function<Store, T> factory) {
+  <T extends Replica> @Nullable T openReplica(
+      int storeId, long headIndex, Function<Store, T> factory) {
     Store store = null;
     try {
       store = directory.openOrCreate(storeId);
@@ -130,9 +131,9 @@ final class StoreRecovery implements AutoCloseable {
   }
 
   /** Deletes a closed store that this node no longer needs. */
-  void delete(int storeId) throws IOException {
+  void deleteStore(int storeId) throws IOException {
     if (!copying.contains(storeId)) {
-      directory.delete(storeId);
+      directory.deleteStore(storeId);
       faults.remove(storeId);
     }
   }
@@ -144,7 +145,7 @@ final class StoreRecovery implements AutoCloseable {
   }
 
   /** Describes what a store that is not serving waits for. */
-  String describe(int storeId) {
+  String describeStatus(int storeId) {
     Fault fault = faults.get(storeId);
     if (copying.contains(storeId)) {
       return "a copy from another node";
@@ -152,7 +153,8 @@ final class StoreRecovery implements AutoCloseable {
     if (fault == null) {
       return "replay of the log";
     }
-    return (fault.remedy() == Remedy.HALT ? "an operator: " : "recovery: ") + fault.description();
+    return (fault.recoveryAction() == RecoveryAction.HALT ? "an operator: " : "recovery: ")
+        + fault.description();
   }
 
   @Override

@@ -19,7 +19,7 @@ final class TailCursor implements AutoCloseable {
   }
 
   /** Returns the next entry, or null if none arrives within a few milliseconds. */
-  @Nullable CommittedEntry poll() throws InterruptedException, LogTruncatedException {
+  @Nullable CommittedEntry pollEntry() throws InterruptedException, LogTruncatedException {
     if (buffered.isEmpty()) {
       buffered.addAll(tail.poll(POLL_TIMEOUT));
     }

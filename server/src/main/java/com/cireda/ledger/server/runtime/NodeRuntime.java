@@ -33,5 +33,5 @@ public interface NodeRuntime {
   Duration getLocalApplyLag();
 
   /** Flushes and fully compacts this node's replicas. Blocks until that is done. */
-  void compact();
+  void compactStores();
 }

@@ -42,22 +42,22 @@ public final class PeerTransport implements AutoCloseable {
   }
 
   /** Sends a small request. The future completes on an I/O thread. */
-  public <T> CompletableFuture<T> send(
+  public <T> CompletableFuture<T> sendRequest(
       NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder) {
-    return send(connections, node, request, decoder);
+    return sendRequest(connections, node, request, decoder);
   }
 
   /** Blocks for a bulk request, which has its own connection so that it delays no read. */
   public <T> T callBulk(NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder)
       throws IOException, InterruptedException {
     try {
-      return send(bulkConnections, node, request, decoder).get();
+      return sendRequest(bulkConnections, node, request, decoder).get();
     } catch (ExecutionException e) {
       throw new IOException(String.valueOf(e.getCause()), e);
     }
   }
 
-  private static <T> CompletableFuture<T> send(
+  private static <T> CompletableFuture<T> sendRequest(
       ConnectionPool pool, NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder) {
     return pool.getConnection(new Peer(node.id(), node.host(), node.peerPort()))
         .call(RpcMethod.APPLICATION, decoder, request.build().toByteArray());

@@ -80,12 +80,12 @@ class ReportDecisionsTest {
     reports.recordReport(createReport("n1", 0).build());
     reports.recordReport(createReport("n2", 0).build());
     reports.recordReport(createReport("n3", 0).setApplyLagMillis(9000).build());
-    load.update(topology, reports);
+    load.updateFromReports(topology, reports);
     assertThat(load.getSignals().bulkCreditBytes()).isEqualTo(fullCredit);
     assertThat(load.getSignals().applyLagMillis()).isZero();
 
     reports.recordReport(createReport("n2", 0).setApplyLagMillis(5000).build());
-    load.update(topology, reports);
+    load.updateFromReports(topology, reports);
     assertThat(load.getSignals().bulkCreditBytes()).isZero();
     assertThat(load.getSignals().applyLagMillis()).isEqualTo(5000);
   }

@@ -25,9 +25,9 @@ class AccessControlTest {
   @ValueSource(strings = {"auditor", "steward", "device", "source"})
   void tokenReachesOnlyOperationsOfItsRole(String role) {
     String id = "cds-" + role;
-    String token = register(role, id);
+    String token = registerPrincipal(role, id);
     for (Operation operation : listProtectedOperations()) {
-      int status = call(operation, id, token).status();
+      int status = callOperation(operation, id, token).status();
       if (operation.getRoles().contains(role)) {
         assertThat(status).as("%s", operation).isIn(200, 400, 404);
       } else {
@@ -39,12 +39,13 @@ class AccessControlTest {
   @ParameterizedTest
   @ValueSource(strings = {"device", "source"})
   void tokenCannotNameAnotherHolder(String role) {
-    String token = register(role, "own");
-    register(role, "foreign");
+    String token = registerPrincipal(role, "own");
+    registerPrincipal(role, "foreign");
     assertThat(listProtectedOperations())
         .filteredOn(operation -> operation.path().matches(".*\\{(deviceId|sourceId)}.*"))
         .isNotEmpty()
-        .allSatisfy(operation -> call(operation, "foreign", token).assertProblem(403, "forbidden"));
+        .allSatisfy(operation ->
+            callOperation(operation, "foreign", token).assertProblem(403, "forbidden"));
   }
 
   @Test
@@ -57,25 +58,25 @@ class AccessControlTest {
   @Test
   void everyProtectedOperationRequiresToken() {
     for (Operation operation : listProtectedOperations()) {
-      call(operation, "own", null).assertProblem(401, "unauthenticated");
-      call(operation, "own", ADMIN + "x").assertProblem(401, "unauthenticated");
+      callOperation(operation, "own", null).assertProblem(401, "unauthenticated");
+      callOperation(operation, "own", ADMIN + "x").assertProblem(401, "unauthenticated");
     }
   }
 
   @ParameterizedTest
   @CsvSource({"admin, user", "device, device", "source, source"})
   void revokedTokenStaysInvalidAfterRegisteringAgain(String role, String kind) {
-    String revoked = register(role, "revoked");
-    assertThat(register(role, "revoked")).isEqualTo(revoked);
+    String revoked = registerPrincipal(role, "revoked");
+    assertThat(registerPrincipal(role, "revoked")).isEqualTo(revoked);
     node.post(
         "/v1/credentials/revocations", ADMIN, "{'kind': '%s', 'id': 'revoked'}".formatted(kind));
-    assertThat(register(role, "revoked")).isNotEqualTo(revoked);
+    assertThat(registerPrincipal(role, "revoked")).isNotEqualTo(revoked);
     node.getSystemTime(); // A barrier: the local catalog now has the revocation.
     assertThat(listProtectedOperations())
         .filteredOn(operation -> operation.getRoles().contains(role))
         .isNotEmpty()
-        .allSatisfy(
-            operation -> call(operation, "revoked", revoked).assertProblem(401, "unauthenticated"));
+        .allSatisfy(operation ->
+            callOperation(operation, "revoked", revoked).assertProblem(401, "unauthenticated"));
   }
 
   @Test
@@ -89,7 +90,8 @@ class AccessControlTest {
     patient.reportEgfr(2, 40);
 
     Response reply =
-        node.post("/v1/devices/outsider/sync", node.putDevice("outsider", "outsider"), upload);
+        node.post(
+            "/v1/devices/unassigned/sync", node.putDevice("unassigned", "unassigned"), upload);
     assertThat(reply.getText("/results/0/reason")).isEqualTo("unknownPackage");
     assertThat(reply.http().body()).doesNotContain("private", "replacement");
   }
@@ -101,9 +103,9 @@ class AccessControlTest {
             "admin",
             ADMIN,
             "device",
-            register("device", "cds-limits"),
+            registerPrincipal("device", "cds-limits"),
             "source",
-            register("source", "cds-limits"));
+            registerPrincipal("source", "cds-limits"));
     String oversized = " ".repeat((16 << 20) + 1);
     assertThat(listProtectedOperations())
         .filteredOn(
@@ -148,7 +150,7 @@ class AccessControlTest {
         .hasValue("/tablet/");
   }
 
-  private String register(String role, String id) {
+  private String registerPrincipal(String role, String id) {
     return switch (role) {
       case "device" -> node.putDevice(id, id);
       case "source" -> node.putSource(id, "home");
@@ -163,7 +165,7 @@ class AccessControlTest {
   }
 
   /** Sends no body, so that an authorized write is refused for that and changes nothing. */
-  private Response call(Operation operation, String id, String token) {
+  private Response callOperation(Operation operation, String id, String token) {
     return node.send(operation.method(), formatUri(operation, id), token, null);
   }
 

@@ -41,7 +41,7 @@ class ApiContractTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {NodeRuntime.class}, (_, _, _) -> null);
     Stream<String> routes =
-        RoutingTable.create(node.config, runtime, new Ledger(null), null, null).stream()
+        RoutingTable.createRoutes(node.config, runtime, new Ledger(null), null, null).stream()
             .filter(route -> !route.path().equals("/") && !route.path().endsWith("/*"))
             .map(route ->
                 route.method()
@@ -79,7 +79,7 @@ class ApiContractTest {
   private JsonNode checkSync() {
     String text = node.post(SYNC, deviceToken, "{}").getText("/packages/0/payload");
     JsonNode payload = TestNode.parseJson(text);
-    node.openApi.validate("PackagePayload", payload);
+    node.openApi.validateValue("PackagePayload", payload);
     assertThat(payload.at("/member/name").asText()).isEqualTo("<b>Zoë</b>");
     assertThat(payload.at("/recommendations/0/severity").asText()).isEqualTo("critical");
 
@@ -246,8 +246,8 @@ class ApiContractTest {
         "{'memberId': 'contract', 'reason': 'Urgent call'}");
     assertThat(node.post("/v1/devices/covering/sync", otherToken, "{}").json().get("packages"))
         .hasSize(1);
-    node.putUser("leaver", "auditor");
-    node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'user', 'id': 'leaver'}");
+    node.putUser("former-user", "auditor");
+    node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'user', 'id': 'former-user'}");
 
     String nextKeyId = node.get("/.well-known/jwks.json", null).getText("/keys/1/kid");
     node.post("/v1/admin/signing-keys", ADMIN, "{'generation': 1, 'revokeBefore': 1}");

@@ -79,7 +79,7 @@ class CdsHooksTest {
   void refusesRatherThanReturningNoCards() {
     new TestPatient(node, "unvisited");
     node.tryPost(SERVICE, ADMIN, formatCall("unknown")).assertProblem(412, "patientUnavailable");
-    node.tryPost(SERVICE, node.putDevice("cds-outsider", "outsider"), formatCall("unvisited"))
+    node.tryPost(SERVICE, node.putDevice("cds-unassigned", "unassigned"), formatCall("unvisited"))
         .assertProblem(412, "patientUnavailable");
     node.tryPost(SERVICE, node.putDevice("tablet", "unvisited"), formatCall("unvisited"))
         .assertProblem(403, "forbidden");

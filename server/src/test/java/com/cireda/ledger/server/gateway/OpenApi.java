@@ -78,11 +78,12 @@ final class OpenApi {
       return;
     }
     JsonNode response =
-        resolve(operation.definition().at("/responses/" + (status < 400 ? status : "default")));
+        resolveReference(
+            operation.definition().at("/responses/" + (status < 400 ? status : "default")));
     JsonNode schema = response.path("content").path(contentType).path("schema");
     assertThat(schema.isObject()).as("%s documents %s %s", operation, status, contentType).isTrue();
     if (!reply.isMissingNode()) {
-      validate(schema, reply);
+      validateValue(schema, reply);
     }
     if (status < 400) {
       succeededOperations.add(operation);
@@ -90,10 +91,10 @@ final class OpenApi {
     }
   }
 
-  void validate(String schemaName, JsonNode value) {
+  void validateValue(String schemaName, JsonNode value) {
     ObjectNode reference = document.objectNode().put("$ref", "#/components/schemas/" + schemaName);
     forbidUndocumentedFields(reference);
-    validate(reference, value);
+    validateValue(reference, value);
   }
 
   private void checkRequest(Operation operation, String query, String body) {
@@ -102,17 +103,17 @@ final class OpenApi {
             .definition()
             .path("parameters")
             .valueStream()
-            .map(parameter -> resolve(parameter).get("name").asText())
+            .map(parameter -> resolveReference(parameter).get("name").asText())
             .toList();
     assertThat(Pattern.compile("(\\w+)=").matcher(query).results().map(match -> match.group(1)))
         .isSubsetOf(documented);
     JsonNode schema = operation.definition().at("/requestBody/content/application~1json/schema");
     if (schema.isObject()) {
-      validate(schema, TestNode.parseJson(body));
+      validateValue(schema, TestNode.parseJson(body));
     }
   }
 
-  private void validate(JsonNode schema, JsonNode value) {
+  private void validateValue(JsonNode schema, JsonNode value) {
     Schema compiled =
         compiledSchemas.computeIfAbsent(
             schema,
@@ -122,7 +123,7 @@ final class OpenApi {
     assertThat(compiled.validate(value)).as("%s against %s", value, schema).isEmpty();
   }
 
-  private JsonNode resolve(JsonNode node) {
+  private JsonNode resolveReference(JsonNode node) {
     return node.has("$ref") ? document.requiredAt(node.get("$ref").asText().substring(1)) : node;
   }
 

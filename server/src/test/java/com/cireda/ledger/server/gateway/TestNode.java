@@ -88,8 +88,8 @@ final class TestNode implements AutoCloseable {
                 tls,
                 "cluster-secret-".repeat(4),
                 ADMIN)
-            .with("partitionCount", 4)
-            .with("simulatedClock", true);
+            .withSetting("partitionCount", 4)
+            .withSetting("simulatedClock", true);
     node = Node.start(config);
     client = HttpClient.newBuilder().sslContext(certificate.clientContext()).build();
     long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();

@@ -71,10 +71,10 @@ class ReplicaTest {
     var update =
         MemberUpdate.newBuilder()
             .setMember(Member.newBuilder().setMemberId("m"))
-            .addImports(MemberUpdate.Import.newBuilder().setHolder("giver"));
-    dispatch(1, 1, AUDIT.toByteArray());
-    dispatch(2, 0, Slice.newBuilder().addMemberUpdates(update).build().toByteArray());
-    dispatch(3, 1, AUDIT.toByteArray());
+            .addImports(MemberUpdate.Import.newBuilder().setHolder("source"));
+    dispatchEntry(1, 1, AUDIT.toByteArray());
+    dispatchEntry(2, 0, Slice.newBuilder().addMemberUpdates(update).build().toByteArray());
+    dispatchEntry(3, 1, AUDIT.toByteArray());
 
     assertThat(awaitIndex(second, 3)).isTrue();
     assertThat(awaitIndex(first, 1)).isTrue();
@@ -89,9 +89,9 @@ class ReplicaTest {
 
   @Test
   void replicaThatCannotApplyAnEntryStopsWithoutSkippingIt() throws Exception {
-    dispatch(1, 0, AUDIT.toByteArray());
-    dispatch(2, 0, new byte[] {(byte) 0xff});
-    dispatch(3, 0, AUDIT.toByteArray());
+    dispatchEntry(1, 0, AUDIT.toByteArray());
+    dispatchEntry(2, 0, new byte[] {(byte) 0xff});
+    dispatchEntry(3, 0, AUDIT.toByteArray());
 
     assertThat(awaitIndex(first, 3)).isFalse();
     assertThat(first.getFailure()).isNotNull();
@@ -107,9 +107,9 @@ class ReplicaTest {
         new CommittedEntry(
             1, 1, true, List.of(), null, ByteBuffer.wrap(control.build().toByteArray()));
 
-    Fault fault = Fault.of(catchThrowable(() -> catalog.apply(entry)), null);
+    Fault fault = Fault.of(catchThrowable(() -> catalog.applyEntry(entry)), null);
 
-    assertThat(fault.remedy()).isEqualTo(Fault.Remedy.HALT);
+    assertThat(fault.recoveryAction()).isEqualTo(Fault.RecoveryAction.HALT);
     assertThat(fault.description()).contains("upgrade this node");
     assertThat(catalog.getProgress().index()).isZero();
   }
@@ -123,15 +123,15 @@ class ReplicaTest {
     Fault fault =
         Fault.of(catchThrowable(() -> new CatalogReplica(store, 2, RuleBundles::compile)), null);
 
-    assertThat(fault.remedy()).isEqualTo(Fault.Remedy.HALT);
+    assertThat(fault.recoveryAction()).isEqualTo(Fault.RecoveryAction.HALT);
     assertThat(fault.description()).contains("upgrade this node");
   }
 
-  private void dispatch(long index, int partition, byte[] data) throws Exception {
+  private void dispatchEntry(long index, int partition, byte[] data) throws Exception {
     var slice = new com.cireda.ledger.log.Slice(partition, ByteBuffer.wrap(data));
     var entry = new CommittedEntry(index, 1000 * index, true, List.of(slice), null, null);
-    catalog.apply(entry);
-    router.route(entry);
+    catalog.applyEntry(entry);
+    router.routeEntry(entry);
   }
 
   private static boolean awaitIndex(PartitionReplica replica, long index)

@@ -31,11 +31,11 @@ class PlannerTest {
   void growingAndShrinkingMoveOnlyTheNecessaryReplicas() {
     List<NodeAddress> added = createAddresses(6, 3).subList(3, 6);
 
-    Topology grown = converge(withState(createTopology(3, 3), added, State.ACTIVE));
+    Topology grown = planUntilStable(withState(createTopology(3, 3), added, State.ACTIVE));
     assertBalanced(grown, 3, 3);
     assertThat(moveCount).isEqualTo(96);
 
-    Topology shrunk = converge(withState(grown, added, State.DRAINING));
+    Topology shrunk = planUntilStable(withState(grown, added, State.DRAINING));
     assertThat(added).allMatch(node -> shrunk.findPartitions(node.id()).isEmpty());
     assertThat(moveCount).isEqualTo(192);
   }
@@ -43,7 +43,9 @@ class PlannerTest {
   @Test
   void singleNodeGrowsToThreeReplicas() {
     assertBalanced(
-        converge(withState(createTopology(1, 1), createAddresses(3, 1), State.ACTIVE)), 3, 1);
+        planUntilStable(withState(createTopology(1, 1), createAddresses(3, 1), State.ACTIVE)),
+        3,
+        1);
   }
 
   @Test
@@ -51,7 +53,7 @@ class PlannerTest {
     Topology initial = createTopology(3, 1);
     nodes.copyingIds.add("n4");
 
-    Topology waiting = converge(withState(initial, createAddresses(4, 1), State.ACTIVE));
+    Topology waiting = planUntilStable(withState(initial, createAddresses(4, 1), State.ACTIVE));
 
     assertThat(waiting.findPartitions("n4")).isNotEmpty();
     assertThat(waiting.placements())
@@ -63,19 +65,19 @@ class PlannerTest {
   void deadZoneIsReplacedAndUsedAgainWhenItReturns() {
     nodes.deadIds.addAll(Set.of("n1", "n4"));
 
-    Topology repaired = converge(createTopology(6, 3));
+    Topology repaired = planUntilStable(createTopology(6, 3));
     assertThat(nodes.deadIds).allMatch(id -> repaired.findPartitions(id).isEmpty());
     assertThat(repaired.placements()).allMatch(placement -> placement.replicas().size() == 3);
 
     nodes.deadIds.clear();
-    assertBalanced(converge(repaired), 3, 3);
+    assertBalanced(planUntilStable(repaired), 3, 3);
   }
 
   @Test
   void deadNodeKeepsItsReplicasWhenNoOtherNodeCanTakeThem() {
     Topology topology = createTopology(3, 1);
     nodes.deadIds.add("n2");
-    assertThat(converge(topology)).isEqualTo(topology);
+    assertThat(planUntilStable(topology)).isEqualTo(topology);
   }
 
   @Test
@@ -129,7 +131,7 @@ class PlannerTest {
     return changed;
   }
 
-  private Topology converge(Topology start) {
+  private Topology planUntilStable(Topology start) {
     Topology topology = start;
     for (int step = 0; step < 1000; step++) {
       Topology next = PlacementPlanner.planNext(topology, nodes);

@@ -12,8 +12,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides which requests execute and when. Every refusal happens before the request reaches the
- * log, so 429 and 503 are truthful. A request occupies a worker only between its upload and its
- * download; see journal/admission.md.
+ * log, so 429 and 503 guarantee that nothing was applied. A request occupies a worker only between
+ * its upload and its download; see journal/admission.md.
  */
 public final class Admission {
   /** Syncs arrive milliseconds apart in a storm; the backfill keeps yielding between them. */
@@ -26,7 +26,10 @@ public final class Admission {
 
   /** The cluster's capacity for more log entries. */
   public interface Backpressure {
-    /** Returns whether {@code lane} may start a request beside {@code runningBytes} of others. */
+    /**
+     * Returns whether {@code lane} may start a request concurrently with {@code runningBytes} of
+     * others.
+     */
     boolean allowsStart(Lane lane, long runningBytes);
 
     /** Returns whether a sync that started now would queue behind entries on this node. */
@@ -67,51 +70,53 @@ public final class Admission {
 
   /**
    * Admits a request whose body has not been read, or throws a 429 or 503 problem. {@code
-   * declaredBytes} is checked but not reserved: a client pays only for the bytes that it has sent.
+   * declaredBytes} is checked but not reserved: a client is charged only for the bytes that it has
+   * sent.
    */
-  public synchronized Ticket open(Lane lane, Object client, long declaredBytes, Ticket.Task task) {
-    return getState(lane).open(client, task, declaredBytes, nanoClock.getAsLong());
+  public synchronized Ticket openTicket(
+      Lane lane, Object client, long declaredBytes, Ticket.Task task) {
+    return getState(lane).openTicket(client, task, declaredBytes, nanoClock.getAsLong());
   }
 
   /** Reserves memory for a request body, or throws a 503 problem. */
-  public synchronized void reserve(Ticket ticket, long byteCount) {
+  public synchronized void reserveBytes(Ticket ticket, long byteCount) {
     checkNotReleased(ticket);
-    ticket.lane.reserve(ticket, byteCount, nanoClock.getAsLong());
+    ticket.lane.reserveBytes(ticket, byteCount, nanoClock.getAsLong());
   }
 
   /** Queues a request whose body is complete, or throws a 429 or 503 problem. */
-  public synchronized void enqueue(Ticket ticket) {
+  public synchronized void enqueueTicket(Ticket ticket) {
     checkNotReleased(ticket);
     ticket.lane.checkQueueSpace(ticket.client, nanoClock.getAsLong());
     ticket.lane.setPhase(ticket, Phase.QUEUED, nanoClock.getAsLong());
-    dispatch();
+    dispatchTickets();
   }
 
   /**
    * Frees the worker slot of a request that has executed. Its reply is counted even beyond the
    * budget, since the request may have committed; later requests are refused instead.
    */
-  public synchronized void finish(Ticket ticket, long replyBytes) {
+  public synchronized void finishTicket(Ticket ticket, long replyBytes) {
     ticket.lane.setPhase(ticket, Phase.DOWNLOADING, nanoClock.getAsLong());
     ticket.lane.addBytes(ticket, replyBytes - ticket.bytes);
     if (ticket.lane.lane == Lane.BACKFILL) {
       backfillFinishedNanos = nanoClock.getAsLong();
     }
-    dispatch();
+    dispatchTickets();
   }
 
   /** Frees everything that {@code ticket} holds. Has no effect while its request executes. */
-  public synchronized void release(Ticket ticket) {
+  public synchronized void releaseTicket(Ticket ticket) {
     if (ticket.phase != Phase.RUNNING) {
       ticket.lane.setPhase(ticket, Phase.RELEASED, nanoClock.getAsLong());
     }
   }
 
   /** Enforces timeouts and starts the requests that were waiting for credits. */
-  public synchronized void tick() {
+  public synchronized void handleTick() {
     long now = nanoClock.getAsLong();
-    lanes.values().forEach(lane -> lane.expire(now));
-    dispatch();
+    lanes.values().forEach(lane -> lane.expireTickets(now));
+    dispatchTickets();
   }
 
   public synchronized Occupancy getOccupancy(Lane lane) {
@@ -119,7 +124,7 @@ public final class Admission {
     return new Occupancy(state.runningCount, state.queue.size(), state.totalBytes);
   }
 
-  private void dispatch() {
+  private void dispatchTickets() {
     long now = nanoClock.getAsLong();
     boolean isHigherLaneWaiting = false;
     for (LaneState state : lanes.values()) {

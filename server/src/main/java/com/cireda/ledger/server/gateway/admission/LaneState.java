@@ -48,7 +48,7 @@ final class LaneState {
     this.limits = limits;
   }
 
-  Ticket open(Object client, Ticket.Task task, long declaredBytes, long now) {
+  Ticket openTicket(Object client, Ticket.Task task, long declaredBytes, long now) {
     checkQueueSpace(client, now);
     if (!evictUntil(
         () -> getUsage(client).ticketCount < limits.maxPerClient(),
@@ -72,7 +72,7 @@ final class LaneState {
 
   /**
    * A client may queue only as many requests as there are free slots left, so one client takes at
-   * most half of the queue and a newcomer finds space until it is full.
+   * most half of the queue and a new client finds space until it is full.
    */
   void checkQueueSpace(Object client, long now) {
     int freeSlotCount = limits.maxQueued() - queue.size();
@@ -85,7 +85,7 @@ final class LaneState {
     }
   }
 
-  void reserve(Ticket ticket, long byteCount, long now) {
+  void reserveBytes(Ticket ticket, long byteCount, long now) {
     checkMemory(byteCount, transfer -> transfer != ticket, now);
     addBytes(ticket, byteCount);
   }
@@ -129,16 +129,16 @@ final class LaneState {
     }
   }
 
-  void expire(long now) {
+  void expireTickets(long now) {
     for (Ticket oldest = queue.getOldest();
         oldest != null && isOlder(oldest, limits.queueTimeout(), now);
         oldest = queue.getOldest()) {
       String detail = "The request waited " + limits.queueTimeout() + " in the " + lane + " queue";
-      revoke(oldest, refuseForLoad(detail, now), now);
+      revokeTicket(oldest, refuseForLoad(detail, now), now);
     }
     while (!transfersByAge.isEmpty() && isOlder(transfersByAge.getFirst(), TRANSFER_TIMEOUT, now)) {
       String detail = "The body was not transferred within " + TRANSFER_TIMEOUT;
-      revoke(transfersByAge.getFirst(), Problem.REQUEST_TIMEOUT.toException(detail), now);
+      revokeTicket(transfersByAge.getFirst(), Problem.REQUEST_TIMEOUT.toException(detail), now);
     }
   }
 
@@ -179,7 +179,7 @@ final class LaneState {
             .filter(isEvictable)
             .toList();
     for (Ticket transfer : candidates) {
-      revoke(transfer, Problem.OVERLOADED.toException("A slow transfer was aborted"), now);
+      revokeTicket(transfer, Problem.OVERLOADED.toException("A slow transfer was aborted"), now);
       if (hasSpace.getAsBoolean()) {
         return true;
       }
@@ -187,7 +187,7 @@ final class LaneState {
     return false;
   }
 
-  private void revoke(Ticket ticket, ProblemException problem, long now) {
+  private void revokeTicket(Ticket ticket, ProblemException problem, long now) {
     setPhase(ticket, Phase.RELEASED, now);
     ticket.task.abort(problem);
   }

@@ -39,7 +39,7 @@ public final class AccessRoutes {
         Route.of(HttpMethod.PUT, "/v1/sources/{sourceId}", Access.ADMIN, this::putSource),
         Route.post("/v1/devices", Access.ADMIN, this::putDevice),
         Route.post("/v1/users", Access.ADMIN, this::putUser),
-        Route.post("/v1/credentials/revocations", Access.ADMIN, this::revoke)
+        Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
             .withLane(Lane.IDENTITY),
         Route.post("/v1/admin/signing-keys", Access.ADMIN, this::rotateSigningKeys),
         Route.get("/v1/audit", Access.ADMIN_OR_AUDITOR, this::listAudit));
@@ -47,7 +47,8 @@ public final class AccessRoutes {
 
   private Reply putSource(Request request) {
     Source source =
-        request.decodeBody(body -> SourceJson.read(body, request.getPathIdentifier("sourceId")));
+        request.decodeBody(
+            body -> SourceJson.readSource(body, request.getPathIdentifier("sourceId")));
     return replyWithToken(ledger.getAccess().putSource(request.getCaller(), source));
   }
 
@@ -69,12 +70,13 @@ public final class AccessRoutes {
         ledger.getAccess().putUser(request.getCaller(), body.userId(), body.role()));
   }
 
-  private Reply revoke(Request request) {
+  private Reply revokeCredential(Request request) {
     record Body(Credential.Kind kind, String id) {}
     Body body =
         request.decodeBody(
             fields -> new Body(fields.get("kind", KINDS::parse), fields.getIdentifier("id")));
-    return Replies.ofCommit(ledger.getAccess().revoke(request.getCaller(), body.kind(), body.id()));
+    return Replies.ofCommit(
+        ledger.getAccess().revokeCredential(request.getCaller(), body.kind(), body.id()));
   }
 
   private Reply rotateSigningKeys(Request request) {
@@ -112,6 +114,6 @@ public final class AccessRoutes {
   private Reply replyWithToken(AccessService.Registration registration) {
     return Replies.ofCommit(
         registration.systemTime(),
-        json -> json.put("token", tokens.issue(registration.principal())));
+        json -> json.put("token", tokens.issueToken(registration.principal())));
   }
 }

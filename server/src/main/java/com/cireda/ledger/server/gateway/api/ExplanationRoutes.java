@@ -73,8 +73,8 @@ public final class ExplanationRoutes {
         (json, changes) -> {
           json.put("identityVersionFrom", changes.identityVersionFrom());
           json.put("identityVersionTo", changes.identityVersionTo());
-          json.putObjects("factsAdded", changes.factsAdded(), FactJson::write);
-          json.putObjects("factsRemoved", changes.factsRemoved(), FactJson::write);
+          json.putObjects("factsAdded", changes.factsAdded(), FactJson::writeFact);
+          json.putObjects("factsRemoved", changes.factsRemoved(), FactJson::writeFact);
           json.putObjects(
               "recommendations", changes.recommendations(), ExplanationRoutes::writeChange);
           json.putObjects("actions", changes.actions(), VerdictJson::writeAction);

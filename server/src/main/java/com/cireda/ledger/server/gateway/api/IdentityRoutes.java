@@ -51,7 +51,7 @@ public final class IdentityRoutes {
 
   private Reply previewSplit(Request request) {
     return Replies.ofRead(
-        identity.preview(request.getCaller(), request.decodeBody(IdentityJson::readSplit)),
+        identity.previewChange(request.getCaller(), request.decodeBody(IdentityJson::readSplit)),
         IdentityJson::writeTrace);
   }
 
@@ -76,7 +76,7 @@ public final class IdentityRoutes {
 
   private Reply getTrace(Request request) {
     return Replies.ofRead(
-        identity.trace(
+        identity.traceChange(
             request.getCaller(), request.getPathIdentifier("changeId"), Queries.findAsOf(request)),
         IdentityJson::writeTrace);
   }

@@ -46,7 +46,7 @@ public final class MemberRoutes {
     Page<Member> page =
         reads.listMembers(
             request.getCaller(), Queries.getFilter(request, "prefix"), Queries.getPage(request));
-    return Replies.ofPage(request, "members", page, MemberJson::write);
+    return Replies.ofPage(request, "members", page, MemberJson::writeMember);
   }
 
   private Reply getMember(Request request) {
@@ -54,7 +54,7 @@ public final class MemberRoutes {
         reads.getMember(
             request.getCaller(), request.getPathIdentifier("memberId"), Queries.findAsOf(request)),
         (json, view) -> {
-          MemberJson.write(json, view.member());
+          MemberJson.writeMember(json, view.member());
           json.putObjects("visits", view.visits(), MemberJson::writeVisit);
         });
   }
@@ -105,7 +105,7 @@ public final class MemberRoutes {
         "facts",
         page,
         (json, view) -> {
-          FactJson.write(json, view.fact());
+          FactJson.writeFact(json, view.fact());
           if (view.contradicted()) {
             json.put("contradicted", true);
           }

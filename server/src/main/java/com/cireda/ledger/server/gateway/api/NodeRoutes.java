@@ -28,7 +28,7 @@ public final class NodeRoutes {
             .requireReadyNode(),
         Route.get("/metrics", Access.PUBLIC, _ -> getMetrics()),
         Route.get("/v1/status", Access.ANY_USER, _ -> getStatus()).withLane(Lane.STATUS),
-        Route.post("/v1/admin/compact", Access.ADMIN, _ -> compact()));
+        Route.post("/v1/admin/compact", Access.ADMIN, _ -> compactStores()));
   }
 
   private Reply getMetrics() {
@@ -53,8 +53,8 @@ public final class NodeRoutes {
     });
   }
 
-  private Reply compact() {
-    runtime.compact();
+  private Reply compactStores() {
+    runtime.compactStores();
     return getStatus();
   }
 }

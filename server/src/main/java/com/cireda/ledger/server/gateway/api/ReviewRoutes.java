@@ -26,7 +26,8 @@ public final class ReviewRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/v1/reviews", Access.ANY_USER, this::listItems),
-        Route.post("/v1/reviews/{reviewId}/resolution", Access.ADMIN_OR_STEWARD, this::resolve));
+        Route.post(
+            "/v1/reviews/{reviewId}/resolution", Access.ADMIN_OR_STEWARD, this::resolveReview));
   }
 
   private Reply listItems(Request request) {
@@ -35,7 +36,7 @@ public final class ReviewRoutes {
             .findQuery("status", text -> Texts.checkChoice(text, "open", "all").equals("open"))
             .orElse(true);
     Page<ReviewView> page =
-        reviews.list(
+        reviews.listReviews(
             request.getCaller(),
             Queries.getFilter(request, "memberId"),
             openOnly,
@@ -43,10 +44,10 @@ public final class ReviewRoutes {
     return Replies.ofPage(request, "items", page, ReviewRoutes::writeItem);
   }
 
-  private Reply resolve(Request request) {
+  private Reply resolveReview(Request request) {
     String reviewId = request.getPathParameter("reviewId", ActionJson::checkReference);
     String note = request.decodeBody(body -> body.get("note", Texts::checkReason));
-    return Replies.ofCommit(reviews.resolve(request.getCaller(), reviewId, note));
+    return Replies.ofCommit(reviews.resolveReview(request.getCaller(), reviewId, note));
   }
 
   private static void writeItem(JsonWriter json, ReviewView item) throws IOException {

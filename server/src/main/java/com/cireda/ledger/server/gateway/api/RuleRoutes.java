@@ -29,10 +29,10 @@ public final class RuleRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/v1/rules", Access.ANY_USER, this::getActive),
-        Route.post("/v1/rules/validate", Access.ADMIN, this::validate),
+        Route.post("/v1/rules/validate", Access.ADMIN, this::validateBundle),
         // A preview evaluates up to 50,000 members on this node, so it runs as bulk work.
-        Route.post("/v1/rules/preview", Access.ADMIN, this::preview).withLane(Lane.BACKFILL),
-        Route.post("/v1/rules/activate", Access.ADMIN, this::activate));
+        Route.post("/v1/rules/preview", Access.ADMIN, this::previewBundle).withLane(Lane.BACKFILL),
+        Route.post("/v1/rules/activate", Access.ADMIN, this::activateBundle));
   }
 
   private Reply getActive(Request request) {
@@ -45,16 +45,16 @@ public final class RuleRoutes {
         });
   }
 
-  private Reply validate(Request request) {
-    List<Rule> compiled = rules.validate(request.getCaller(), decodeText(request));
+  private Reply validateBundle(Request request) {
+    List<Rule> compiled = rules.validateBundle(request.getCaller(), decodeText(request));
     return Reply.ofJson(json -> json.putObjects("rules", compiled, RuleRoutes::writeRule));
   }
 
-  private Reply preview(Request request) {
+  private Reply previewBundle(Request request) {
     return Replies.ofPage(
         request,
         "changes",
-        rules.preview(request.getCaller(), decodeText(request), Queries.getPage(request)),
+        rules.previewBundle(request.getCaller(), decodeText(request), Queries.getPage(request)),
         (json, change) -> {
           json.put("memberId", change.memberId());
           json.put("ruleId", change.ruleId());
@@ -63,8 +63,8 @@ public final class RuleRoutes {
         });
   }
 
-  private Reply activate(Request request) {
-    return Replies.ofCommit(rules.activate(request.getCaller(), decodeText(request)));
+  private Reply activateBundle(Request request) {
+    return Replies.ofCommit(rules.activateBundle(request.getCaller(), decodeText(request)));
   }
 
   private static String decodeText(Request request) {

@@ -35,8 +35,8 @@ public final class SetupRoutes {
 
   private Reply enrolMembers(Request request) {
     List<Member> members =
-        request.decodeBody(
-            body -> body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::read));
+        request.decodeBody(body ->
+            body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::readMember));
     return Replies.ofCommit(setup.enrollMembers(request.getCaller(), members));
   }
 

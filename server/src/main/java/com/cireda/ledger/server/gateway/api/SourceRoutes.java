@@ -28,7 +28,7 @@ public final class SourceRoutes {
   public List<Route> getRoutes() {
     String source = "/v1/sources/{sourceId}";
     return List.of(
-        Route.postBatch(source + "/observations", Access.of(Role.SOURCE), this::ingest),
+        Route.postBatch(source + "/observations", Access.of(Role.SOURCE), this::ingestBatch),
         Route.get("/v1/sources", Access.ADMIN_OR_AUDITOR, this::listSources),
         Route.get(
             source,
@@ -44,12 +44,12 @@ public final class SourceRoutes {
             this::resolveQuarantined));
   }
 
-  private Reply ingest(Request request) {
+  private Reply ingestBatch(Request request) {
     String sourceId = request.getPathIdentifier("sourceId");
     return Replies.ofCommit(
         ledger
             .getIngestion()
-            .ingest(
+            .ingestBatch(
                 request.getCaller(),
                 sourceId,
                 zone -> ObservationJson.decodeBatch(request.getBody(), sourceId, ZoneId.of(zone))));
@@ -61,7 +61,9 @@ public final class SourceRoutes {
         answer,
         (json, sources) ->
             json.putObjects(
-                "sources", sources, (_, source) -> SourceJson.write(json, source, answer.asOf())));
+                "sources",
+                sources,
+                (_, source) -> SourceJson.writeSource(json, source, answer.asOf())));
   }
 
   private Reply getSource(Request request) {
@@ -75,7 +77,7 @@ public final class SourceRoutes {
                 new LedgerException(
                     LedgerException.Code.UNKNOWN_SOURCE,
                     "source '" + sourceId + "' is not registered"));
-    return Replies.ofRead(answer, (json, _) -> SourceJson.write(json, source, answer.asOf()));
+    return Replies.ofRead(answer, (json, _) -> SourceJson.writeSource(json, source, answer.asOf()));
   }
 
   private Reply listQuarantined(Request request) {

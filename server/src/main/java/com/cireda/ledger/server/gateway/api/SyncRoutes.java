@@ -37,19 +37,19 @@ public final class SyncRoutes {
   public List<Route> getRoutes() {
     Access device = Access.of(Role.DEVICE);
     return List.of(
-        Route.post("/v1/devices/{deviceId}/sync", device, this::sync)
+        Route.post("/v1/devices/{deviceId}/sync", device, this::syncDevice)
             .withLane(Lane.SYNC)
             .withMaxBodyBytes(MAX_SYNC_BYTES),
         Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess),
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet()).requireReadyNode());
   }
 
-  private Reply sync(Request request) {
+  private Reply syncDevice(Request request) {
     var advice = new AdviceWriter(recommendations);
     SyncReply reply =
         ledger
             .getSync()
-            .sync(
+            .syncDevice(
                 request.getCaller(),
                 SyncJson.decodeRequest(request.getBody()),
                 advice::needsContent);

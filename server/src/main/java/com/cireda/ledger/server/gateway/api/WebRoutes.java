@@ -32,7 +32,7 @@ public final class WebRoutes {
 
   public List<Route> getRoutes() {
     List<Route> routes = new ArrayList<>();
-    routes.add(Route.get("/", Access.PUBLIC, _ -> redirect("/console/")));
+    routes.add(Route.get("/", Access.PUBLIC, _ -> createRedirect("/console/")));
     routes.add(
         Route.get(
             "/openapi.yaml",
@@ -48,7 +48,7 @@ public final class WebRoutes {
 
   private Reply getFile(String root, String path) {
     if (path.equals(root)) {
-      return redirect(root + "/");
+      return createRedirect(root + "/");
     }
     String file = path.substring(1) + (path.endsWith("/") ? "index.html" : "");
     if (!FILE_PATH.matcher(file).matches()) {
@@ -79,7 +79,7 @@ public final class WebRoutes {
     }
   }
 
-  private static Reply redirect(String location) {
+  private static Reply createRedirect(String location) {
     return new Reply(302, Map.of("Location", location), _ -> {});
   }
 

@@ -17,7 +17,7 @@ public final class ClusterSecret {
   }
 
   /** Returns 32 bytes. Values of different {@code purpose}s are independent of each other. */
-  public byte[] derive(String purpose, String input) {
+  public byte[] deriveBytes(String purpose, String input) {
     try {
       Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);

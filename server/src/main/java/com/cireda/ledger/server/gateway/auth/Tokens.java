@@ -26,7 +26,7 @@ public final class Tokens {
     this.adminToken = adminToken.getBytes(UTF_8);
   }
 
-  public String issue(Principal principal) {
+  public String issueToken(Principal principal) {
     return appendMac(
         String.join(
             ".",
@@ -39,7 +39,7 @@ public final class Tokens {
    * Returns the kind, id and generation that an {@code Authorization} header proves, or throws a
    * 401 problem. Whether that generation is still current is for the catalog to say.
    */
-  public Principal verify(@Nullable String authorization) {
+  public Principal verifyToken(@Nullable String authorization) {
     if (authorization == null
         || !authorization.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw Problem.UNAUTHENTICATED.toException("The Authorization header must be 'Bearer TOKEN'");
@@ -61,6 +61,6 @@ public final class Tokens {
   }
 
   private String appendMac(String claims) {
-    return claims + "." + ENCODER.encodeToString(secret.derive("token", claims));
+    return claims + "." + ENCODER.encodeToString(secret.deriveBytes("token", claims));
   }
 }

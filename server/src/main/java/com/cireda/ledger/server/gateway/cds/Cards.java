@@ -29,7 +29,8 @@ final class Cards {
   private Cards() {}
 
   /** Cards have a {@code uuid}, and so accept feedback, only when they come from a package. */
-  static void write(JsonWriter json, Advice advice, @Nullable String packageId) throws IOException {
+  static void writeCards(JsonWriter json, Advice advice, @Nullable String packageId)
+      throws IOException {
     List<Card> cards = new ArrayList<>();
     for (RecommendationView view : advice.recommendations()) {
       if (view.disposition() == RecommendationView.Disposition.OPEN) {
@@ -45,7 +46,7 @@ final class Cards {
 
   private static Card createCard(RecommendationView view, @Nullable String packageId) {
     RecommendationVersion version = view.version();
-    List<String> paragraphs = new ArrayList<>(List.of(escape(version.getSummary())));
+    List<String> paragraphs = new ArrayList<>(List.of(escapeMarkdown(version.getSummary())));
     paragraphs.addAll(describeStaleness(view.staleness()));
     addList(paragraphs, "Supporting evidence", describeFacts(version.getSupportingList()));
     addList(paragraphs, "Contradicting evidence", describeFacts(version.getContradictingList()));
@@ -54,7 +55,7 @@ final class Cards {
         "Sources complete through",
         version.getWatermarksList().stream().map(Cards::describeWatermark).toList());
     paragraphs.add(
-        escape(
+        escapeMarkdown(
             "Version %s, from version %s of rule %s."
                 .formatted(version.getVersion(), version.getRuleVersion(), version.getRuleId())));
     return new Card(
@@ -94,7 +95,7 @@ final class Cards {
     }
     return reasons.isEmpty()
         ? List.of()
-        : List.of("**Stale:** " + escape(String.join("; ", reasons)));
+        : List.of("**Stale:** " + escapeMarkdown(String.join("; ", reasons)));
   }
 
   private static List<String> describeFacts(List<Fact> facts) {
@@ -132,18 +133,18 @@ final class Cards {
     if (!items.isEmpty()) {
       paragraphs.add(
           items.stream()
-              .map(item -> "\n- " + escape(item))
+              .map(item -> "\n- " + escapeMarkdown(item))
               .collect(Collectors.joining("", title + ":\n", "")));
     }
   }
 
   /** A card's detail is Markdown, and a source's text must stay text. */
-  private static String escape(String text) {
+  private static String escapeMarkdown(String text) {
     return MARKDOWN_SYNTAX.matcher(text.replaceAll("\\s+", " ")).replaceAll("\\\\$0");
   }
 
   private static void writeCard(JsonWriter json, Card card) throws IOException {
-    json.put("summary", abbreviate(card.summary()));
+    json.put("summary", abbreviateSummary(card.summary()));
     json.put("detail", card.detail());
     json.put("indicator", card.indicator());
     json.putObject("source", _ -> json.put("label", "Cireda Ledger"));
@@ -161,7 +162,7 @@ final class Cards {
     }
   }
 
-  private static String abbreviate(String summary) {
+  private static String abbreviateSummary(String summary) {
     return summary.codePointCount(0, summary.length()) <= MAX_SUMMARY_LENGTH
         ? summary
         : summary.substring(0, summary.offsetByCodePoints(0, MAX_SUMMARY_LENGTH - 1)) + "…";

@@ -44,12 +44,12 @@ public final class CdsHooksRoutes {
   public List<Route> getRoutes() {
     String service = "/cds-services/" + SERVICE_ID;
     return List.of(
-        Route.get("/cds-services", Access.PUBLIC, _ -> discover()),
+        Route.get("/cds-services", Access.PUBLIC, _ -> listServices()),
         Route.post(service, Access.of(Role.ADMIN, Role.AUDITOR, Role.DEVICE), this::viewPatient),
         Route.post(service + "/feedback", Access.of(Role.DEVICE), this::recordFeedback));
   }
 
-  private static Reply discover() {
+  private static Reply listServices() {
     return Reply.ofJson(json ->
         json.putObjects(
             "services",
@@ -68,12 +68,12 @@ public final class CdsHooksRoutes {
     String memberId = request.decodeBody(CdsHooksRoutes::readPatientId);
     if (request.getCaller().kind() != Credential.Kind.DEVICE) {
       Advice advice = readAdvice(request.getCaller(), memberId);
-      return Reply.ofJson(json -> Cards.write(json, advice, null));
+      return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
     }
     PackageView issued =
         ledger
             .getSync()
-            .sync(getDevice(request), new SyncService.Request(List.of(), List.of(), true))
+            .syncDevice(getDevice(request), new SyncService.Request(List.of(), List.of(), true))
             .packages()
             .stream()
             .filter(view -> view.advice().member().getMemberId().equals(memberId))
@@ -81,7 +81,8 @@ public final class CdsHooksRoutes {
             .orElseThrow(() ->
                 Problem.PATIENT_UNAVAILABLE.toException(
                     "The device's clinician has no current visit with context.patientId"));
-    return Reply.ofJson(json -> Cards.write(json, issued.advice(), issued.issued().getPackageId()));
+    return Reply.ofJson(
+        json -> Cards.writeCards(json, issued.advice(), issued.issued().getPackageId()));
   }
 
   private Advice readAdvice(Principal user, String memberId) {
@@ -106,7 +107,7 @@ public final class CdsHooksRoutes {
         request.decodeBody(body ->
             body.ignoreUnknownFields()
                 .getObjects("feedback", SyncJson.MAX_ACTION_COUNT, CdsHooksRoutes::readFeedback));
-    SyncReply reply = new FeedbackRecorder(ledger).record(getDevice(request), actions);
+    SyncReply reply = new FeedbackRecorder(ledger).recordFeedback(getDevice(request), actions);
     return Replies.ofCommit(
             reply.systemTime(),
             json -> json.putObjects("results", reply.results(), VerdictJson::writeAction))

@@ -28,11 +28,11 @@ final class FeedbackRecorder {
   }
 
   /** Saves those of {@code actions} that the device has not saved before. */
-  SyncReply record(Principal device, List<Action> actions) {
+  SyncReply recordFeedback(Principal device, List<Action> actions) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       // The cursor is read before the saved actions: a concurrent repeat then either shows among
       // them or has taken the next number.
-      SyncReply current = sync(device, List.of());
+      SyncReply current = syncActions(device, List.of());
       Set<Action> saved = readSavedActions(device, actions);
       List<Action> numbered = new ArrayList<>();
       for (Action action : actions) {
@@ -44,7 +44,7 @@ final class FeedbackRecorder {
         }
       }
       try {
-        return numbered.isEmpty() ? current : sync(device, numbered);
+        return numbered.isEmpty() ? current : syncActions(device, numbered);
       } catch (LedgerException e) {
         if (e.getCode() != LedgerException.Code.SEQUENCE_REUSED) {
           throw e;
@@ -55,8 +55,8 @@ final class FeedbackRecorder {
         "Concurrent feedback took the next sequence " + MAX_ATTEMPTS + " times");
   }
 
-  private SyncReply sync(Principal device, List<Action> actions) {
-    return ledger.getSync().sync(device, new SyncService.Request(actions, List.of(), false));
+  private SyncReply syncActions(Principal device, List<Action> actions) {
+    return ledger.getSync().syncDevice(device, new SyncService.Request(actions, List.of(), false));
   }
 
   /** Returns the device's actions on the members of {@code actions}, without their sequences. */

@@ -27,7 +27,7 @@ public final class ActionJson {
    * action invalid, so that it consumes its number and cannot block the tablet's queue. Unknown
    * fields are ignored, since a newer tablet may send more.
    */
-  static Action read(JsonReader reader) throws IOException {
+  static Action readAction(JsonReader reader) throws IOException {
     Action.Builder action = Action.newBuilder();
     boolean hasVersion = false;
     reader.beginObject();
@@ -40,17 +40,17 @@ public final class ActionJson {
       try {
         readField(reader, field, action);
       } catch (InvalidValueException e) {
-        markInvalid(action, field + " cannot be " + abbreviate(reader.readRawValue()));
+        markInvalid(action, field + " cannot be " + abbreviateValue(reader.readRawValue()));
       }
     }
     reader.requireField(action.getSequence() != 0, "sequence");
     if (action.getInvalidCause().isEmpty()) {
-      require(action, !action.getMemberId().isEmpty(), "memberId");
-      require(action, !action.getPackageId().isEmpty(), "packageId");
-      require(action, !action.getRecommendationId().isEmpty(), "recommendationId");
-      require(action, hasVersion, "recommendationVersion");
-      require(action, action.getKind() != Action.Kind.KIND_UNSPECIFIED, "kind");
-      require(action, action.hasOccurredAt(), "occurredAt");
+      requireField(action, !action.getMemberId().isEmpty(), "memberId");
+      requireField(action, !action.getPackageId().isEmpty(), "packageId");
+      requireField(action, !action.getRecommendationId().isEmpty(), "recommendationId");
+      requireField(action, hasVersion, "recommendationVersion");
+      requireField(action, action.getKind() != Action.Kind.KIND_UNSPECIFIED, "kind");
+      requireField(action, action.hasOccurredAt(), "occurredAt");
     }
     return action.build();
   }
@@ -61,7 +61,7 @@ public final class ActionJson {
   }
 
   /** Writes the fields that the device sent and that were valid. */
-  static void write(JsonWriter json, Action action, String memberId) throws IOException {
+  static void writeAction(JsonWriter json, Action action, String memberId) throws IOException {
     json.put("sequence", action.getSequence());
     json.putIfNotEmpty("memberId", memberId);
     json.putIfNotEmpty("packageId", action.getPackageId());
@@ -107,7 +107,7 @@ public final class ActionJson {
     }
   }
 
-  private static void require(Action.Builder action, boolean isPresent, String field) {
+  private static void requireField(Action.Builder action, boolean isPresent, String field) {
     if (!isPresent) {
       markInvalid(action, field + " is missing");
     }
@@ -120,7 +120,7 @@ public final class ActionJson {
   }
 
   /** Returns storable text that still differs, as a rule, when {@code value} does. */
-  private static String abbreviate(String value) {
+  private static String abbreviateValue(String value) {
     String text =
         value.length() <= MAX_QUOTED_LENGTH
             ? value

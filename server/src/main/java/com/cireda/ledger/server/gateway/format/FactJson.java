@@ -24,7 +24,7 @@ public final class FactJson {
 
   private FactJson() {}
 
-  static Fact read(JsonReader reader, String sourceId, ZoneId zone) throws IOException {
+  static Fact readFact(JsonReader reader, String sourceId, ZoneId zone) throws IOException {
     Fact.Builder fact = Fact.newBuilder().setSourceId(sourceId);
     boolean hasRevision = false;
     boolean hasValidFrom = false;
@@ -97,7 +97,7 @@ public final class FactJson {
   }
 
   /** Writes the observation's fields, its {@code sourceId} and its {@code systemTime}. */
-  public static void write(JsonWriter json, Fact fact) throws IOException {
+  public static void writeFact(JsonWriter json, Fact fact) throws IOException {
     json.put("sourceId", fact.getSourceId());
     json.put("patientId", fact.getPatientId());
     json.put("recordId", fact.getRecordId());

@@ -39,7 +39,7 @@ public final class IdentityJson {
 
   public static void writeTrace(JsonWriter json, Trace trace) throws IOException {
     json.putObjectOrNull("change", trace.change(), IdentityJson::writeChange);
-    json.putObjects("facts", trace.facts(), FactJson::write);
+    json.putObjects("facts", trace.facts(), FactJson::writeFact);
     json.putObjects("recommendationVersions", trace.versions(), RecommendationJson::writeReference);
     json.putObjects("packages", trace.packages(), IdentityJson::writePackage);
     json.putObjects("actions", trace.actions(), VerdictJson::writeAction);

@@ -17,7 +17,7 @@ public final class MemberJson {
 
   private MemberJson() {}
 
-  public static Member read(JsonFields fields) {
+  public static Member readMember(JsonFields fields) {
     return Member.newBuilder()
         .setMemberId(fields.getIdentifier("memberId"))
         .setDemographics(readDemographics(fields))
@@ -53,7 +53,7 @@ public final class MemberJson {
         .build();
   }
 
-  public static void write(JsonWriter json, Member member) throws IOException {
+  public static void writeMember(JsonWriter json, Member member) throws IOException {
     json.put("memberId", member.getMemberId());
     writeDemographics(json, member.getDemographics());
     json.put("identityVersion", member.getIdentityVersion());

@@ -22,10 +22,10 @@ public final class ObservationJson {
 
   /** Throws a 400 or 413 problem that names the row and field. Dates are read in {@code zone}. */
   public static IngestionService.Batch decodeBatch(byte[] body, String sourceId, ZoneId zone) {
-    return JsonReader.decode(body, reader -> read(reader, sourceId, zone));
+    return JsonReader.decode(body, reader -> readBatch(reader, sourceId, zone));
   }
 
-  private static IngestionService.Batch read(JsonReader reader, String sourceId, ZoneId zone)
+  private static IngestionService.Batch readBatch(JsonReader reader, String sourceId, ZoneId zone)
       throws IOException {
     List<Fact> facts = new ArrayList<>();
     List<QuarantineItem> quarantined = new ArrayList<>();
@@ -37,7 +37,8 @@ public final class ObservationJson {
       switch (field) {
         case "observations" -> {
           hasObservations = true;
-          reader.readArray(MAX_ROW_COUNT, () -> facts.add(FactJson.read(reader, sourceId, zone)));
+          reader.readArray(
+              MAX_ROW_COUNT, () -> facts.add(FactJson.readFact(reader, sourceId, zone)));
         }
         case "watermark" -> watermark = OptionalLong.of(Times.parseTime(reader.getString()));
         case "quarantine" ->

@@ -22,7 +22,7 @@ public final class RecommendationJson {
   private final ByteCache fragments =
       new ByteCache(Runtime.getRuntime().maxMemory() / 4, CACHE_STRIPE_COUNT);
 
-  /** Returns what {@link #renderFragment} gave for the version, if that is still cached. */
+  /** Returns what {@link #renderFragment} returned for the version, if that is still cached. */
   @Nullable JsonFragment findFragment(VersionId id) {
     byte[] cached = fragments.get(id.encodeKey(), true);
     return cached == null ? null : new JsonFragment(cached);
@@ -92,7 +92,7 @@ public final class RecommendationJson {
   private static void writeEvidence(JsonWriter json, String name, List<Fact> facts, int maxCount)
       throws IOException {
     int shownCount = Math.min(facts.size(), maxCount);
-    json.putObjects(name, facts.subList(0, shownCount), FactJson::write);
+    json.putObjects(name, facts.subList(0, shownCount), FactJson::writeFact);
     if (shownCount < facts.size()) {
       json.put(name + "Omitted", facts.size() - shownCount);
     }

@@ -23,7 +23,7 @@ public final class SourceJson {
 
   private SourceJson() {}
 
-  public static Source read(JsonFields fields, String sourceId) {
+  public static Source readSource(JsonFields fields, String sourceId) {
     Source.Kind kind = fields.get("kind", KINDS::parse);
     Duration maxLag = fields.find("maxLag", Times::parseDuration).orElse(getDefaultMaxLag(kind));
     return Source.newBuilder()
@@ -35,7 +35,7 @@ public final class SourceJson {
         .build();
   }
 
-  public static void write(JsonWriter json, Source source, long asOf) throws IOException {
+  public static void writeSource(JsonWriter json, Source source, long asOf) throws IOException {
     json.put("sourceId", source.getSourceId());
     json.put("kind", source.getKind());
     json.putTimeOrNull("watermark", source.hasWatermark(), source.getWatermark());

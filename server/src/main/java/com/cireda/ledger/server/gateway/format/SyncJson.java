@@ -62,7 +62,7 @@ public final class SyncJson {
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
         case "actions" ->
-            reader.readArray(MAX_ACTION_COUNT, () -> actions.add(ActionJson.read(reader)));
+            reader.readArray(MAX_ACTION_COUNT, () -> actions.add(ActionJson.readAction(reader)));
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
         case "packages" ->
             includesPackages = Texts.checkChoice(reader.getString(), "all", "none").equals("all");

@@ -26,7 +26,7 @@ public final class VerdictJson {
 
   /** Writes an action as its device sent it, with the device and the verdict. */
   public static void writeAction(JsonWriter json, ActionView view) throws IOException {
-    ActionJson.write(json, view.action(), view.getMemberId());
+    ActionJson.writeAction(json, view.action(), view.getMemberId());
     json.put("deviceId", view.deviceId());
     writeVerdict(json, view, null);
   }

@@ -20,8 +20,8 @@ final class ConnectionLimiter {
     this.maxConnectionCount = maxConnectionCount;
   }
 
-  void add(HttpConnection connection) {
-    connection.closeHandler(_ -> remove(connection));
+  void addConnection(HttpConnection connection) {
+    connection.closeHandler(_ -> removeConnection(connection));
     HttpConnection oldest;
     synchronized (this) {
       idleByAge.add(connection);
@@ -30,11 +30,11 @@ final class ConnectionLimiter {
       }
       oldest = idleByAge.removeFirst();
     }
-    abort(oldest);
+    abortConnection(oldest);
   }
 
   /** Closes {@code connection} without waiting, as its own close does, for the peer to read. */
-  static void abort(HttpConnection connection) {
+  static void abortConnection(HttpConnection connection) {
     var _ = ((HttpServerConnection) connection).channelHandlerContext().close();
   }
 
@@ -54,7 +54,7 @@ final class ConnectionLimiter {
     return idleByAge.size() + busy.size();
   }
 
-  private synchronized void remove(HttpConnection connection) {
+  private synchronized void removeConnection(HttpConnection connection) {
     idleByAge.remove(connection);
     busy.remove(connection);
   }

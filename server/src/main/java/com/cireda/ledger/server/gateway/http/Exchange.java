@@ -59,7 +59,7 @@ final class Exchange implements Ticket.Task {
     if (route.access().isPublic()) {
       caller = null;
     } else {
-      caller = endpoint.node().tokens().verify(request.getHeader(HttpHeaders.AUTHORIZATION));
+      caller = endpoint.node().tokens().verifyToken(request.getHeader(HttpHeaders.AUTHORIZATION));
       route.access().checkPrincipal(caller, pathParameters);
     }
     body = new RequestBody(request, route.maxBodyBytes());
@@ -67,25 +67,25 @@ final class Exchange implements Ticket.Task {
 
   static void start(Endpoint endpoint, RoutingContext routing) {
     try {
-      new Exchange(endpoint, routing).admit();
+      new Exchange(endpoint, routing).admitRequest();
     } catch (ProblemException problem) {
-      endpoint.metrics().record(problem.getStatus(), 0);
-      endpoint.responder().refuse(routing.request(), problem);
+      endpoint.metrics().recordResponse(problem.getStatus(), 0);
+      endpoint.responder().sendProblem(routing.request(), problem);
     }
   }
 
-  private void admit() {
+  private void admitRequest() {
     if (route.needsReadyNode() && !endpoint.node().readiness().getAsBoolean()) {
       throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
     }
     Lane lane = route.lane() == Lane.LIVE_FEED && !body.isSmall() ? Lane.BACKFILL : route.lane();
     Object client = caller != null ? caller : request.remoteAddress().hostAddress();
-    Ticket admitted = admission.open(lane, client, body.getDeclaredBytes(), this);
+    Ticket admitted = admission.openTicket(lane, client, body.getDeclaredBytes(), this);
     ticket = admitted;
     endpoint.connections().markBusy(request.connection());
-    request.response().closeHandler(_ -> release());
-    request.handler(chunk -> attempt(() -> body.append(chunk, this::reserve)));
-    request.endHandler(_ -> attempt(() -> admission.enqueue(admitted)));
+    request.response().closeHandler(_ -> releaseTicket());
+    request.handler(chunk -> attemptStep(() -> body.appendChunk(chunk, this::reserveBytes)));
+    request.endHandler(_ -> attemptStep(() -> admission.enqueueTicket(admitted)));
     if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
       request.response().writeContinue();
     }
@@ -94,11 +94,11 @@ final class Exchange implements Ticket.Task {
   @Override
   public void run() {
     hasStarted = true;
-    ReplyEncoder.Encoded reply = execute();
-    admission.finish(getTicket(), reply.body().length);
+    ReplyEncoder.Encoded reply = executeHandler();
+    admission.finishTicket(getTicket(), reply.body().length);
     eventLoop.runOnContext(_ -> {
-      endpoint.metrics().record(reply.reply().status(), System.nanoTime() - startNanos);
-      endpoint.responder().send(request, reply).onComplete(_ -> release());
+      endpoint.metrics().recordResponse(reply.reply().status(), System.nanoTime() - startNanos);
+      endpoint.responder().sendReply(request, reply).onComplete(_ -> releaseTicket());
     });
   }
 
@@ -107,53 +107,53 @@ final class Exchange implements Ticket.Task {
     eventLoop.runOnContext(_ -> {
       // A request that has executed may have committed, so it must never get a 503.
       if (hasStarted) {
-        ConnectionLimiter.abort(request.connection());
+        ConnectionLimiter.abortConnection(request.connection());
       } else {
-        refuse(problem);
+        sendProblem(problem);
       }
     });
   }
 
-  private ReplyEncoder.Encoded execute() {
+  private ReplyEncoder.Encoded executeHandler() {
     boolean mayHaveCommitted = false;
     try {
 
       if (caller != null) {
         route.access().checkRole(endpoint.node().authenticator().apply(caller));
       }
-      byte[] content = body.decode(this::reserve);
+      byte[] content = body.decodeContent(this::reserveBytes);
       Request authorized = new Request(path, pathParameters, query, caller, content);
       mayHaveCommitted = !route.method().equals(HttpMethod.GET);
-      return endpoint.encoder().encode(route.handler().handle(authorized), replyCoding);
+      return endpoint.encoder().encodeReply(route.handler().handle(authorized), replyCoding);
     } catch (RuntimeException | Error failure) {
       ProblemException problem = Failures.toProblem(failure, route, mayHaveCommitted);
-      return endpoint.encoder().encode(Reply.ofProblem(problem), replyCoding);
+      return endpoint.encoder().encodeReply(Reply.ofProblem(problem), replyCoding);
     }
   }
 
-  private void attempt(Runnable step) {
+  private void attemptStep(Runnable step) {
     try {
       step.run();
     } catch (ProblemException problem) {
-      refuse(problem);
+      sendProblem(problem);
     }
   }
 
-  private void refuse(ProblemException problem) {
-    release();
+  private void sendProblem(ProblemException problem) {
+    releaseTicket();
     body.discard();
     if (!request.response().ended() && !request.response().closed()) {
-      endpoint.metrics().record(problem.getStatus(), System.nanoTime() - startNanos);
-      endpoint.responder().refuse(request, problem);
+      endpoint.metrics().recordResponse(problem.getStatus(), System.nanoTime() - startNanos);
+      endpoint.responder().sendProblem(request, problem);
     }
   }
 
-  private void reserve(long byteCount) {
-    admission.reserve(getTicket(), byteCount);
+  private void reserveBytes(long byteCount) {
+    admission.reserveBytes(getTicket(), byteCount);
   }
 
-  private void release() {
-    admission.release(getTicket());
+  private void releaseTicket() {
+    admission.releaseTicket(getTicket());
     endpoint.connections().markIdle(request.connection());
   }
 

@@ -8,7 +8,7 @@ import com.cireda.ledger.store.StoreException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Maps what a handler throws to a problem that is truthful about what was applied. */
+/** Maps what a handler throws to a problem that states correctly what was applied. */
 final class Failures {
   private static final Logger LOG = LoggerFactory.getLogger(Failures.class);
 
@@ -17,10 +17,10 @@ final class Failures {
   static ProblemException toProblem(Throwable failure, Route route, boolean mayHaveCommitted) {
     return switch (failure) {
       case ProblemException problem -> problem;
-      case LedgerException refusal -> convert(refusal);
+      case LedgerException refusal -> convertRefusal(refusal);
       // The runtime reports and repairs a failed store; another node can serve meanwhile.
       case StoreException _ ->
-          convert(
+          convertRefusal(
               new LedgerException(
                   mayHaveCommitted
                       ? LedgerException.Code.OUTCOME_UNKNOWN
@@ -35,7 +35,7 @@ final class Failures {
     };
   }
 
-  private static ProblemException convert(LedgerException refusal) {
+  private static ProblemException convertRefusal(LedgerException refusal) {
     ProblemException problem =
         new ProblemException(
             refusal.getCode().getStatus(),
@@ -43,7 +43,7 @@ final class Failures {
             String.valueOf(refusal.getMessage()));
     refusal
         .getAcknowledgedThrough()
-        .ifPresent(sequence -> problem.with("acknowledgedThrough", sequence));
+        .ifPresent(sequence -> problem.withProperty("acknowledgedThrough", sequence));
     return problem;
   }
 }

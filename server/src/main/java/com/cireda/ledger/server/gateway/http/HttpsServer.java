@@ -73,7 +73,7 @@ public final class HttpsServer implements AutoCloseable {
           "Cannot serve HTTPS on " + binding.host() + ":" + binding.port() + ": " + e.getMessage(),
           e);
     }
-    vertx.setPeriodic(ADMISSION_TICK_MILLIS, _ -> node.admission().tick());
+    vertx.setPeriodic(ADMISSION_TICK_MILLIS, _ -> node.admission().handleTick());
     Gauge.builder("cireda.http.connections", connections::getCount).register(node.meters());
   }
 
@@ -89,7 +89,7 @@ public final class HttpsServer implements AutoCloseable {
     HttpServer listener =
         vertx
             .createHttpServer(options)
-            .connectionHandler(connections::add)
+            .connectionHandler(connections::addConnection)
             .exceptionHandler(failure -> LOG.debug("A TLS handshake failed", failure))
             .invalidRequestHandler(this::refuseInvalid)
             .requestHandler(router);
@@ -119,14 +119,14 @@ public final class HttpsServer implements AutoCloseable {
             Problem.INVALID_REQUEST.toException("The request's target or Host is malformed"),
             Problem.NOT_FOUND.toException("No route has this path; see /openapi.yaml"))) {
       router.errorHandler(
-          problem.getStatus(), routing -> responder.refuse(routing.request(), problem));
+          problem.getStatus(), routing -> responder.sendProblem(routing.request(), problem));
     }
     return router;
   }
 
   private void refuseMethod(HttpServerRequest request, String allowedMethods) {
     request.response().putHeader("Allow", allowedMethods);
-    responder.refuse(
+    responder.sendProblem(
         request, Problem.METHOD_NOT_ALLOWED.toException("This path accepts " + allowedMethods));
   }
 
@@ -136,7 +136,7 @@ public final class HttpsServer implements AutoCloseable {
             Problem.INVALID_REQUEST.toException(
                 "The request line or headers are malformed or too long: "
                     + request.decoderResult().cause().getMessage()));
-    responder.send(request, encoder.encode(reply, ContentCoding.IDENTITY));
+    responder.sendReply(request, encoder.encodeReply(reply, ContentCoding.IDENTITY));
   }
 
   private static HttpServerOptions createOptions(Binding binding) throws IOException {

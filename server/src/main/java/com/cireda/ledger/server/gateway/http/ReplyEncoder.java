@@ -17,18 +17,18 @@ final class ReplyEncoder {
   private static final int MAX_POOLED_BYTES = 1 << 20;
 
   /** A reply with its final body. */
-  @SuppressWarnings("ArrayRecordComponent") // The array is handed to the socket without a copy.
+  @SuppressWarnings("ArrayRecordComponent") // The array is passed to the socket without a copy.
   record Encoded(Reply reply, ContentCoding coding, byte[] body) {}
 
   // Rendering does not block, so few more workspaces than cores are in use at once.
   private final BlockingQueue<Workspace> idleWorkspaces =
       new ArrayBlockingQueue<>(2 * Runtime.getRuntime().availableProcessors());
 
-  Encoded encode(Reply reply, ContentCoding accepted) {
+  Encoded encodeReply(Reply reply, ContentCoding accepted) {
     Workspace pooled = idleWorkspaces.poll();
     Workspace workspace = pooled != null ? pooled : new Workspace();
     try {
-      return workspace.encode(reply, accepted);
+      return workspace.encodeReply(reply, accepted);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
@@ -43,7 +43,7 @@ final class ReplyEncoder {
     final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
     byte[] compressed = new byte[0];
 
-    Encoded encode(Reply reply, ContentCoding accepted) throws IOException {
+    Encoded encodeReply(Reply reply, ContentCoding accepted) throws IOException {
       plain.reset();
       reply.body().writeTo(plain);
       ContentCoding coding =

@@ -56,17 +56,17 @@ public final class Request {
   }
 
   public <T> T getPathParameter(String name, Function<String, T> parser) {
-    return parse(name, Objects.requireNonNull(pathParameters.get(name), name), parser);
+    return parseParameter(name, Objects.requireNonNull(pathParameters.get(name), name), parser);
   }
 
   public <T> T getQuery(String name, Function<String, T> parser) {
     return findQuery(name, parser)
-        .orElseThrow(
-            () -> Problem.INVALID_REQUEST.toException(name + " is required").with("field", name));
+        .orElseThrow(() ->
+            Problem.INVALID_REQUEST.toException(name + " is required").withProperty("field", name));
   }
 
   public <T> Optional<T> findQuery(String name, Function<String, T> parser) {
-    return Optional.ofNullable(query.get(name)).map(text -> parse(name, text, parser));
+    return Optional.ofNullable(query.get(name)).map(text -> parseParameter(name, text, parser));
   }
 
   /** Returns this request's path and query with the parameters {@code replacements} set. */
@@ -79,13 +79,13 @@ public final class Request {
     return uri.toString();
   }
 
-  private static <T> T parse(String name, String text, Function<String, T> parser) {
+  private static <T> T parseParameter(String name, String text, Function<String, T> parser) {
     try {
       return parser.apply(text);
     } catch (InvalidValueException e) {
       throw Problem.INVALID_REQUEST
           .toException(name + " " + e.getRequirement())
-          .with("field", name);
+          .withProperty("field", name);
     }
   }
 }

@@ -40,7 +40,7 @@ final class RequestBody {
     return !isChunked && declaredBytes * ratio <= MAX_SMALL_BYTES;
   }
 
-  void append(Buffer chunk, LongConsumer reserve) {
+  void appendChunk(Buffer chunk, LongConsumer reserve) {
     int newLength = length + chunk.length();
     checkSize(newLength);
     if (newLength > bytes.length) {
@@ -53,8 +53,8 @@ final class RequestBody {
     length = newLength;
   }
 
-  /** Hands over the decompressed content. */
-  byte[] decode(LongConsumer reserve) {
+  /** Transfers ownership of the decompressed content. */
+  byte[] decodeContent(LongConsumer reserve) {
     byte[] received = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
     discard();
     byte[] decoded = coding.decode(received, maxBytes);

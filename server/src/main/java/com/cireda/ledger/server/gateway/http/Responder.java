@@ -26,7 +26,7 @@ final class Responder {
   }
 
   /** The result completes when the kernel has taken the last byte or the connection has closed. */
-  Future<Void> send(HttpServerRequest request, ReplyEncoder.Encoded encoded) {
+  Future<Void> sendReply(HttpServerRequest request, ReplyEncoder.Encoded encoded) {
     HttpServerResponse response = request.response();
     if (response.closed()) {
       return Future.succeededFuture();
@@ -42,19 +42,20 @@ final class Responder {
   }
 
   /** Answers with {@code problem}, whether or not the body has been read. */
-  void refuse(HttpServerRequest request, ProblemException problem) {
+  void sendProblem(HttpServerRequest request, ProblemException problem) {
     if (!request.isEnded()) {
       long timer =
-          vertx.setTimer(DRAIN_TIMEOUT_MILLIS, _ -> ConnectionLimiter.abort(request.connection()));
+          vertx.setTimer(
+              DRAIN_TIMEOUT_MILLIS, _ -> ConnectionLimiter.abortConnection(request.connection()));
       request.handler(null).endHandler(_ -> vertx.cancelTimer(timer));
     }
     // A client that awaits 100 Continue may never send its body, so the stream cannot be reused.
     boolean mustClose = !request.isEnded() && request.headers().contains(HttpHeaders.EXPECT);
     Reply reply = Reply.ofProblem(problem);
     Future<Void> sent =
-        send(
+        sendReply(
             request,
-            encoder.encode(
+            encoder.encodeReply(
                 mustClose ? reply.withHeader("Connection", "close") : reply,
                 ContentCoding.IDENTITY));
     if (mustClose) {

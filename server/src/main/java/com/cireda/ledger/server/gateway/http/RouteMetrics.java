@@ -24,7 +24,7 @@ final class RouteMetrics {
     this.meters = meters;
   }
 
-  void record(int status, long elapsedNanos) {
+  void recordResponse(int status, long elapsedNanos) {
     timersByStatus
         .computeIfAbsent(status, this::createTimer)
         .record(elapsedNanos, TimeUnit.NANOSECONDS);

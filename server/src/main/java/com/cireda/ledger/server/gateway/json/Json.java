@@ -43,7 +43,8 @@ final class Json {
           // The message ends with the name of Jackson's setting, which means nothing to a client.
           case StreamConstraintsException e ->
               e.getOriginalMessage().replaceFirst(", from `.*`", "");
-          case JsonProcessingException e -> e.getOriginalMessage() + describe(e.getLocation());
+          case JsonProcessingException e ->
+              e.getOriginalMessage() + describeLocation(e.getLocation());
           default -> String.valueOf(failure.getMessage());
         };
     return Problem.MALFORMED_JSON.toException("The body is not acceptable JSON: " + detail);
@@ -53,13 +54,13 @@ final class Json {
   static ProblemException toProblem(String path, String requirement) {
     return path.isEmpty()
         ? Problem.INVALID_REQUEST.toException("The body " + requirement)
-        : Problem.INVALID_REQUEST.toException(path + " " + requirement).with("field", path);
+        : Problem.INVALID_REQUEST.toException(path + " " + requirement).withProperty("field", path);
   }
 
   static ProblemException toTooLargeProblem(String path, int maxCount) {
     return Problem.REQUEST_TOO_LARGE
         .toException(path + " must have at most " + maxCount + " elements")
-        .with("field", path);
+        .withProperty("field", path);
   }
 
   static String joinPath(String parent, String name) {
@@ -70,7 +71,7 @@ final class Json {
     return "must be an integer from " + min + " to " + max;
   }
 
-  private static String describe(@Nullable JsonLocation location) {
+  private static String describeLocation(@Nullable JsonLocation location) {
     return location == null
         ? ""
         : " (line " + location.getLineNr() + ", column " + location.getColumnNr() + ")";

@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 
 /**
  * A JSON object of a request, with accessors that throw 400 problems naming the field. A null
- * counts as absent. A field that the decoder did not ask for is refused, because a misspelled
- * optional field would otherwise be dropped silently.
+ * counts as absent. A field that the decoder did not read is refused, because a misspelled optional
+ * field would otherwise be dropped silently.
  */
 public final class JsonFields {
   private final JsonNode node;
@@ -46,7 +46,7 @@ public final class JsonFields {
 
   /** Returns a required string field, converted by {@code parser}. */
   public <T> T get(String name, Function<String, T> parser) {
-    return require(name, find(name, parser));
+    return requireField(name, find(name, parser));
   }
 
   /** Returns an optional string field, converted by {@code parser}. */
@@ -60,7 +60,7 @@ public final class JsonFields {
   }
 
   public long getLong(String name, long min, long max) {
-    return require(name, findLong(name, min, max));
+    return requireField(name, findLong(name, min, max));
   }
 
   public Optional<Long> findLong(String name, long min, long max) {
@@ -83,7 +83,7 @@ public final class JsonFields {
   }
 
   public <T> T getObject(String name, Function<JsonFields, T> decoder) {
-    return require(name, findObject(name, decoder));
+    return requireField(name, findObject(name, decoder));
   }
 
   public <T> Optional<T> findObject(String name, Function<JsonFields, T> decoder) {
@@ -92,7 +92,7 @@ public final class JsonFields {
   }
 
   public <T> List<T> getObjects(String name, int maxCount, Function<JsonFields, T> decoder) {
-    return require(name, findObjects(name, maxCount, decoder));
+    return requireField(name, findObjects(name, maxCount, decoder));
   }
 
   /** Returns an optional array of objects; more than {@code maxCount} is a 413 problem. */
@@ -139,7 +139,7 @@ public final class JsonFields {
     return Optional.of(node.get(name));
   }
 
-  private <T> T require(String name, Optional<T> value) {
+  private <T> T requireField(String name, Optional<T> value) {
     return value.orElseThrow(() -> Json.toProblem(Json.joinPath(path, name), "is required"));
   }
 }

@@ -48,7 +48,7 @@ public final class JsonReader {
   }
 
   public void beginObject() {
-    expect(parser.hasToken(JsonToken.START_OBJECT), "must be an object");
+    checkRequirement(parser.hasToken(JsonToken.START_OBJECT), "must be an object");
   }
 
   /** Moves to the next field's value, skipping nulls; returns null at the end of the object. */
@@ -62,7 +62,7 @@ public final class JsonReader {
 
   /** Calls {@code consumer} at each element; more than {@code maxCount} is a 413 problem. */
   public void readArray(int maxCount, ElementConsumer consumer) throws IOException {
-    expect(parser.hasToken(JsonToken.START_ARRAY), "must be an array");
+    checkRequirement(parser.hasToken(JsonToken.START_ARRAY), "must be an array");
     JsonStreamContext owner = parser.getParsingContext().getParent();
     for (int count = 1; parser.nextToken() != JsonToken.END_ARRAY; count++) {
       if (count > maxCount) {
@@ -89,7 +89,7 @@ public final class JsonReader {
   }
 
   public String getString() throws IOException {
-    expect(isString(), "must be a string");
+    checkRequirement(isString(), "must be a string");
     return parser.getText();
   }
 
@@ -104,14 +104,14 @@ public final class JsonReader {
   }
 
   public double getDouble() throws IOException {
-    expect(
+    checkRequirement(
         parser.currentToken().isNumeric() && Double.isFinite(parser.getDoubleValue()),
         "must be a finite number");
     return parser.getDoubleValue();
   }
 
   public boolean getBoolean() throws IOException {
-    expect(parser.currentToken().isBoolean(), "must be true or false");
+    checkRequirement(parser.currentToken().isBoolean(), "must be true or false");
     return parser.getBooleanValue();
   }
 
@@ -128,7 +128,7 @@ public final class JsonReader {
     parser.skipChildren();
   }
 
-  private static void expect(boolean condition, String requirement) {
+  private static void checkRequirement(boolean condition, String requirement) {
     if (!condition) {
       throw new InvalidValueException(requirement);
     }

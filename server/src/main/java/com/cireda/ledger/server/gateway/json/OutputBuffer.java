@@ -30,7 +30,7 @@ public final class OutputBuffer extends ByteArrayOutputStream {
   /**
    * Appends compact JSON as the content of a JSON string. It has no raw control character, so only
    * quotes and backslashes need escapes. They are a tenth of the bytes and unpredictable, hence a
-   * loop without branches in place of Jackson's (journal/sync-path.md).
+   * loop without branches instead of Jackson's (journal/sync-path.md).
    */
   void writeEscaped(OutputBuffer document) {
     byte[] source = document.buf;

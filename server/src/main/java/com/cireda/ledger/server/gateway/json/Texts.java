@@ -23,7 +23,7 @@ public final class Texts {
     if (value.isEmpty()) {
       throw new InvalidValueException("must not be empty");
     }
-    return check(value, maxBytes, false);
+    return checkText(value, maxBytes, false);
   }
 
   /** Checks a short text, such as a name or a code's display. */
@@ -52,10 +52,10 @@ public final class Texts {
   }
 
   public static String checkText(String value, int maxBytes) {
-    return check(value, maxBytes, true);
+    return checkText(value, maxBytes, true);
   }
 
-  private static String check(String value, int maxBytes, boolean allowsControlCharacters) {
+  private static String checkText(String value, int maxBytes, boolean allowsControlCharacters) {
     int byteCount = 0;
     for (int index = 0; index < value.length(); ) {
       int codePoint = value.codePointAt(index);

@@ -31,7 +31,7 @@ public final class ProblemException extends RuntimeException {
   }
 
   /** Adds an extension member to the problem document. */
-  public ProblemException with(String name, Object value) {
+  public ProblemException withProperty(String name, Object value) {
     extensions.put(name, value);
     return this;
   }

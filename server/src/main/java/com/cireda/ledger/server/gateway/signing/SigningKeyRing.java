@@ -16,6 +16,6 @@ public final class SigningKeyRing {
   public SigningKey getKey(int generation) {
     return keysByGeneration.computeIfAbsent(
         generation,
-        _ -> new SigningKey(secret.derive("signing-key", Integer.toString(generation))));
+        _ -> new SigningKey(secret.deriveBytes("signing-key", Integer.toString(generation))));
   }
 }

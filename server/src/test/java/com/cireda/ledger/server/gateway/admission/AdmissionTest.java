@@ -51,7 +51,7 @@ class AdmissionTest {
 
     FakeRequest(Lane lane, String client, long declaredBytes) {
       this.client = client;
-      this.ticket = admission.open(lane, client, declaredBytes, this);
+      this.ticket = admission.openTicket(lane, client, declaredBytes, this);
     }
 
     @Override
@@ -65,92 +65,92 @@ class AdmissionTest {
     }
 
     void complete() {
-      admission.finish(ticket, 0);
-      admission.release(ticket);
+      admission.finishTicket(ticket, 0);
+      admission.releaseTicket(ticket);
     }
   }
 
   @Test
   void servesClientsRoundRobin() {
-    Stream.of("busy", "busy", "busy", "busy", "busy", "quiet")
-        .forEach(client -> submit(Lane.LIVE_FEED, client));
+    Stream.of("busy", "busy", "busy", "busy", "busy", "light")
+        .forEach(client -> submitRequest(Lane.LIVE_FEED, client));
     for (int index = 0; index < started.size(); index++) {
       started.get(index).complete();
     }
     assertThat(started)
         .extracting(request -> request.client)
-        .containsExactly("busy", "busy", "busy", "quiet", "busy", "busy");
+        .containsExactly("busy", "busy", "busy", "light", "busy", "busy");
   }
 
   @Test
   void fullQueueOfAnImpairedNodeDoesNotKeepClientsFromOtherNodes() {
     hasCredits = false;
-    IntStream.range(0, 8).forEach(index -> submit(Lane.BACKFILL, "client-" + index));
-    assertRefused(429, () -> submit(Lane.BACKFILL, "late"));
+    IntStream.range(0, 8).forEach(index -> submitRequest(Lane.BACKFILL, "client-" + index));
+    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
 
     isNodeImpaired = true;
-    assertRefused(503, () -> submit(Lane.BACKFILL, "late"));
+    assertRefused(503, () -> submitRequest(Lane.BACKFILL, "late"));
   }
 
   @Test
   void oneClientCannotFillTheQueue() {
     hasCredits = false;
-    IntStream.range(0, 4).forEach(_ -> submit(Lane.BACKFILL, "busy"));
-    assertRefused(429, () -> submit(Lane.BACKFILL, "busy"));
+    IntStream.range(0, 4).forEach(_ -> submitRequest(Lane.BACKFILL, "busy"));
+    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "busy"));
 
-    IntStream.range(0, 4).forEach(index -> submit(Lane.BACKFILL, "quiet-" + index));
-    assertRefused(429, () -> submit(Lane.BACKFILL, "late"));
+    IntStream.range(0, 4).forEach(index -> submitRequest(Lane.BACKFILL, "light-" + index));
+    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
   }
 
   @Test
   void oneClientCannotFillTheMemoryBudget() {
-    admission.reserve(new FakeRequest(Lane.BACKFILL, "busy", 400).ticket, 400);
+    admission.reserveBytes(new FakeRequest(Lane.BACKFILL, "busy", 400).ticket, 400);
     assertRefused(429, () -> new FakeRequest(Lane.BACKFILL, "busy", 400));
 
-    admission.reserve(new FakeRequest(Lane.BACKFILL, "quiet", 400).ticket, 400);
+    admission.reserveBytes(new FakeRequest(Lane.BACKFILL, "light", 400).ticket, 400);
     assertRefused(503, () -> new FakeRequest(Lane.BACKFILL, "late", 400));
   }
 
   @Test
   void fullBackfillLaneDoesNotDelaySyncs() {
-    IntStream.range(0, 10).forEach(index -> submit(Lane.BACKFILL, "source-" + index));
-    assertRefused(429, () -> submit(Lane.BACKFILL, "late"));
+    IntStream.range(0, 10).forEach(index -> submitRequest(Lane.BACKFILL, "source-" + index));
+    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
     assertThat(started).hasSize(2);
 
-    FakeRequest sync = submit(Lane.SYNC, "device");
+    FakeRequest sync = submitRequest(Lane.SYNC, "device");
     assertThat(started).endsWith(sync);
   }
 
   @Test
   void backfillYieldsWhileSyncsArriveWithoutStarving() {
-    submit(Lane.SYNC, "device").complete();
-    submit(Lane.BACKFILL, "source");
-    submit(Lane.BACKFILL, "source");
+    submitRequest(Lane.SYNC, "device").complete();
+    submitRequest(Lane.BACKFILL, "source");
+    submitRequest(Lane.BACKFILL, "source");
     assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(1);
 
-    advance(Admission.SYNC_ACTIVITY_WINDOW);
+    advanceClock(Admission.SYNC_ACTIVITY_WINDOW);
     assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(2);
   }
 
   @Test
   void backfillWaitsForApplyWhileSyncsArriveWithoutStarving() {
     hasApplyBacklog = true;
-    submit(Lane.SYNC, "device").complete();
-    submit(Lane.BACKFILL, "source").complete();
-    submit(Lane.BACKFILL, "source");
+    submitRequest(Lane.SYNC, "device").complete();
+    submitRequest(Lane.BACKFILL, "source").complete();
+    submitRequest(Lane.BACKFILL, "source");
     for (int i = 0; i < 4; i++) {
       assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isZero();
-      submit(Lane.SYNC, "device").complete();
-      advance(Admission.MAX_BACKFILL_DEFERRAL.dividedBy(4));
+      submitRequest(Lane.SYNC, "device").complete();
+      advanceClock(Admission.MAX_BACKFILL_DEFERRAL.dividedBy(4));
     }
     assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(1);
   }
 
   @Test
   void laneYieldsToHigherLaneThatHasQueuedRequests() {
-    IntStream.range(0, 3).forEach(index -> submit(Lane.IDENTITY, "steward-" + index));
-    submit(Lane.LIVE_FEED, "source");
-    submit(Lane.LIVE_FEED, "source");
+    IntStream.range(0, 3).forEach(index -> submitRequest(Lane.IDENTITY, "steward-" + index));
+    submitRequest(Lane.LIVE_FEED, "source");
+    submitRequest(Lane.LIVE_FEED, "source");
     assertThat(admission.getOccupancy(Lane.LIVE_FEED).runningCount()).isEqualTo(1);
 
     started.getFirst().complete();
@@ -160,12 +160,12 @@ class AdmissionTest {
   @Test
   void backfillWaitsForCredits() {
     hasCredits = false;
-    FakeRequest batch = submit(Lane.BACKFILL, "source");
-    advance(Duration.ofSeconds(1));
+    FakeRequest batch = submitRequest(Lane.BACKFILL, "source");
+    advanceClock(Duration.ofSeconds(1));
     assertThat(started).isEmpty();
 
     hasCredits = true;
-    admission.tick();
+    admission.handleTick();
     assertThat(started).containsExactly(batch);
     assertThat(batch.abortCause).isNull();
   }
@@ -173,10 +173,10 @@ class AdmissionTest {
   @Test
   void requestRefusedAfterQueueTimeoutNeverRuns() {
     hasCredits = false;
-    FakeRequest batch = submit(Lane.BACKFILL, "source");
-    advance(LIMITS.queueTimeout());
+    FakeRequest batch = submitRequest(Lane.BACKFILL, "source");
+    advanceClock(LIMITS.queueTimeout());
     hasCredits = true;
-    admission.tick();
+    admission.handleTick();
 
     assertThat(batch.abortCause.getStatus()).isEqualTo(429);
     assertThat(started).isEmpty();
@@ -186,31 +186,31 @@ class AdmissionTest {
   void declaredLengthReservesNothing() {
     IntStream.range(0, 100).forEach(index -> new FakeRequest(Lane.SYNC, "stalled-" + index, 1000));
     assertThat(admission.getOccupancy(Lane.SYNC)).isEqualTo(new Admission.Occupancy(0, 0, 0));
-    FakeRequest sync = submit(Lane.SYNC, "device");
+    FakeRequest sync = submitRequest(Lane.SYNC, "device");
     assertThat(started).containsExactly(sync);
   }
 
   @Test
   void slowUploadIsAbortedOnlyWhenItsMemoryIsNeeded() {
     FakeRequest slow = new FakeRequest(Lane.SYNC, "slow", 1000);
-    admission.reserve(slow.ticket, 900);
-    advance(LaneState.SLOW_TRANSFER_AGE);
-    admission.reserve(new FakeRequest(Lane.SYNC, "small", 100).ticket, 100);
+    admission.reserveBytes(slow.ticket, 900);
+    advanceClock(LaneState.SLOW_TRANSFER_AGE);
+    admission.reserveBytes(new FakeRequest(Lane.SYNC, "small", 100).ticket, 100);
     assertThat(slow.abortCause).isNull();
 
-    admission.reserve(new FakeRequest(Lane.SYNC, "large", 500).ticket, 500);
+    admission.reserveBytes(new FakeRequest(Lane.SYNC, "large", 500).ticket, 500);
     assertThat(slow.abortCause).isNotNull();
-    assertRefused(503, () -> admission.enqueue(slow.ticket));
+    assertRefused(503, () -> admission.enqueueTicket(slow.ticket));
   }
 
   @Test
   void stalledConnectionsDoNotLockOutTheirOwnDevice() {
     List<FakeRequest> stalled =
         Stream.generate(() -> new FakeRequest(Lane.SYNC, "device", 10)).limit(8).toList();
-    assertRefused(429, () -> submit(Lane.SYNC, "device"));
+    assertRefused(429, () -> submitRequest(Lane.SYNC, "device"));
 
-    advance(LaneState.SLOW_TRANSFER_AGE);
-    FakeRequest sync = submit(Lane.SYNC, "device");
+    advanceClock(LaneState.SLOW_TRANSFER_AGE);
+    FakeRequest sync = submitRequest(Lane.SYNC, "device");
     assertThat(started).containsExactly(sync);
     assertThat(stalled)
         .filteredOn(request -> request.abortCause != null)
@@ -219,11 +219,11 @@ class AdmissionTest {
 
   @Test
   void stalledDownloadHoldsNoWorkerAndTimesOut() {
-    FakeRequest stalled = submit(Lane.SYNC, "device");
-    admission.finish(stalled.ticket, 700);
+    FakeRequest stalled = submitRequest(Lane.SYNC, "device");
+    admission.finishTicket(stalled.ticket, 700);
     assertThat(admission.getOccupancy(Lane.SYNC)).isEqualTo(new Admission.Occupancy(0, 0, 700));
 
-    advance(LaneState.TRANSFER_TIMEOUT);
+    advanceClock(LaneState.TRANSFER_TIMEOUT);
     assertThat(stalled.abortCause).isNotNull();
     assertThat(admission.getOccupancy(Lane.SYNC).bytes()).isZero();
   }
@@ -240,7 +240,7 @@ class AdmissionTest {
         trySubmit(random).ifPresent(enqueued::add);
       }
       hasCredits = random.nextBoolean();
-      advance(Duration.ofMillis(random.nextInt(100)));
+      advanceClock(Duration.ofMillis(random.nextInt(100)));
       for (Lane lane : Lane.values()) {
         Admission.Occupancy occupancy = admission.getOccupancy(lane);
         assertThat(occupancy.runningCount()).isBetween(0, LIMITS.maxRunning());
@@ -248,7 +248,7 @@ class AdmissionTest {
         assertThat(occupancy.bytes()).isBetween(0L, LIMITS.maxBytes());
       }
     }
-    advance(LaneState.TRANSFER_TIMEOUT);
+    advanceClock(LaneState.TRANSFER_TIMEOUT);
     List.copyOf(started.subList(completedCount, started.size())).forEach(FakeRequest::complete);
 
     Set<FakeRequest> executed = Set.copyOf(started);
@@ -265,27 +265,27 @@ class AdmissionTest {
     try {
       Lane lane = List.of(Lane.values()).get(random.nextInt(Lane.values().length));
       FakeRequest request = new FakeRequest(lane, "client-" + random.nextInt(5), byteCount);
-      admission.reserve(request.ticket, byteCount);
+      admission.reserveBytes(request.ticket, byteCount);
       if (random.nextInt(10) == 0) {
         return Optional.empty(); // The upload stalls.
       }
-      admission.enqueue(request.ticket);
+      admission.enqueueTicket(request.ticket);
       return Optional.of(request);
     } catch (ProblemException refusal) {
       return Optional.empty();
     }
   }
 
-  private FakeRequest submit(Lane lane, String client) {
+  private FakeRequest submitRequest(Lane lane, String client) {
     FakeRequest request = new FakeRequest(lane, client, 0);
-    admission.enqueue(request.ticket);
+    admission.enqueueTicket(request.ticket);
     return request;
   }
 
   /** Moves the clock just past {@code duration}. */
-  private void advance(Duration duration) {
+  private void advanceClock(Duration duration) {
     nowNanos += duration.toNanos() + 1;
-    admission.tick();
+    admission.handleTick();
   }
 
   private static void assertRefused(int expectedStatus, Runnable action) {

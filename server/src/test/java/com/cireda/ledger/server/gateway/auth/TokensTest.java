@@ -17,13 +17,13 @@ class TokensTest {
 
   @Test
   void verifiesIssuedTokenAndAdminToken() {
-    assertThat(TOKENS.verify("Bearer " + TOKENS.issue(DEVICE))).isEqualTo(DEVICE);
-    assertThat(TOKENS.verify("bearer " + ADMIN_TOKEN)).isEqualTo(Principal.ROOT);
+    assertThat(TOKENS.verifyToken("Bearer " + TOKENS.issueToken(DEVICE))).isEqualTo(DEVICE);
+    assertThat(TOKENS.verifyToken("bearer " + ADMIN_TOKEN)).isEqualTo(Principal.ROOT);
   }
 
   @Test
   void refusesEveryChangeOfOneCharacter() {
-    String token = TOKENS.issue(DEVICE);
+    String token = TOKENS.issueToken(DEVICE);
     for (int index = 0; index < token.length(); index++) {
       StringBuilder changed = new StringBuilder(token);
       changed.setCharAt(index, token.charAt(index) == '1' ? '2' : '1');
@@ -34,7 +34,7 @@ class TokensTest {
   @Test
   void refusesTokenOfAnotherCluster() {
     assertUnauthenticated(
-        "Bearer " + new Tokens(new ClusterSecret("t".repeat(32)), ADMIN_TOKEN).issue(DEVICE));
+        "Bearer " + new Tokens(new ClusterSecret("t".repeat(32)), ADMIN_TOKEN).issueToken(DEVICE));
   }
 
   @ParameterizedTest
@@ -45,6 +45,6 @@ class TokensTest {
   }
 
   private static void assertUnauthenticated(String header) {
-    assertThatThrownBy(() -> TOKENS.verify(header)).hasMessageStartingWith("unauthenticated");
+    assertThatThrownBy(() -> TOKENS.verifyToken(header)).hasMessageStartingWith("unauthenticated");
   }
 }

@@ -151,7 +151,7 @@ class ObservationJsonTest {
   private static JsonNode roundTrip(JsonNode row) throws IOException {
     Fact fact = decodeRows(row).getFirst();
     OutputBuffer output = new OutputBuffer(256);
-    JsonWriter.writeDocument(output, json -> FactJson.write(json, fact));
+    JsonWriter.writeDocument(output, json -> FactJson.writeFact(json, fact));
     return ((ObjectNode) MAPPER.readTree(output.toByteArray()))
         .remove(List.of("sourceId", "systemTime"));
   }

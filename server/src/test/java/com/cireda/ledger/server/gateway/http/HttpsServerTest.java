@@ -128,7 +128,7 @@ class HttpsServerTest {
       })
   void compressesReplyAsAccepted(String acceptEncoding, String expectedCoding) throws IOException {
     byte[] body = createBody(50_000);
-    Response response = post(body, "Accept-Encoding: " + acceptEncoding).read();
+    Response response = post(body, "Accept-Encoding: " + acceptEncoding).readResponse();
     assertThat(response.headers().getOrDefault("content-encoding", "identity"))
         .isEqualTo(expectedCoding);
     assertThat(ContentCoding.parse(expectedCoding).decode(response.body(), MAX_BODY_BYTES))
@@ -140,12 +140,15 @@ class HttpsServerTest {
   void boundsDecompressedBody(String coding) throws IOException {
     String header = "Content-Encoding: " + coding;
     byte[] largest = createBody(MAX_BODY_BYTES);
-    assertThat(post(compress(coding, largest), header).read().body()).isEqualTo(largest);
+    assertThat(post(compressContent(coding, largest), header).readResponse().body())
+        .isEqualTo(largest);
     assertProblem(
-        post(compress(coding, createBody(50_000_000)), header).read(), 413, "requestTooLarge");
-    byte[] compressed = compress(coding, largest);
+        post(compressContent(coding, createBody(50_000_000)), header).readResponse(),
+        413,
+        "requestTooLarge");
+    byte[] compressed = compressContent(coding, largest);
     assertProblem(
-        post(Arrays.copyOf(compressed, compressed.length - 4), header).read(),
+        post(Arrays.copyOf(compressed, compressed.length - 4), header).readResponse(),
         400,
         "invalidRequest");
   }
@@ -153,7 +156,9 @@ class HttpsServerTest {
   @Test
   void refusesOversizedBodyFromHeadersAlone() throws IOException {
     assertProblem(
-        connect().sendHead("POST /echo", AUTHORIZATION, "Content-Length: 9000000000").read(),
+        openConnection()
+            .sendHead("POST /echo", AUTHORIZATION, "Content-Length: 9000000000")
+            .readResponse(),
         413,
         "requestTooLarge");
   }
@@ -161,35 +166,42 @@ class HttpsServerTest {
   @Test
   void keepsConnectionUsableAfterDiscardingRefusedBody() throws IOException {
     RawConnection connection = post(createBody(20_000_000));
-    assertProblem(connection.read(), 413, "requestTooLarge");
-    assertThat(connection.sendHead("GET /items/1", AUTHORIZATION).read().status()).isEqualTo(200);
+    assertProblem(connection.readResponse(), 413, "requestTooLarge");
+    assertThat(connection.sendHead("GET /items/1", AUTHORIZATION).readResponse().status())
+        .isEqualTo(200);
   }
 
   @Test
   void boundsChunkedBody() throws IOException {
-    assertThat(postChunked(createBody(70_000)).read().body()).isEqualTo(createBody(70_000));
-    assertProblem(postChunked(createBody(MAX_BODY_BYTES + 1)).read(), 413, "requestTooLarge");
+    assertThat(postChunked(createBody(70_000)).readResponse().body()).isEqualTo(createBody(70_000));
+    assertProblem(
+        postChunked(createBody(MAX_BODY_BYTES + 1)).readResponse(), 413, "requestTooLarge");
   }
 
   @Test
   void sendsContinueOnlyToAdmittedRequest() throws IOException {
     String[] headers = {"Content-Length: 20", "Expect: 100-continue", AUTHORIZATION};
     assertProblem(
-        connect().sendHead("POST /echo", headers[0], headers[1]).read(), 401, "unauthenticated");
-    RawConnection admitted = connect().sendHead("POST /echo", headers);
-    assertThat(admitted.read().status()).isEqualTo(100);
-    assertThat(admitted.send(createBody(20)).read().status()).isEqualTo(200);
+        openConnection().sendHead("POST /echo", headers[0], headers[1]).readResponse(),
+        401,
+        "unauthenticated");
+    RawConnection admitted = openConnection().sendHead("POST /echo", headers);
+    assertThat(admitted.readResponse().status()).isEqualTo(100);
+    assertThat(admitted.sendBytes(createBody(20)).readResponse().status()).isEqualTo(200);
   }
 
   @Test
   void refusesMalformedRequestsWithProblemDocuments() throws IOException {
-    Response nested = post("[".repeat(50_000).getBytes(UTF_8)).read();
+    Response nested = post("[".repeat(50_000).getBytes(UTF_8)).readResponse();
     assertProblem(nested, 400, "malformedJson");
     assertThat(nested.parseJson().get("detail").asText()).contains("nesting depth");
     assertProblem(
-        post(new byte[] {'{', '"', (byte) 0xff, '"', ':', '1', '}'}).read(), 400, "malformedJson");
-    assertProblem(post(new byte[0]).read(), 400, "invalidRequest");
-    assertProblem(post(createBody(20), "Content-Encoding: br").read(), 415, "unsupportedEncoding");
+        post(new byte[] {'{', '"', (byte) 0xff, '"', ':', '1', '}'}).readResponse(),
+        400,
+        "malformedJson");
+    assertProblem(post(new byte[0]).readResponse(), 400, "invalidRequest");
+    assertProblem(
+        post(createBody(20), "Content-Encoding: br").readResponse(), 415, "unsupportedEncoding");
     assertProblem(get("/items/%zz"), 400, "invalidRequest");
     assertProblem(get("/items/1?asOf=%zz"), 400, "invalidRequest");
     assertProblem(get("/items/%00"), 400, "invalidRequest");
@@ -216,7 +228,7 @@ class HttpsServerTest {
   @Test
   void refusesWhileNodeIsNotReady() throws IOException {
     isReady = false;
-    assertProblem(post(createBody(20)).read(), 503, "notReady");
+    assertProblem(post(createBody(20)).readResponse(), 503, "notReady");
   }
 
   @Test
@@ -225,63 +237,65 @@ class HttpsServerTest {
     isAccepting = false;
     RawConnection abandoned = post(createBody(20));
     waitUntil(() -> getOccupancy().queuedCount() == 1);
-    assertProblem(post(createBody(20)).read(), 429, "tooManyRequests");
+    assertProblem(post(createBody(20)).readResponse(), 429, "tooManyRequests");
     abandoned.close();
     waitUntil(() -> getOccupancy().queuedCount() == 0);
 
     RawConnection expired = post(createBody(20));
     waitUntil(() -> getOccupancy().queuedCount() == 1);
     advanceClock(Duration.ofSeconds(6));
-    assertProblem(expired.read(), 429, "queueFull");
+    assertProblem(expired.readResponse(), 429, "queueFull");
 
     isAccepting = true;
-    assertThat(post(createBody(20)).read().status()).isEqualTo(200);
+    assertThat(post(createBody(20)).readResponse().status()).isEqualTo(200);
     assertThat(ECHO_COUNT).hasValue(initialEchoCount + 1);
   }
 
   @Test
   void abortsStalledUploadWhenItsMemoryIsNeeded() throws Exception {
     RawConnection stalled =
-        connect()
+        openConnection()
             .sendHead("POST /echo", AUTHORIZATION, "Content-Length: " + MAX_BODY_BYTES)
-            .send(new byte[MAX_BODY_BYTES - 1]);
+            .sendBytes(new byte[MAX_BODY_BYTES - 1]);
     waitUntil(() -> getOccupancy().bytes() == MAX_BODY_BYTES);
     advanceClock(Duration.ofSeconds(3));
-    assertThat(post(createBody(MAX_BODY_BYTES)).read().status()).isEqualTo(200);
-    assertProblem(stalled.read(), 503, "overloaded");
+    assertThat(post(createBody(MAX_BODY_BYTES)).readResponse().status()).isEqualTo(200);
+    assertProblem(stalled.readResponse(), 503, "overloaded");
   }
 
   @Test
   void cutsOffStalledDownloadWhenItsMemoryIsNeeded() throws Exception {
-    RawConnection stalled = connect().sendHead("GET /large", AUTHORIZATION);
+    RawConnection stalled = openConnection().sendHead("GET /large", AUTHORIZATION);
     waitUntil(() -> getOccupancy().bytes() > 0);
     advanceClock(Duration.ofSeconds(3));
-    assertThat(post(createBody(20)).read().status()).isEqualTo(200);
-    assertThat(stalled.read().status()).as("an executed request is never refused").isEqualTo(200);
+    assertThat(post(createBody(20)).readResponse().status()).isEqualTo(200);
+    assertThat(stalled.readResponse().status())
+        .as("an executed request is never refused")
+        .isEqualTo(200);
   }
 
-  private RawConnection connect() throws IOException {
+  private RawConnection openConnection() throws IOException {
     connections.add(new RawConnection(certificate.clientContext(), port));
     return connections.getLast();
   }
 
   private Response get(String target) throws IOException {
-    return connect().sendHead("GET " + target, AUTHORIZATION).read();
+    return openConnection().sendHead("GET " + target, AUTHORIZATION).readResponse();
   }
 
   private RawConnection post(byte[] body, String... extraHeaders) throws IOException {
     Stream<String> headers =
         Stream.concat(
             Stream.of(AUTHORIZATION, "Content-Length: " + body.length), Stream.of(extraHeaders));
-    return connect().sendHead("POST /echo", headers.toArray(String[]::new)).send(body);
+    return openConnection().sendHead("POST /echo", headers.toArray(String[]::new)).sendBytes(body);
   }
 
   private RawConnection postChunked(byte[] body) throws IOException {
-    return connect()
+    return openConnection()
         .sendHead("POST /echo", AUTHORIZATION, "Transfer-Encoding: chunked")
-        .send("%x\r\n".formatted(body.length).getBytes(UTF_8))
-        .send(body)
-        .send("\r\n0\r\n\r\n".getBytes(UTF_8));
+        .sendBytes("%x\r\n".formatted(body.length).getBytes(UTF_8))
+        .sendBytes(body)
+        .sendBytes("\r\n0\r\n\r\n".getBytes(UTF_8));
   }
 
   private static byte[] createBody(int length) {
@@ -289,7 +303,7 @@ class HttpsServerTest {
         .getBytes(UTF_8);
   }
 
-  private static byte[] compress(String coding, byte[] content) throws IOException {
+  private static byte[] compressContent(String coding, byte[] content) throws IOException {
     if (coding.equals("zstd")) {
       return Zstd.compress(content);
     }

@@ -41,15 +41,15 @@ final class RawConnection implements AutoCloseable {
     for (String header : headers) {
       head.append(header).append("\r\n");
     }
-    return send((head + "\r\n").getBytes(UTF_8));
+    return sendBytes((head + "\r\n").getBytes(UTF_8));
   }
 
-  RawConnection send(byte[] bytes) throws IOException {
+  RawConnection sendBytes(byte[] bytes) throws IOException {
     socket.getOutputStream().write(bytes);
     return this;
   }
 
-  Response read() throws IOException {
+  Response readResponse() throws IOException {
     int status = Integer.parseInt(readLine().split(" ", 3)[1]);
     Map<String, String> headers = new HashMap<>();
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
