@@ -77,7 +77,7 @@ interface PagesProps<Page> {
   children(pages: Page[]): ComponentChildren;
 }
 
-/** Renders `first` and the further pages that the user asks for. */
+/** Renders `first` and the further pages that the user requests. */
 export function Pages<Page extends Schemas["Page"]>({ first, body, children }: PagesProps<Page>) {
   const [loaded, setLoaded] = useState([first]);
   const pages = loaded[0] === first ? loaded : [first];

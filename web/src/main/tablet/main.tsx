@@ -86,7 +86,7 @@ async function loadView(): Promise<void> {
 async function signInAndSync(deviceId: string, token: string): Promise<void> {
   await signIn(deviceId, token);
   scheduler.requestSync();
-  // Asks the browser not to evict the outbox when the disk is low.
+  // Persistent storage keeps the browser from evicting the outbox when the disk is low.
   void navigator.storage.persist();
 }
 

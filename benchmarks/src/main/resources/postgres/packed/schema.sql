@@ -1,4 +1,4 @@
--- One row per member, and one per member and sync, with arrays in place of child rows.
+-- One row per member, and one per member and sync, with arrays instead of child rows.
 
 -- versions is indexed by rule, from 1. Free space keeps the updates heap-only.
 create table member (

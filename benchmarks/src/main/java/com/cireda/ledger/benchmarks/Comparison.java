@@ -103,13 +103,13 @@ public final class Comparison implements Callable<Integer> {
     if (runCount < 1 || !(scale > 0)) {
       throw new IllegalArgumentException("--runs and --scale must be positive");
     }
-    Scenario storm = Scenarios.load("storm", computeOverrides("storm"));
+    Scenario storm = Scenarios.loadScenario("storm", computeOverrides("storm"));
     CpuLayout cpus = CpuLayout.computeDefault(storm.cluster());
     ObjectNode report =
         Json.MAPPER
             .createObjectNode()
             .put("scale", scale)
-            .putPOJO("hardware", Hardware.describe(cpus));
+            .putPOJO("hardware", Hardware.describeHardware(cpus));
     writeReport(report); // An unwritable path fails before the first run.
     Map<Side, List<JsonNode>> runsBySide = new EnumMap<>(Side.class);
     for (int seed = 1; seed <= runCount; seed++) {
@@ -181,7 +181,7 @@ public final class Comparison implements Callable<Integer> {
   }
 
   private Map<String, String> computeOverrides(String scenarioName) throws IOException {
-    JsonNode scenario = Json.MAPPER.valueToTree(Scenarios.load(scenarioName, Map.of()));
+    JsonNode scenario = Json.MAPPER.valueToTree(Scenarios.loadScenario(scenarioName, Map.of()));
     Map<String, String> overrides = new LinkedHashMap<>();
     for (String field :
         List.of(

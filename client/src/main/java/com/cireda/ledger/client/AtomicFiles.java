@@ -13,7 +13,7 @@ public final class AtomicFiles {
   private AtomicFiles() {}
 
   /** Replaces {@code file} durably with {@code content}, readable by its owner only. */
-  public static void write(Path file, byte[] content) throws IOException {
+  public static void writeFile(Path file, byte[] content) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
     Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);

@@ -6,7 +6,7 @@ import java.sql.SQLException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 
-/** A fixed number of connections to the primary, lent in order of arrival. */
+/** A fixed number of connections to the primary, acquired in order of arrival. */
 final class ConnectionPool implements AutoCloseable {
   interface Work {
     void run(Connection connection) throws SQLException;

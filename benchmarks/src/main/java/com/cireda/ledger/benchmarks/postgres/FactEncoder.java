@@ -37,7 +37,7 @@ final class FactEncoder {
       return columns.getFirst().length;
     }
 
-    void insert(Connection connection) throws SQLException {
+    void insertRows(Connection connection) throws SQLException {
       try (PreparedStatement statement = connection.prepareStatement(INSERT)) {
         for (int index = 0; index < columns.size(); index++) {
           statement.setObject(index + 1, columns.get(index));

@@ -63,7 +63,7 @@ public final class PeerBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
-    Scenario scenario = Scenarios.load("storm", scenarioOverrides);
+    Scenario scenario = Scenarios.loadScenario("storm", scenarioOverrides);
     var population = new Population(scenario.population().toSpec(seed, Instant.now()));
     var encoder = new FactEncoder(population);
     var cluster = new PostgresCluster(basePort);

@@ -88,7 +88,7 @@ record PeerDatabase(PostgresCluster cluster, String schemaName) {
                     .mapToObj(population::generateFacts)
                     .flatMap(List::stream)
                     .toList();
-            pool.runWithConnection(encoder.encodeBatch(facts)::insert);
+            pool.runWithConnection(encoder.encodeBatch(facts)::insertRows);
           });
     }
   }

@@ -135,7 +135,8 @@ final class PeerLoad {
       throws IOException, InterruptedException {
     try (var pool = new ConnectionPool(cluster, writerCount)) {
       long startNanos = System.nanoTime();
-      TaskGroup.runForEach(batches, writerCount, batch -> pool.runWithConnection(batch::insert));
+      TaskGroup.runForEach(
+          batches, writerCount, batch -> pool.runWithConnection(batch::insertRows));
       return batches.stream().mapToLong(FactEncoder.Batch::getRowCount).sum()
           / computeSecondsSince(startNanos);
     } catch (SQLException e) {

@@ -34,10 +34,10 @@ final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String backupPath = Request.formatPath("/v1/admin/backups/%s", name);
     try (var client = OperatorClient.connectTo(path, nodeId)) {
-      JsonNode backup = client.send("PUT", backupPath);
+      JsonNode backup = client.sendRequest("PUT", backupPath);
       while (backup.required("state").asText().equals("running")) {
         Thread.sleep(POLL_INTERVAL);
-        backup = client.send("GET", backupPath);
+        backup = client.sendRequest("GET", backupPath);
       }
       if (backup.has("error")) {
         throw new IOException("the backup failed: " + backup.required("error").asText());

@@ -49,7 +49,7 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Generates the authority's key and self-signed certificate. */
-  void create() throws IOException, GeneralSecurityException {
+  void createAuthority() throws IOException, GeneralSecurityException {
     KeyPair keyPair = generateKeyPair();
     // Trust stores look issuers up by name, so each cluster needs its own.
     X500Name name = new X500Name("CN=Cireda Ledger CA " + UUID.randomUUID());

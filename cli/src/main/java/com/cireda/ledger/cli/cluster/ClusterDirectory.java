@@ -75,7 +75,7 @@ record ClusterDirectory(Path root) {
             getConfigFile(node.id()) + " exists, but " + getDefinitionFile() + " is missing");
       }
     }
-    getAuthority().create();
+    getAuthority().createAuthority();
     PrivateFiles.writeJson(getDefinitionFile(), definition);
     return definition;
   }

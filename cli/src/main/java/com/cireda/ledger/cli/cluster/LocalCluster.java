@@ -81,21 +81,21 @@ record LocalCluster(
   }
 
   /** Launches those of {@code nodes} that are down, and returns all processes by node id. */
-  Map<String, ProcessHandle> start(List<NodeAddress> nodes)
+  Map<String, ProcessHandle> startNodes(List<NodeAddress> nodes)
       throws IOException, GeneralSecurityException {
     Map<String, ProcessHandle> processes = new HashMap<>(getProcesses().findRunning());
     for (NodeAddress node : nodes) {
       if (!processes.containsKey(node.id())) {
         directory.writeNodeFiles(definition, node);
-        processes.put(node.id(), getProcesses().launch(node).toHandle());
+        processes.put(node.id(), getProcesses().launchNode(node).toHandle());
       }
     }
     writeConnectionFile(processes);
     return processes;
   }
 
-  void stop(List<NodeAddress> nodes) throws IOException, InterruptedException {
-    getProcesses().stop(nodes);
+  void stopNodes(List<NodeAddress> nodes) throws IOException, InterruptedException {
+    getProcesses().stopNodes(nodes);
     writeConnectionFile(getProcesses().findRunning());
   }
 

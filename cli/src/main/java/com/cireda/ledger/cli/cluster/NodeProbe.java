@@ -11,7 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 
-/** Asks single nodes whether they serve. */
+/** Queries the readiness of single nodes. */
 final class NodeProbe implements AutoCloseable {
   record Result(boolean ready, String description) {}
 

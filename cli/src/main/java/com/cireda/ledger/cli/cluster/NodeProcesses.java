@@ -40,7 +40,7 @@ record NodeProcesses(ClusterDirectory directory, LocalSettings settings) {
     return processes;
   }
 
-  Process launch(NodeAddress node) throws IOException {
+  Process launchNode(NodeAddress node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(JavaProcesses.readOptions("node-jvm.options"));
     jvmOptions.addAll(settings.getNodeJvmOptions());
     ProcessBuilder builder = JavaProcesses.createBuilder(jvmOptions, getArguments(node));
@@ -59,7 +59,7 @@ record NodeProcesses(ClusterDirectory directory, LocalSettings settings) {
   }
 
   /** Sends SIGTERM, then SIGKILL after a timeout, and returns when the processes have exited. */
-  void stop(List<NodeAddress> nodes) throws InterruptedException {
+  void stopNodes(List<NodeAddress> nodes) throws InterruptedException {
     Instant deadline = Instant.now().plus(STOP_TIMEOUT);
     List<ProcessHandle> processes = findRunning(nodes);
     processes.forEach(ProcessHandle::destroy);

@@ -48,14 +48,14 @@ final class NodesCommand {
       LocalCluster cluster = LocalCluster.open(target.path);
       try (var _ = LocalCluster.lockDirectory(cluster.directory())) {
         cluster = cluster.updateSettings(settings -> settings.withNodes(target.nodeIds));
-        cluster.start(cluster.selectNodes(target.nodeIds));
+        cluster.startNodes(cluster.selectNodes(target.nodeIds));
       }
     }
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
       for (String nodeId : target.nodeIds) {
         NodeAddress node =
             NodeConfig.read(new ClusterDirectory(target.path).getConfigFile(nodeId)).node();
-        client.send(
+        client.sendRequest(
             "PUT",
             formatNodePath(nodeId),
             Map.of(
@@ -99,7 +99,7 @@ final class NodesCommand {
   void drainNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
       for (String nodeId : target.nodeIds) {
-        client.send("POST", formatNodePath(nodeId) + "/drain");
+        client.sendRequest("POST", formatNodePath(nodeId) + "/drain");
       }
       waitUntil(
           client,
@@ -120,15 +120,17 @@ final class NodesCommand {
   void removeNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
       for (String nodeId : target.nodeIds) {
-        client.send("DELETE", formatNodePath(nodeId));
+        client.sendRequest("DELETE", formatNodePath(nodeId));
       }
       waitUntil(client, target, "removed", status -> status.selectNodes(target.nodeIds).isEmpty());
     }
     if (LocalCluster.exists(target.path)) {
       LocalCluster cluster = LocalCluster.open(target.path);
       try (var _ = LocalCluster.lockDirectory(cluster.directory())) {
-        cluster.stop(cluster.selectNodes(target.nodeIds));
-        cluster.updateSettings(settings -> settings.withoutNodes(target.nodeIds)).stop(List.of());
+        cluster.stopNodes(cluster.selectNodes(target.nodeIds));
+        cluster
+            .updateSettings(settings -> settings.withoutNodes(target.nodeIds))
+            .stopNodes(List.of());
       }
     }
   }
@@ -142,7 +144,7 @@ final class NodesCommand {
   void vouchForDisks(@Mixin Target target) throws IOException {
     for (String nodeId : target.nodeIds) {
       try (var client = OperatorClient.connectTo(target.path, nodeId)) {
-        client.send("POST", "/v1/admin/vouch");
+        client.sendRequest("POST", "/v1/admin/vouch");
       }
     }
   }

@@ -56,12 +56,12 @@ final class OperatorClient implements AutoCloseable {
     return new OperatorClient(file, (nodeId == null ? knownIds.getFirst() : nodeId)::equals);
   }
 
-  JsonNode send(String method, String path, Object body) throws IOException {
-    return execute(Request.of(method, path, adminToken, body), JsonNode.class);
+  JsonNode sendRequest(String method, String path, Object body) throws IOException {
+    return executeRequest(Request.of(method, path, adminToken, body), JsonNode.class);
   }
 
-  JsonNode send(String method, String path) throws IOException {
-    return send(method, path, new byte[0]);
+  JsonNode sendRequest(String method, String path) throws IOException {
+    return sendRequest(method, path, new byte[0]);
   }
 
   /** Returns the first status that satisfies {@code condition}, reporting what it waits for. */
@@ -85,10 +85,10 @@ final class OperatorClient implements AutoCloseable {
   }
 
   private Status readStatus() throws IOException {
-    return execute(Request.get("/v1/status", adminToken), Status.class);
+    return executeRequest(Request.get("/v1/status", adminToken), Status.class);
   }
 
-  private <T> T execute(Request request, Class<T> replyType) throws IOException {
+  private <T> T executeRequest(Request request, Class<T> replyType) throws IOException {
     try {
       return transport.execute(request).parseBody(replyType);
     } catch (ApiException | UnavailableException e) {

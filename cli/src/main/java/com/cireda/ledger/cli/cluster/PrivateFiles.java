@@ -21,7 +21,7 @@ final class PrivateFiles {
   }
 
   static void writeText(Path file, String content) throws IOException {
-    AtomicFiles.write(file, content.getBytes(UTF_8));
+    AtomicFiles.writeFile(file, content.getBytes(UTF_8));
   }
 
   static void writeJson(Path file, Object value) throws IOException {

@@ -91,7 +91,7 @@ final class StartCommand implements Callable<Integer> {
     try (var _ = LocalCluster.lockDirectory(directory)) {
       cluster =
           LocalCluster.configure(directory, this::applyOptions, definitionOptions.toOverrides());
-      processes = cluster.start(cluster.selectNodes(nodeIds));
+      processes = cluster.startNodes(cluster.selectNodes(nodeIds));
     }
     if (!noWait) {
       waitUntilReady(cluster, processes);

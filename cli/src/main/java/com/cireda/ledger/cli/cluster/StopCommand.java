@@ -21,7 +21,7 @@ final class StopCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     LocalCluster cluster = LocalCluster.open(path);
     try (var _ = LocalCluster.lockDirectory(cluster.directory())) {
-      cluster.stop(cluster.selectNodes(nodeIds));
+      cluster.stopNodes(cluster.selectNodes(nodeIds));
     }
     return 0;
   }

@@ -61,7 +61,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     PrintWriter output = command.commandLine().getOut();
-    Scenario scenario = Scenarios.load("demo", Map.of());
+    Scenario scenario = Scenarios.loadScenario("demo", Map.of());
     try (var cluster = new TemporaryCluster(DemoCommand::createBuilder)) {
       Path directory = cluster.getDirectory();
       var options =

@@ -1,4 +1,4 @@
-/** The commands that bring a source's data in: import, mllp and quarantine. */
+/** The commands that import a source's data: import, mllp and quarantine. */
 @NullMarked
 package com.cireda.ledger.cli.feed;
 

@@ -108,7 +108,7 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     var options =
         new SimulationOptions(
-            Scenarios.load(scenario, overrides),
+            Scenarios.loadScenario(scenario, overrides),
             seed,
             directory,
             basePort,

@@ -49,51 +49,53 @@ final class RandomFacts {
     if (random.nextInt(12) == 0) {
       return Observation.ofRetraction(patientId, recordId, revision);
     }
-    Instant validFrom = now.truncatedTo(ChronoUnit.HOURS).minus(Duration.ofDays(select(AGES_DAYS)));
+    Instant validFrom =
+        now.truncatedTo(ChronoUnit.HOURS).minus(Duration.ofDays(selectItem(AGES_DAYS)));
     Observation.Builder fact =
         Observation.builder(patientId, recordId, revision)
             .validFrom(
                 validFrom
                     .toString()
-                    .substring(0, random.nextInt(6) == 0 ? select(List.of(4, 7, 10, 10)) : 20))
+                    .substring(0, random.nextInt(6) == 0 ? selectItem(List.of(4, 7, 10, 10)) : 20))
             .negated(random.nextInt(10) == 0);
     if (random.nextInt(5) == 0) {
       fact.validTo(formatEnd(validFrom, random.nextInt(1, 40)));
     }
     if (random.nextInt(12) == 0) {
-      fact.qualifier(select(List.of("pending", "hemolyzed", "topical")));
+      fact.qualifier(selectItem(List.of("pending", "hemolyzed", "topical")));
     }
     switch (random.nextInt(13)) {
       case 0, 1 ->
-          fact.type(select(List.of("medicationOrder", "medicationStatement")))
-              .code(Facts.RXNORM, select(DRUGS));
+          fact.type(selectItem(List.of("medicationOrder", "medicationStatement")))
+              .code(Facts.RXNORM, selectItem(DRUGS));
       case 2, 3 ->
           fact.type("medicationDispense")
-              .code(Facts.RXNORM, select(DRUGS))
-              .daysSupply(random.nextInt(4) == 0 ? null : select(List.of(7, 30, 90)));
+              .code(Facts.RXNORM, selectItem(DRUGS))
+              .daysSupply(random.nextInt(4) == 0 ? null : selectItem(List.of(7, 30, 90)));
       case 4 ->
           fact.type("medicationDispense")
-              .code(Facts.RXNORM, select(List.of("314076", "855332")))
+              .code(Facts.RXNORM, selectItem(List.of("314076", "855332")))
               .daysSupply(30);
       case 5, 6 ->
-          fact.type(select(List.of("condition", "condition", "claim", "allergy")))
-              .code(ICD, select(CONDITIONS));
+          fact.type(selectItem(List.of("condition", "condition", "claim", "allergy")))
+              .code(ICD, selectItem(CONDITIONS));
       case 7 -> addRareCode(fact, validFrom);
       default -> addResult(fact);
     }
     return fact.build();
   }
 
-  <T> T select(List<T> items) {
+  <T> T selectItem(List<T> items) {
     return items.get(random.nextInt(items.size()));
   }
 
   private void addRareCode(Observation.Builder fact, Instant validFrom) {
     switch (random.nextInt(3)) {
-      case 0 -> fact.type("allergy").code(Facts.RXNORM, select(DRUGS));
+      case 0 -> fact.type("allergy").code(Facts.RXNORM, selectItem(DRUGS));
       case 1 ->
           fact.type("procedure")
-              .code("http://www.ama-assn.org/go/cpt", select(List.of("85610", "83036", "1111F")));
+              .code(
+                  "http://www.ama-assn.org/go/cpt", selectItem(List.of("85610", "83036", "1111F")));
       default ->
           fact.type("encounter")
               .code("http://terminology.hl7.org/CodeSystem/v3-ActCode", "IMP")
@@ -109,14 +111,14 @@ final class RandomFacts {
   }
 
   private void addResult(Observation.Builder fact) {
-    Measure measure = select(MEASURES);
+    Measure measure = selectItem(MEASURES);
     fact.type("lab")
         .code(Facts.LOINC, measure.code)
         .value(
-            random.nextInt(20) == 0 ? "see note" : select(measure.values),
+            random.nextInt(20) == 0 ? "see note" : selectItem(measure.values),
             random.nextInt(20) == 0 ? "other" : measure.unit);
     if (random.nextInt(8) == 0) {
-      fact.comparator(select(List.of("<", "<=", ">", ">=")));
+      fact.comparator(selectItem(List.of("<", "<=", ">", ">=")));
     }
   }
 }

@@ -58,18 +58,18 @@ class RandomHistoryTest {
       if (draw < 45) {
         sendBatch();
       } else if (draw < 65) {
-        facts.select(devices).downloadPackages();
+        facts.selectItem(devices).downloadPackages();
       } else if (draw < 80) {
-        uploadActions(facts.select(devices));
+        uploadActions(facts.selectItem(devices));
       } else if (draw < 92) {
         ledger.readList(
-            facts.select(memberIds),
-            facts.select(List.of("recommendations", "recommendations", "facts", "actions")),
+            facts.selectItem(memberIds),
+            facts.selectItem(List.of("recommendations", "recommendations", "facts", "actions")),
             null);
       } else if (draw < 98) {
         ledger.advanceClock(
-            Duration.ofHours(facts.select(List.of(1, 13, 30, 200))),
-            facts.select(List.of("pharmacy", "lab", "home", "none", "none", "none")));
+            Duration.ofHours(facts.selectItem(List.of(1, 13, 30, 200))),
+            facts.selectItem(List.of("pharmacy", "lab", "home", "none", "none", "none")));
         now = ledger.readTime();
         devices.forEach(device -> ledger.scheduleVisits(device.getDeviceId(), memberIds));
       } else {
@@ -82,8 +82,8 @@ class RandomHistoryTest {
 
   private void sendBatch() {
     ledger.sendFacts(
-        facts.select(TestLedger.KINDS),
-        Stream.generate(() -> facts.generateFact(facts.select(PATIENT_IDS), now))
+        facts.selectItem(TestLedger.KINDS),
+        Stream.generate(() -> facts.generateFact(facts.selectItem(PATIENT_IDS), now))
             .limit(random.nextInt(1, 8))
             .toArray(Observation[]::new));
   }
@@ -97,7 +97,7 @@ class RandomHistoryTest {
               device.createAction(
                   shown,
                   recommendation,
-                  facts.select(List.of("accept", "dismiss", "defer")),
+                  facts.selectItem(List.of("accept", "dismiss", "defer")),
                   shown.systemTime()));
         }
       }
@@ -107,10 +107,10 @@ class RandomHistoryTest {
 
   /** Merges one of the last three patients into one of the first three, or undoes that. */
   private void changeIdentity(String changeId) {
-    String patientId = facts.select(PATIENT_IDS.subList(3, 6));
+    String patientId = facts.selectItem(PATIENT_IDS.subList(3, 6));
     String survivorId = survivorsByPatientId.remove(patientId);
     if (survivorId == null) {
-      survivorId = ledger.toId(facts.select(PATIENT_IDS.subList(0, 3)));
+      survivorId = ledger.toId(facts.selectItem(PATIENT_IDS.subList(0, 3)));
       ledger
           .getAdmin()
           .mergeMembers(new Merge(changeId, ledger.toId(patientId), survivorId, "one person"));

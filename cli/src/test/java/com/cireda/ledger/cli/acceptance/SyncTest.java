@@ -136,7 +136,7 @@ class SyncTest {
             device.createAction(
                 shown,
                 shown.recommendations().getFirst(),
-                index == 100 ? "shrug" : index == 199 ? "accept" : "defer",
+                index == 100 ? "unknown-kind" : index == 199 ? "accept" : "defer",
                 shown.systemTime().minusSeconds(index)));
 
     List<SyncReply.Result> results = device.uploadActions(actions).results();

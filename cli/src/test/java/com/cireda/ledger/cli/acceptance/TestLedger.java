@@ -78,7 +78,7 @@ final class TestLedger implements BeforeEachCallback, AfterEachCallback {
         // The tests enroll their own members, so the smallest population will do.
         var population = new Population(new PopulationSpec(0, 0, KINDS.size(), 2, 1, 0, 0, 0, 0));
         CheckReport report =
-            Checker.check(getHistoryDirectory(), population, Instant.EPOCH, observer);
+            Checker.checkHistory(getHistoryDirectory(), population, Instant.EPOCH, observer);
         if (report.violationCount() > 0) {
           PathUtils.copyDirectory(
               getHistoryDirectory(),

@@ -32,7 +32,7 @@ class ConfigureCommandTest {
 
   @Test
   void nodeDirectoryIsSelfContained(@TempDir Path otherMachine) throws IOException {
-    configure("--partitions=8 a.test@east b.test:9000@west c.test").requireSuccess();
+    runConfigure("--partitions=8 a.test@east b.test:9000@west c.test").requireSuccess();
     Path copy = Files.move(directory.resolve("n2"), otherMachine.resolve("ledger"));
 
     NodeConfig config = NodeConfig.read(copy.resolve("node.json"));
@@ -47,7 +47,7 @@ class ConfigureCommandTest {
 
   @Test
   void certificateNamesItsHostAndChainsToTheAuthority() throws Exception {
-    configure("a.test 127.0.0.1").requireSuccess();
+    runConfigure("a.test 127.0.0.1").requireSuccess();
     var parameters = new PKIXParameters(Set.of(new TrustAnchor(readCertificate("ca.pem"), null)));
     parameters.setRevocationEnabled(false);
     X509Certificate named = readCertificate("n1/cert.pem");
@@ -65,7 +65,7 @@ class ConfigureCommandTest {
 
   @Test
   void everyFileIsPrivate() throws IOException {
-    configure("a.test").requireSuccess();
+    runConfigure("a.test").requireSuccess();
     try (Stream<Path> files = Files.walk(directory)) {
       assertThat(files.filter(Files::isRegularFile))
           .hasSize(8)
@@ -77,18 +77,18 @@ class ConfigureCommandTest {
 
   @Test
   void votersSpanTheZones() throws IOException {
-    configure("a@x b@x c@x d@y e@y f@y g@z h@z i@z").requireSuccess();
+    runConfigure("a@x b@x c@x d@y e@y f@y g@z h@z i@z").requireSuccess();
 
     assertThat(readConfig("n9").initialVoters()).containsExactly("n1", "n4", "n7", "n2", "n5");
   }
 
   @Test
   void appendedHostSharesTheSecretsAndIsNoInitialNode() throws Exception {
-    configure("--memory-budget-mib=512 a b c").requireSuccess();
+    runConfigure("--memory-budget-mib=512 a b c").requireSuccess();
     NodeConfig original = readConfig("n1");
     X509Certificate certificate = readCertificate("n1/cert.pem");
 
-    configure("a b c d").requireSuccess();
+    runConfigure("a b c d").requireSuccess();
 
     assertThat(readConfig("n1")).isEqualTo(original);
     assertThat(readCertificate("n1/cert.pem")).isEqualTo(certificate);
@@ -112,10 +112,10 @@ class ConfigureCommandTest {
   })
   void invalidChangeIsRefusedAndWritesNothing(String arguments, String expectedMessage)
       throws IOException {
-    configure("a b c").requireSuccess();
+    runConfigure("a b c").requireSuccess();
     NodeConfig original = readConfig("n1");
 
-    CommandResult result = configure(arguments);
+    CommandResult result = runConfigure(arguments);
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput()).contains(expectedMessage).hasLineCount(1);
@@ -124,15 +124,15 @@ class ConfigureCommandTest {
 
   @Test
   void missingDefinitionNeverReplacesTheSecrets() throws IOException {
-    configure("a").requireSuccess();
+    runConfigure("a").requireSuccess();
     NodeConfig original = readConfig("n1");
     Files.delete(directory.resolve("definition.json"));
 
-    assertThat(configure("a").errorOutput()).contains("definition.json is missing");
+    assertThat(runConfigure("a").errorOutput()).contains("definition.json is missing");
     assertThat(readConfig("n1")).isEqualTo(original);
   }
 
-  private CommandResult configure(String arguments) {
+  private CommandResult runConfigure(String arguments) {
     return runCommand(
         Stream.concat(
                 Stream.of("cluster", "configure", "--dir", directory),

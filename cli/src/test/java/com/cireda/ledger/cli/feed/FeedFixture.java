@@ -69,7 +69,7 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
     return runCommand("import", "--enroll", writeFile(name, text));
   }
 
-  JsonNode read(String path) {
+  JsonNode readJson(String path) {
     return admin.get(path.replace("@", sourceId));
   }
 

@@ -42,7 +42,7 @@ class Hl7ImportTest {
   }
 
   private Instant readTime() {
-    return Instant.parse(feed.read("/v1/sources").required("asOf").asText());
+    return Instant.parse(feed.readJson("/v1/sources").required("asOf").asText());
   }
 
   private String createResult(
@@ -74,7 +74,7 @@ class Hl7ImportTest {
   private JsonNode awaitAdvice() throws InterruptedException {
     Instant deadline = Instant.now().plusSeconds(120);
     while (true) {
-      JsonNode advice = feed.read("/v1/members/@/recommendations");
+      JsonNode advice = feed.readJson("/v1/members/@/recommendations");
       if (!advice.toString().contains("pendingRecompute")) {
         return advice;
       }
@@ -105,7 +105,8 @@ class Hl7ImportTest {
         createResult("@", "o", POTASSIUM, "^4.2", "C"),
         createResult("@", "o", POTASSIUM, "^6.2", "F"));
     assertThat(awaitAlert("hyperkalemia-raas").isMissingNode()).isTrue();
-    assertThat(feed.read("/v1/members/@/facts?asOf=" + beforeCorrection).findValuesAsText("value"))
+    assertThat(
+            feed.readJson("/v1/members/@/facts?asOf=" + beforeCorrection).findValuesAsText("value"))
         .containsExactly("6.2");
 
     assertThat(
@@ -184,7 +185,7 @@ class Hl7ImportTest {
         createResult("@new", "2", POTASSIUM, "^2", "F"),
         createResult("@other", "3", POTASSIUM, "^3", "F"));
     assertThat(
-            feed.importText("clash.hl7", createMessage("ADT^A47", 11, "PID|1||@other\rMRG|@new"))
+            feed.importText("conflict.hl7", createMessage("ADT^A47", 11, "PID|1||@other\rMRG|@new"))
                 .errorOutput())
         .contains("a steward must decide");
     assertThat(feed.readFactField("@old", "value")).containsExactlyInAnyOrder("1", "2");

@@ -131,7 +131,7 @@ class ImportCommandTest {
             {"resourceType": "Patient", "id": "@", "name": [{"text": "Jo"}], "birthDate": "1950-01-02"}\
             """)
         .requireSuccess();
-    assertThat(feed.read("/v1/members/@").path("birthDate").asText()).isEqualTo("1950-01-02");
+    assertThat(feed.readJson("/v1/members/@").path("birthDate").asText()).isEqualTo("1950-01-02");
   }
 
   @Test
@@ -147,7 +147,7 @@ class ImportCommandTest {
                 """);
     assertThat(result.errorOutput()).contains("a.ndjson:2: quarantined", "does not confirm");
     assertThat(feed.readFacts("@")).isEmpty();
-    assertThat(feed.read("/v1/sources/@/patients/@/facts").path("facts")).hasSize(1);
+    assertThat(feed.readJson("/v1/sources/@/patients/@/facts").path("facts")).hasSize(1);
   }
 
   @Test

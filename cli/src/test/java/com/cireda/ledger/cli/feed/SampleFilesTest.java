@@ -112,7 +112,7 @@ class SampleFilesTest {
 
     // Conclusions from absence need a current source of every kind.
     ClusterFile cluster = feed.cluster.readClusterFile();
-    Instant now = Instant.parse(feed.read("/v1/sources").required("asOf").asText());
+    Instant now = Instant.parse(feed.readJson("/v1/sources").required("asOf").asText());
     feed.runCommand("import", "--watermark", now).requireSuccess();
     try (var transport = new Transport(cluster.toTransportOptions())) {
       for (String kind : List.of("lab", "claims")) {
@@ -124,7 +124,8 @@ class SampleFilesTest {
         feed.admin.enrollMembers(
             memberIds.stream()
                 .map(memberId ->
-                    Json.MAPPER.convertValue(feed.read("/v1/members/" + memberId), Member.class))
+                    Json.MAPPER.convertValue(
+                        feed.readJson("/v1/members/" + memberId), Member.class))
                 .map(member ->
                     new Member(
                         member.memberId(),
@@ -189,7 +190,7 @@ class SampleFilesTest {
     assertThat(assertResourceCounts(resources, output))
         .hasSize(13)
         .allSatisfy(memberId ->
-            assertThat(feed.read("/v1/members/" + memberId).path("birthDate").asText())
+            assertThat(feed.readJson("/v1/members/" + memberId).path("birthDate").asText())
                 .isNotEmpty());
   }
 

@@ -37,7 +37,7 @@ final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Runs {@code cluster ARGUMENTS} with this directory and the hosts of n1 to nodeCount. */
-  void configure(int nodeCount, Object... arguments) throws IOException {
+  void configureCluster(int nodeCount, Object... arguments) throws IOException {
     var command = new ArrayList<Object>(List.of("cluster"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory));

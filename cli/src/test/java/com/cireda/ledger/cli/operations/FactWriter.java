@@ -19,7 +19,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
-/** Writes batches with one fact for each member, and remembers when each was acknowledged. */
+/** Writes batches with one fact for each member, and records when each was acknowledged. */
 final class FactWriter {
   private static final String SOURCE_ID = "lab";
 

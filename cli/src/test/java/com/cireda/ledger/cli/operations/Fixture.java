@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The data directory of a one-node cluster that a release wrote, and the answers it gave. */
+/** The data directory of a one-node cluster that a release wrote, and the answers it returned. */
 record Fixture(Path directory) {
   static final Path ROOT = Path.of("src/test/fixtures");
   static final String NODE_ID = "n1";
@@ -52,7 +52,7 @@ record Fixture(Path directory) {
 
   /** Configures the fixtures' node with new certificates and ports, and returns its dataDir. */
   static Path configureNode(EmbeddedCluster cluster) throws IOException {
-    cluster.configure(
+    cluster.configureCluster(
         1,
         "configure",
         "--clock=simulated",
@@ -64,7 +64,7 @@ record Fixture(Path directory) {
     return cluster.readConfig(NODE_ID).dataDir();
   }
 
-  void write(Path dataDirectory, List<Answer> answers) throws IOException {
+  void writeFixture(Path dataDirectory, List<Answer> answers) throws IOException {
     Files.createDirectories(directory);
     try (FileSystem archive = FileSystems.newFileSystem(getArchiveFile(), Map.of("create", true))) {
       for (String name : List.of("log", "stores")) {

@@ -41,7 +41,7 @@ class FixtureGenerator {
       assertThat(findEmptyTables(dataDirectory))
           .as("tables that the workload left empty")
           .isEmpty();
-      fixture.write(dataDirectory, answers);
+      fixture.writeFixture(dataDirectory, answers);
     }
   }
 

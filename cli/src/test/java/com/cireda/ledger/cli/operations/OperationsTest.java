@@ -33,7 +33,7 @@ class OperationsTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws IOException {
     cluster = new EmbeddedCluster(directory);
-    cluster.configure(
+    cluster.configureCluster(
         3,
         "configure",
         "--partitions=4",
@@ -41,7 +41,7 @@ class OperationsTest {
         "--set=flushIntervalMiB=1",
         "--set=logRetentionMiB=1",
         "--set=deadNodeTimeoutSeconds=3");
-    cluster.configure(6, "configure");
+    cluster.configureCluster(6, "configure");
     cluster.startNodes("n1", "n2", "n3");
     writer = new FactWriter(cluster.getTransport(), cluster.readConfig("n1").adminToken());
   }
@@ -168,8 +168,8 @@ class OperationsTest {
   void firstNodeOfAGrownClusterWaitsForTheOtherVotersAfterLosingItsDisk(@TempDir Path directory)
       throws Exception {
     try (var grown = new EmbeddedCluster(directory)) {
-      grown.configure(1, "configure", "--partitions=1", "--memory-budget-mib=64");
-      grown.configure(3, "configure");
+      grown.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      grown.configureCluster(3, "configure");
       grown.startNodes("n1", "n2", "n3");
       runCommand("cluster", "nodes", "add", "--timeout=180", "--dir", directory, "n2", "n3")
           .requireSuccess();
@@ -218,7 +218,7 @@ class OperationsTest {
 
     try (var restored = new EmbeddedCluster(newDirectory)) {
       Path definition = cluster.getDirectory().resolve("definition.json");
-      restored.configure(4, "restore", "--backup", output[0], "--definition", definition);
+      restored.configureCluster(4, "restore", "--backup", output[0], "--definition", definition);
       restored.startNodes("n1", "n2", "n3", "n4");
       restored.waitUntilHealthy();
 

@@ -43,7 +43,7 @@ public final class FileTabletStorage implements TabletStorage {
   @Override
   public void appendAction(Action action) {
     try {
-      AtomicFiles.write(
+      AtomicFiles.writeFile(
           directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence())),
           Json.encode(action));
     } catch (IOException e) {
@@ -54,7 +54,7 @@ public final class FileTabletStorage implements TabletStorage {
   @Override
   public void saveState(TabletState state) {
     try {
-      AtomicFiles.write(stateFile, Json.encode(state));
+      AtomicFiles.writeFile(stateFile, Json.encode(state));
       // Action files that survive a crash here are ignored on loading, by lastSequence.
       for (Path file : listActionFiles()) {
         Files.delete(file);

@@ -10,7 +10,10 @@ import java.util.TreeMap;
 
 /** A device's actions: those that await a verdict, and decided ones kept in case of a restore. */
 final class Outbox {
-  /** Decided actions outlast any backup that an operator would plausibly restore. */
+  /**
+   * Decided actions are retained for longer than the age of any backup that an operator would
+   * plausibly restore.
+   */
   static final Duration RETENTION = Duration.ofDays(30);
 
   private final NavigableMap<Long, OutboxEntry> entries = new TreeMap<>();

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
-/** Spreads requests over the gateways and remembers which of them failed recently. */
+/** Spreads requests over the gateways and records which of them failed recently. */
 final class Gateways {
   private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLongArray suspectUntilNanos;

@@ -42,7 +42,7 @@ public record Reply(int status, Duration retryAfter, boolean compressed, byte[] 
     return this;
   }
 
-  /** Whether the gateway promises that this attempt applied nothing and asks for a retry. */
+  /** Whether the gateway guarantees that this attempt applied nothing and requests a retry. */
   public boolean isRetryLater() {
     return status == 429 || status == 503;
   }

@@ -41,7 +41,7 @@ public final class Transport implements AutoCloseable {
     connector = new Connector(vertx, options);
     gateways = new Gateways(options);
     for (int index = 0; index < options.eventLoopCount(); index++) {
-      join(
+      awaitResult(
           vertx
               .deployVerticle(context -> Future.succeededFuture(eventLoops.add(context)))
               .toCompletionStage()
@@ -79,7 +79,7 @@ public final class Transport implements AutoCloseable {
 
   /** Like {@link #send}, but blocks, and throws {@link ApiException} for an error status. */
   public Reply execute(Request request) {
-    return join(send(request)).requireSuccess();
+    return awaitResult(send(request)).requireSuccess();
   }
 
   /** Waits until the listener has seen the attempts in flight, such as those that lost a hedge. */
@@ -91,7 +91,7 @@ public final class Transport implements AutoCloseable {
   public void close() {
     closed = true;
     failPending();
-    join(vertx.close().toCompletionStage().toCompletableFuture());
+    awaitResult(vertx.close().toCompletionStage().toCompletableFuture());
   }
 
   private void failPending() {
@@ -103,7 +103,7 @@ public final class Transport implements AutoCloseable {
     return eventLoops.get(Math.floorMod(nextEventLoop.getAndIncrement(), eventLoops.size()));
   }
 
-  private static <T> T join(CompletableFuture<T> future) {
+  private static <T> T awaitResult(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

@@ -39,7 +39,7 @@ public final class Checkpoint {
   }
 
   void writeCompletedCount(long recordCount) throws IOException {
-    AtomicFiles.write(file, Long.toString(recordCount).getBytes(UTF_8));
+    AtomicFiles.writeFile(file, Long.toString(recordCount).getBytes(UTF_8));
   }
 
   public void delete() throws IOException {

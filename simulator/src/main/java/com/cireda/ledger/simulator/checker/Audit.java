@@ -82,7 +82,7 @@ final class Audit {
       }
       reads.forEach(CompletableFuture::join);
     }
-    findings.count("auditReads", reads.size());
+    findings.addCount("auditReads", reads.size());
   }
 
   private void planWrites(
@@ -115,7 +115,8 @@ final class Audit {
    * Reads both members just before and at the change, where a fact could be with both or neither.
    */
   private void planIdentityChange(IdentityChange change) {
-    pathsForEveryNode.add("/v1/identity/changes/" + Route.encode(change.changeId()) + "/trace");
+    pathsForEveryNode.add(
+        "/v1/identity/changes/" + Route.encodeSegment(change.changeId()) + "/trace");
     for (String memberId : change.getMemberIds()) {
       for (String path : listMemberPaths(memberId)) {
         pathsForEveryNode.addAll(
@@ -128,8 +129,8 @@ final class Audit {
     String path = firstPath;
     long deadline = System.nanoTime() + RETRY_TIMEOUT.toNanos();
     while (path != null && !failedNodeIds.contains(nodeId)) {
-      Exchange exchange = reader.get(nodeId, path);
-      writer.append(exchange);
+      Exchange exchange = reader.sendGet(nodeId, path);
+      writer.appendExchange(exchange);
       int status = exchange.attempt().status();
       if (status == 200) {
         path = Json.findText(exchange.reply().decode(), "next");
@@ -138,7 +139,7 @@ final class Audit {
         return; // Checker decides whether the resource should have existed.
       } else if (System.nanoTime() - deadline > 0) {
         failedNodeIds.add(nodeId);
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.AUDIT_INCOMPLETE,
             "GET %s on %s still had status %d after %s"
                 .formatted(path, nodeId, status, RETRY_TIMEOUT));
@@ -179,11 +180,14 @@ final class Audit {
   }
 
   private static String toMemberPath(String memberId) {
-    return "/v1/members/" + Route.encode(memberId);
+    return "/v1/members/" + Route.encodeSegment(memberId);
   }
 
   private static String appendAsOf(String path, long time) {
-    return path + (path.contains("?") ? "&" : "?") + "asOf=" + Route.encode(Micros.format(time));
+    return path
+        + (path.contains("?") ? "&" : "?")
+        + "asOf="
+        + Route.encodeSegment(Micros.format(time));
   }
 
   private static <T> List<T> selectSample(List<T> items, int sizeMax) {

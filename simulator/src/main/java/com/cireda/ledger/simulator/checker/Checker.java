@@ -49,7 +49,7 @@ public final class Checker {
    *
    * @param loadedAt the system time by which all of {@code population} was acknowledged
    */
-  public static CheckReport check(
+  public static CheckReport checkHistory(
       Path historyDirectory, Population population, Instant loadedAt, ClusterReader reader) {
     var findings = new Findings();
     try (History history = History.open(historyDirectory);
@@ -63,7 +63,8 @@ public final class Checker {
   }
 
   /** Checks a history without a cluster; it must hold a read of the signing keys. */
-  public static CheckReport check(Path historyDirectory, Population population, Instant loadedAt) {
+  public static CheckReport checkHistory(
+      Path historyDirectory, Population population, Instant loadedAt) {
     return checkHistory(historyDirectory, population, loadedAt, new Findings());
   }
 
@@ -72,16 +73,16 @@ public final class Checker {
     try (History history = History.open(directory)) {
       List<Operation> operations = Operation.createAll(history);
       new Checker(operations, Catalog.create(operations, population, Micros.of(loadedAt)), findings)
-          .run(directory);
+          .runChecks(directory);
       return findings.toReport();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write temporary files in " + directory, e);
     }
   }
 
-  private void run(Path temporaryDirectory) throws IOException {
-    findings.count("attempts", operations.size());
-    findings.count(
+  private void runChecks(Path temporaryDirectory) throws IOException {
+    findings.addCount("attempts", operations.size());
+    findings.addCount(
         "unknownOutcomes",
         operations.stream().filter(operation -> operation.getAttempt().isOutcomeUnknown()).count());
     operations.forEach(this::checkStatus);
@@ -106,7 +107,7 @@ public final class Checker {
                 RowRouter.Assignment::getRecordKey,
                 temporaryDirectory,
                 shardCount / 4)) {
-      readsByGroup.keySet().forEach(groupId -> emit(events, groupId, List.of(), List.of()));
+      readsByGroup.keySet().forEach(groupId -> emitEvents(events, groupId, List.of(), List.of()));
       var keys = new SigningKeys(operations);
       List.copyOf(
               operations.stream()
@@ -121,12 +122,13 @@ public final class Checker {
           .filter(operation -> operation.matches(Route.OBSERVATIONS))
           .toList()
           .parallelStream()
-          .forEach(operation -> findings.count("rowsSent", router.route(operation, assignments)));
+          .forEach(
+              operation -> findings.addCount("rowsSent", router.routeRows(operation, assignments)));
       assignments.forEachGroup((_, record) -> router.routeReassignments(record));
 
       var groupCheck = new GroupCheck(catalog, syncsByDevice, findings);
       events.forEachGroup((groupId, parts) ->
-          groupCheck.check(groupId, parts, readsByGroup.getOrDefault(groupId, List.of())));
+          groupCheck.checkGroup(groupId, parts, readsByGroup.getOrDefault(groupId, List.of())));
     }
   }
 
@@ -150,7 +152,7 @@ public final class Checker {
                   && time >= catalog.loadedAt()
                   && catalog.members().findState(route.id(), time).isPresent();
       if (exists) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.LOST_WRITE, operation + " did not find an acknowledged resource");
       }
     }
@@ -189,16 +191,17 @@ public final class Checker {
             .map(SyncAttempt::parse)
             .toList();
     syncsByDevice.put(deviceId, DeviceSyncs.of(attempts, catalog.members()));
-    SequenceCheck.check(deviceId, attempts, findings).stream()
+    SequenceCheck.checkSequences(deviceId, attempts, findings).stream()
         .collect(
             Collectors.groupingBy(sent -> Objects.requireNonNullElse(sent.action().memberId(), "")))
-        .forEach((memberId, actions) -> emit(events, memberId, actions, List.of()));
-    for (ShownState shown : new PackageCheck(deviceId, catalog, keys, findings).check(attempts)) {
-      emit(events, shown.memberId(), List.of(), List.of(shown));
+        .forEach((memberId, actions) -> emitEvents(events, memberId, actions, List.of()));
+    for (ShownState shown :
+        new PackageCheck(deviceId, catalog, keys, findings).checkPackages(attempts)) {
+      emitEvents(events, shown.memberId(), List.of(), List.of(shown));
     }
   }
 
-  private void emit(
+  private void emitEvents(
       Shuffle<GroupEvents> events,
       String memberId,
       List<SentAction> actions,

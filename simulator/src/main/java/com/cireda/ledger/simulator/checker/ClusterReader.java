@@ -9,5 +9,5 @@ public interface ClusterReader {
   List<String> getNodeIds();
 
   /** Makes one GET attempt with the admin token. The caller retries and records it. */
-  Exchange get(String nodeId, String pathAndQuery);
+  Exchange sendGet(String nodeId, String pathAndQuery);
 }

@@ -14,7 +14,7 @@ final class Decisions {
   /** The last decision, and the time of the last one by any other device than its own. */
   private record Latest(SentAction decision, long otherDeviceTime) {}
 
-  void add(SentAction sent) {
+  void addAction(SentAction sent) {
     latestByVersion.merge(
         getVersion(sent),
         new Latest(sent, Micros.MIN),

@@ -19,7 +19,7 @@ final class Findings {
   private final Map<String, AtomicLong> counts = new ConcurrentHashMap<>();
   private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
-  void report(Violation.Kind kind, String detail) {
+  void reportViolation(Violation.Kind kind, String detail) {
     if (getCounter(toCountName(kind)).incrementAndGet() <= DETAILS_PER_KIND_MAX) {
       violations.add(new Violation(kind, detail));
     }
@@ -32,17 +32,17 @@ final class Findings {
       @Nullable Object actual,
       @Nullable Object expected) {
     if (!Objects.equals(actual, expected)) {
-      report(kind, subject.get() + " is " + actual + ", expected " + expected);
+      reportViolation(kind, subject.get() + " is " + actual + ", expected " + expected);
     }
   }
 
-  void count(String name, long amount) {
+  void addCount(String name, long amount) {
     getCounter(name).addAndGet(amount);
   }
 
   /** Counts a comparison that unknown outcomes left the history unable to decide. */
   void countUndecided() {
-    count("undecided", 1);
+    addCount("undecided", 1);
   }
 
   CheckReport toReport() {

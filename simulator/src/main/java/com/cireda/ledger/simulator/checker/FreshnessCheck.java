@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the watermarks and stale flags of a package or a recommendations reply. */
 record FreshnessCheck(ShownState subject, Freshness freshness, Findings findings) {
-  void check(MemberView view) {
+  void checkView(MemberView view) {
     view.recommendations().forEach(this::checkPinnedWatermarks);
     if (subject.isPackage()) {
       expectEqual("pendingRecompute", view.isPendingRecompute(), false);
@@ -59,7 +59,7 @@ record FreshnessCheck(ShownState subject, Freshness freshness, Findings findings
   static void checkWatermark(
       Findings findings, Object subject, SourceState source, @Nullable Long watermark) {
     if (!source.allowsWatermark(watermark)) {
-      findings.report(
+      findings.reportViolation(
           watermark == null || watermark < source.lowWatermark()
               ? Violation.Kind.LOST_WRITE
               : Violation.Kind.FRESHNESS,
@@ -71,7 +71,7 @@ record FreshnessCheck(ShownState subject, Freshness freshness, Findings findings
     for (SourceState source : freshness.sources()) {
       Long pinned = item.watermarks().get(source.sourceId());
       if (pinned != null && pinned > source.highWatermark()) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.FRESHNESS,
             "%s pins %s to a watermark that %s had not stated"
                 .formatted(subject, item.recommendationId(), source.sourceId()));

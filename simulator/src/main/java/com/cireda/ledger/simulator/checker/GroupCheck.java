@@ -15,7 +15,7 @@ import java.util.NavigableMap;
 
 /** Checks everything that the history shows of one group of members. */
 record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findings findings) {
-  void check(String groupId, List<GroupEvents> events, List<Read> reads) {
+  void checkGroup(String groupId, List<GroupEvents> events, List<Read> reads) {
     Members members = catalog.members();
     var facts =
         new FactTimeline(
@@ -49,7 +49,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
         var replay =
             new MemberReplay(
                 memberId, new MemberModel(timeline, catalog, facts), members, findings);
-        replay.run(
+        replay.replayMember(
             actions.stream().filter(sent -> sent.action().isWellFormed()).toList(), shownStates);
         replays.put(memberId, replay);
       }
@@ -58,7 +58,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       IdentityChange change = members.getChanges().get(read.getRoute().id());
       if (change != null && read.getRoute().template().equals(Read.TRACE)) {
         new TraceCheck(read, change, catalog, syncsByDevice, findings)
-            .check(facts, replays, groupPackages, groupActions);
+            .checkTrace(facts, replays, groupPackages, groupActions);
       }
     }
   }
@@ -76,7 +76,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
         MemberView view = Json.convert(read.loadAnswer(), MemberView.class);
         ShownState shown = ShownState.ofRead(view, read.getRoute().id(), read.getTime());
         new FreshnessCheck(shown, catalog.sources().getFreshness(member, read.getTime()), findings)
-            .check(view);
+            .checkView(view);
         shownStates.add(shown);
       }
     }
@@ -85,7 +85,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
   private void checkUnknownMember(List<SentAction> actions) {
     for (SentAction sent : actions) {
       if (sent.verdict() != null && sent.action().isWellFormed()) {
-        findings.count("verdicts", 1);
+        findings.addCount("verdicts", 1);
         findings.expectEqual(
             Violation.Kind.WRONG_VERDICT,
             sent::toString,

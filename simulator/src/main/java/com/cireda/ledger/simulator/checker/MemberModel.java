@@ -46,7 +46,7 @@ final class MemberModel {
     for (Rule rule : Rule.values()) {
       // The order of the load is not recorded, so a rule could have fired on any part of it.
       var tracker = new VersionTracker(rule, isGenerated);
-      tracker.evaluate(situation, false);
+      tracker.recordEvaluation(situation, false);
       trackers.put(rule, tracker);
     }
   }
@@ -86,7 +86,7 @@ final class MemberModel {
       if (state.identityVersion() != previousIdentityVersion) {
         applyIdentityChange();
       } else if (isChanged) {
-        trackers.values().forEach(tracker -> tracker.evaluate(situation, false));
+        trackers.values().forEach(tracker -> tracker.recordEvaluation(situation, false));
       }
     }
   }
@@ -95,7 +95,7 @@ final class MemberModel {
   VersionTracker getTracker(Rule rule, boolean isEvaluated) {
     VersionTracker tracker = Objects.requireNonNull(trackers.get(rule));
     if (isEvaluated) {
-      tracker.evaluate(situation, true);
+      tracker.recordEvaluation(situation, true);
     }
     return tracker;
   }

@@ -28,13 +28,13 @@ final class MemberReplay {
   private final Findings findings;
   private final Decisions decisions = new Decisions();
   private final Map<String, ShownState> packagesById = new HashMap<>();
-  private final Map<Trace.Version, Sighting> sightings = new HashMap<>();
+  private final Map<Trace.Version, ObservedVersion> observedVersions = new HashMap<>();
 
   /** From this time on, an action with no known verdict may have decided a recommendation. */
   private long unresolvedTime = Micros.NEVER;
 
   /** The first appearance of a version in a reply, preferring one with content. */
-  record Sighting(int identityVersion, ShownState.@Nullable Content content) {}
+  record ObservedVersion(int identityVersion, ShownState.@Nullable Content content) {}
 
   private record Step(long time, int phase, long sequence, Runnable check) {}
 
@@ -46,7 +46,7 @@ final class MemberReplay {
   }
 
   /** Checks well-formed {@code actions} and {@code shownStates}, all of this member. */
-  void run(List<SentAction> actions, List<ShownState> shownStates) {
+  void replayMember(List<SentAction> actions, List<ShownState> shownStates) {
     List<Step> steps = new ArrayList<>();
     for (SentAction sent : actions) {
       if (sent.verdict() == null) {
@@ -83,12 +83,12 @@ final class MemberReplay {
     return model;
   }
 
-  Map<Trace.Version, Sighting> getSightings() {
-    return sightings;
+  Map<Trace.Version, ObservedVersion> getObservedVersions() {
+    return observedVersions;
   }
 
   private void checkAction(SentAction sent) {
-    findings.count("verdicts", 1);
+    findings.addCount("verdicts", 1);
     Action action = sent.action();
     ShownState cited = packagesById.get(action.packageId());
     if (cited == null || !cited.deviceId().equals(sent.deviceId())) {
@@ -110,7 +110,7 @@ final class MemberReplay {
       checkRevalidation(sent, cited, model.getTracker(rule.get(), true));
     }
     if (APPLIED.equals(sent.verdict())) {
-      decisions.add(sent);
+      decisions.addAction(sent);
     }
   }
 
@@ -147,7 +147,7 @@ final class MemberReplay {
   }
 
   private void checkShown(ShownState shown) {
-    findings.count(shown.isPackage() ? "packages" : "recommendationReads", 1);
+    findings.addCount(shown.isPackage() ? "packages" : "recommendationReads", 1);
     if (shown.isPackage()) {
       packagesById.put(shown.packageId(), shown);
     }
@@ -163,7 +163,7 @@ final class MemberReplay {
       if (!(version == null
           ? tracker.observeInactive()
           : observeVersion(shown, version, tracker))) {
-        findings.report(
+        findings.reportViolation(
             isUnknown && !shown.isPending()
                 ? Violation.Kind.CONCLUSION_FROM_ABSENCE
                 : Violation.Kind.RECOMMENDATION_CONTENT,
@@ -171,7 +171,7 @@ final class MemberReplay {
                 .formatted(shown, Objects.toString(version, "nothing"), rule.getId(), states));
       }
       if (shown.isPending()) {
-        tracker.evaluate(model.getSituation(), false); // Recomputation may follow the read.
+        tracker.recordEvaluation(model.getSituation(), false); // Recomputation may follow the read.
       }
       // FreshnessCheck covers the rules that are behind; what remains is an indeterminate value.
       if (shown.isComplete()
@@ -194,17 +194,17 @@ final class MemberReplay {
     boolean isPossible =
         tracker.observeActive(
             version.number(), expected -> content == null || content.matches(expected));
-    Sighting first =
-        sightings.merge(
+    ObservedVersion first =
+        observedVersions.merge(
             key,
-            new Sighting(model.getIdentityVersion(), content),
+            new ObservedVersion(model.getIdentityVersion(), content),
             (previous, next) -> previous.content == null ? next : previous);
     if (content != null && first.content != null) {
       if (!content.isShortened()) {
         tracker.adoptConclusion(content.conclusion());
       }
       if (first.content.watermarksHash() != content.watermarksHash()) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.RECOMMENDATION_CONTENT,
             shown + " changed the pinned watermarks of " + key);
       }

@@ -34,7 +34,7 @@ final class PackageCheck {
   }
 
   /** Checks {@code attempts} and returns the packages that they received. */
-  Collection<ShownState> check(List<SyncAttempt> attempts) {
+  Collection<ShownState> checkPackages(List<SyncAttempt> attempts) {
     List<SyncAttempt> completed = attempts.stream().filter(SyncAttempt::isFinal).toList();
     completed.forEach(attempt -> checkPackages(attempt, Objects.requireNonNull(attempt.reply())));
     completed.forEach(attempt -> checkRecalls(attempt, Objects.requireNonNull(attempt.reply())));
@@ -70,7 +70,7 @@ final class PackageCheck {
       if (caseload.allowed().stream()
           .allMatch(
               memberId -> catalog.members().findState(memberId, reply.systemTime()).isPresent())) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.PACKAGE_BINDING,
             "%s packaged %s, expected %s"
                 .formatted(
@@ -87,9 +87,9 @@ final class PackageCheck {
     MemberView view =
         Json.parse(envelope.payload().getBytes(StandardCharsets.UTF_8), MemberView.class);
     ShownState shown = ShownState.ofPackage(view, deviceId, true);
-    findings.count("packagesVerified", 1);
-    if (!keys.verify(envelope)) {
-      findings.report(Violation.Kind.PACKAGE_SIGNATURE, shown + " has no valid signature");
+    findings.addCount("packagesVerified", 1);
+    if (!keys.verifyEnvelope(envelope)) {
+      findings.reportViolation(Violation.Kind.PACKAGE_SIGNATURE, shown + " has no valid signature");
     }
     expectEqual(shown, "deviceId", view.deviceId(), deviceId);
     expectEqual(
@@ -102,14 +102,14 @@ final class PackageCheck {
           expectEqual(
               shown, "birthDate", view.member().birthDate(), member.demographics().birthDate());
           new FreshnessCheck(shown, catalog.sources().getFreshness(member, shown.time()), findings)
-              .check(view);
+              .checkView(view);
         });
     return shown;
   }
 
   private void checkRecalls(SyncAttempt attempt, SyncReply reply) {
     if (!attempt.request().held().containsAll(reply.recalls())) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.RECALL,
           attempt.operation() + " recalled a package that the device did not list");
     }
@@ -127,7 +127,7 @@ final class PackageCheck {
                     member.identityVersion() != shown.identityVersion()));
       }
     }
-    findings.count("recalls", reply.recalls().size());
+    findings.addCount("recalls", reply.recalls().size());
   }
 
   private void expectEqual(

@@ -38,21 +38,22 @@ record ReadCheck(Catalog catalog, Findings findings) {
   private record ActionsReply(List<ActionItem> actions) {}
 
   void checkSources(Read read) {
-    findings.count("sourceReads", 1);
+    findings.addCount("sourceReads", 1);
     Map<String, SourceItem> items =
         Json.convert(read.loadAnswer(), SourcesReply.class).sources.stream()
             .collect(Collectors.toMap(SourceItem::sourceId, item -> item));
     for (SourceState source : catalog.sources().getStates(read.getTime())) {
       SourceItem item = items.get(source.sourceId());
       if (item == null) {
-        findings.report(Violation.Kind.LOST_WRITE, read + " lacks source " + source.sourceId());
+        findings.reportViolation(
+            Violation.Kind.LOST_WRITE, read + " lacks source " + source.sourceId());
         continue;
       }
       FreshnessCheck.checkWatermark(findings, read, source, item.watermark);
       if (item.stale
           ? !source.isPossiblyBehind(read.getTime())
           : source.isCertainlyBehind(read.getTime())) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.FRESHNESS,
             "%s shows stale %s for %s".formatted(read, item.stale, source));
       }
@@ -60,7 +61,7 @@ record ReadCheck(Catalog catalog, Findings findings) {
   }
 
   void checkFacts(Read read, MemberState member, FactTimeline timeline) {
-    findings.count("factReads", 1);
+    findings.addCount("factReads", 1);
     long time = read.getTime();
     Map<Fact, Long> shown = new HashMap<>();
     for (Observation row : Json.convert(read.loadAnswer(), FactsReply.class).facts) {
@@ -69,7 +70,8 @@ record ReadCheck(Catalog catalog, Findings findings) {
           && shown.put(
                   Fact.of(sourceId, row, catalog.sources().getZone(sourceId)), row.systemTime())
               != null) {
-        findings.report(Violation.Kind.EXACTLY_ONCE, read + " repeats record " + row.recordId());
+        findings.reportViolation(
+            Violation.Kind.EXACTLY_ONCE, read + " repeats record " + row.recordId());
       }
     }
     for (List<Row> revisions : timeline.listRecords(member.identifiers()).toList()) {
@@ -90,27 +92,28 @@ record ReadCheck(Catalog catalog, Findings findings) {
         if (arrivalTime != null) {
           checkShownRow(read, row, arrivalTime, isSelected || !isDecided);
         } else if (isSelected && row.window().isCertainAt(time) && (isHistory || isDecided)) {
-          findings.report(Violation.Kind.LOST_WRITE, read + " lacks " + row);
+          findings.reportViolation(Violation.Kind.LOST_WRITE, read + " lacks " + row);
         }
       }
     }
     shown
         .keySet()
-        .forEach(fact -> findings.report(Violation.Kind.UNEXPECTED_DATA, read + " shows " + fact));
+        .forEach(fact ->
+            findings.reportViolation(Violation.Kind.UNEXPECTED_DATA, read + " shows " + fact));
   }
 
   private void checkShownRow(Read read, Row row, long arrivalTime, boolean isSelected) {
     Window window = row.window();
     if (window.earliest() == Micros.NEVER) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.REFUSAL_APPLIED,
           read + " shows " + row.fact() + ", which was only refused");
     } else if (!isSelected || arrivalTime < window.earliest() || arrivalTime > read.getTime()) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.UNEXPECTED_DATA,
           "%s shows %s with systemTime %d".formatted(read, row, arrivalTime));
     } else if (arrivalTime > window.latest()) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.LOST_WRITE,
           "%s shows %s with the later systemTime %d".formatted(read, row, arrivalTime));
     }
@@ -124,11 +127,11 @@ record ReadCheck(Catalog catalog, Findings findings) {
 
   /** Checks an actions read against all {@code actions} that name its member. */
   void checkActions(Read read, List<SentAction> actions) {
-    findings.count("actionReads", 1);
+    findings.addCount("actionReads", 1);
     Map<Trace.ActionKey, ActionItem> shown = new HashMap<>();
     for (ActionItem item : Json.convert(read.loadAnswer(), ActionsReply.class).actions) {
       if (shown.put(new Trace.ActionKey(item.deviceId, item.sequence), item) != null) {
-        findings.report(Violation.Kind.EXACTLY_ONCE, read + " repeats " + item);
+        findings.reportViolation(Violation.Kind.EXACTLY_ONCE, read + " repeats " + item);
       }
     }
     for (SentAction sent : actions) {
@@ -145,11 +148,12 @@ record ReadCheck(Catalog catalog, Findings findings) {
             List.of(label, item.systemTime),
             List.of(sent.verdict(), sent.time()));
       } else if (sent.time() <= read.getTime() && sent.action().isWellFormed()) {
-        findings.report(Violation.Kind.LOST_WRITE, read + " lacks " + sent);
+        findings.reportViolation(Violation.Kind.LOST_WRITE, read + " lacks " + sent);
       }
     }
     shown
         .values()
-        .forEach(item -> findings.report(Violation.Kind.UNEXPECTED_DATA, read + " shows " + item));
+        .forEach(item ->
+            findings.reportViolation(Violation.Kind.UNEXPECTED_DATA, read + " shows " + item));
   }
 }

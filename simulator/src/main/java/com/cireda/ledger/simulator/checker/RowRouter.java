@@ -24,15 +24,15 @@ record RowRouter(Catalog catalog, Set<String> observedGroupIds, Shuffle<GroupEve
   }
 
   /** Routes the rows of one observations attempt and returns how many it had. */
-  int route(Operation operation, Shuffle<Assignment> assignments) {
-    Optional<SourceState> source = catalog.sources().find(operation.route().id());
+  int routeRows(Operation operation, Shuffle<Assignment> assignments) {
+    Optional<SourceState> source = catalog.sources().findSource(operation.route().id());
     if (source.isEmpty() || operation.getAttempt().status() == 400) {
       return 0;
     }
     String sourceId = source.get().sourceId();
     List<Observation> rows = operation.parseRequest(Observation.Batch.class).observations();
     for (Observation row : rows) {
-      emit(
+      emitRow(
           new Identifier(sourceId, row.patientId()),
           () -> new Row(Fact.of(sourceId, row, source.get().zone()), operation.getWindow()));
       if (operation.mayHaveCommitted() && !source.get().kind().equals("claims")) {
@@ -49,7 +49,7 @@ record RowRouter(Catalog catalog, Set<String> observedGroupIds, Shuffle<GroupEve
     for (Assignment earlier : record) {
       for (Assignment later : record) {
         if (later.revision > earlier.revision && !later.patientId.equals(earlier.patientId)) {
-          emit(
+          emitRow(
               new Identifier(earlier.sourceId, earlier.patientId),
               () ->
                   new Row(
@@ -65,7 +65,7 @@ record RowRouter(Catalog catalog, Set<String> observedGroupIds, Shuffle<GroupEve
     }
   }
 
-  private void emit(Identifier identifier, Supplier<Row> row) {
+  private void emitRow(Identifier identifier, Supplier<Row> row) {
     catalog
         .members()
         .findHolder(identifier)

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An action that was or may have been saved.
  *
- * @param verdict the label of its verdict, or null if no reply ever gave one
+ * @param verdict the label of its verdict, or null if no reply ever contained one
  * @param time its system time; without a verdict, the earliest that it could have
  */
 record SentAction(String deviceId, Action action, @Nullable String verdict, long time) {

@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Checks one device's actions for exactly-once effect, order, atomicity and truthful refusals. */
+/** Checks one device's actions for exactly-once effect, order, atomicity and justified refusals. */
 final class SequenceCheck {
   private final String deviceId;
   private final List<SyncAttempt> attempts;
@@ -26,7 +26,8 @@ final class SequenceCheck {
   }
 
   /** Checks {@code attempts} and returns each action that was or may have been saved. */
-  static List<SentAction> check(String deviceId, List<SyncAttempt> attempts, Findings findings) {
+  static List<SentAction> checkSequences(
+      String deviceId, List<SyncAttempt> attempts, Findings findings) {
     var check = new SequenceCheck(deviceId, attempts, findings);
     for (SyncAttempt attempt : attempts) {
       SyncReply reply = attempt.reply();
@@ -49,7 +50,7 @@ final class SequenceCheck {
         .map(Verdict::sequence)
         .toList()
         .equals(actions.stream().map(Action::sequence).toList())) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.ATOMICITY, attempt.operation() + " lacks one result per action");
       return;
     }
@@ -59,17 +60,17 @@ final class SequenceCheck {
           new SentAction(deviceId, actions.get(index), verdict.getLabel(), verdict.systemTime());
       SentAction original = decided.putIfAbsent(verdict.sequence(), sent);
       if (original != null && !original.equals(sent)) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.EXACTLY_ONCE,
             "%s was %s; its resend %s was %s"
                 .formatted(original, original.verdict(), sent, sent.verdict()));
       }
       if (verdict.systemTime() > reply.systemTime()) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.REAL_TIME_ORDER, sent + " is later than " + attempt.operation());
       }
       if (sent.action().isWellFormed() == verdict.getLabel().equals("rejected/invalid")) {
-        findings.report(
+        findings.reportViolation(
             Violation.Kind.WRONG_VERDICT,
             "%s is %s: %s".formatted(sent, sent.verdict(), sent.action()));
       }
@@ -92,10 +93,10 @@ final class SequenceCheck {
     }
     Long cursor = reply.acknowledgedThrough();
     if (cursor == null) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.MALFORMED_REPLY, attempt.operation() + " lacks acknowledgedThrough");
     } else if (cursor < lowest || cursor > highest) {
-      findings.report(
+      findings.reportViolation(
           cursor < lowest ? Violation.Kind.LOST_WRITE : Violation.Kind.REFUSAL_APPLIED,
           "%s has acknowledgedThrough %d, expected %d to %d"
               .formatted(attempt.operation(), cursor, lowest, highest));
@@ -112,9 +113,9 @@ final class SequenceCheck {
                 || attempt.getLastSequence() - attempt.getFirstSequence() >= actions.size()
             : hasReusedSequence(actions);
     if (!isJustified) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.EXACTLY_ONCE,
-          "%s gave %s without cause for sequences %d to %d"
+          "%s returned %s without cause for sequences %d to %d"
               .formatted(
                   attempt.operation(),
                   reply.code(),
@@ -143,7 +144,8 @@ final class SequenceCheck {
         first = null;
       }
       if (next != null && next.getValue().time() < sent.time()) {
-        findings.report(Violation.Kind.DEVICE_ORDER, next.getValue() + " precedes " + sent);
+        findings.reportViolation(
+            Violation.Kind.DEVICE_ORDER, next.getValue() + " precedes " + sent);
       }
     }
   }
@@ -164,14 +166,14 @@ final class SequenceCheck {
     List<Operation> timely =
         carriers.stream().filter(operation -> operation.floor() < last.time()).toList();
     if (carriers.isEmpty()) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.ATOMICITY, last + " was saved without the rest of its request");
     } else if (timely.isEmpty()) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.REAL_TIME_ORDER,
           last + " is not later than a reply that preceded its request");
     } else if (timely.stream().noneMatch(Operation::mayHaveCommitted)) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.REFUSAL_APPLIED, last + " can only come from " + timely.getFirst());
     }
     if (firstSequence > 1
@@ -181,7 +183,7 @@ final class SequenceCheck {
                 attempt.operation().mayHaveCommitted()
                     && attempt.getFirstSequence() < firstSequence
                     && attempt.getLastSequence() >= firstSequence - 1)) {
-      findings.report(Violation.Kind.DEVICE_ORDER, first + " was saved after a gap");
+      findings.reportViolation(Violation.Kind.DEVICE_ORDER, first + " was saved after a gap");
     }
   }
 

@@ -31,7 +31,7 @@ final class SigningKeys {
   }
 
   /** Verifies a flattened JWS with an unencoded payload (RFC 7797). */
-  boolean verify(SyncReply.Envelope envelope) {
+  boolean verifyEnvelope(SyncReply.Envelope envelope) {
     JsonNode header = Json.parse(Base64.getUrlDecoder().decode(envelope.header()), JsonNode.class);
     Ed25519.PublicPoint key = keysById.get(header.path("kid").asText());
     byte[] signature = Base64.getUrlDecoder().decode(envelope.signature());

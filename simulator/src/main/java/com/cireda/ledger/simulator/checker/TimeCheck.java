@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Checks that system time follows real time, and that an answer as of a time never changes. */
 record TimeCheck(Findings findings) {
-  private record Question(String template, String id, Map<String, String> parameters, long time) {}
+  private record Query(String template, String id, Map<String, String> parameters, long time) {}
 
   private record Answer(Read read, int hash) {}
 
@@ -29,7 +29,7 @@ record TimeCheck(Findings findings) {
       String asOf = operation.route().query().get("asOf");
       if (operation.systemTime() == Micros.MIN) {
         if (operation.isSuccessful() && !isRead) {
-          findings.report(Violation.Kind.MALFORMED_REPLY, operation + " lacks systemTime");
+          findings.reportViolation(Violation.Kind.MALFORMED_REPLY, operation + " lacks systemTime");
         }
       } else if (asOf != null) {
         findings.expectEqual(
@@ -43,7 +43,7 @@ record TimeCheck(Findings findings) {
                 ? changeFloors.getOrDefault(operation.parseRequest(JsonNode.class), Micros.MIN)
                 : operation.floor();
         if (operation.systemTime() < floor) {
-          findings.report(
+          findings.reportViolation(
               isRead ? Violation.Kind.STALE_READ : Violation.Kind.REAL_TIME_ORDER,
               operation + " started after a reply at " + Micros.format(floor));
         }
@@ -52,7 +52,7 @@ record TimeCheck(Findings findings) {
   }
 
   void checkRepeatedReads(List<Read> reads) {
-    Map<Question, Answer> answers = new ConcurrentHashMap<>();
+    Map<Query, Answer> answers = new ConcurrentHashMap<>();
     reads.parallelStream()
         .forEach(read -> {
           Route route = read.getRoute();
@@ -61,11 +61,12 @@ record TimeCheck(Findings findings) {
           var answer = new Answer(read, read.loadAnswer().hashCode());
           Answer first =
               answers.putIfAbsent(
-                  new Question(route.template(), route.id(), parameters, read.getTime()), answer);
+                  new Query(route.template(), route.id(), parameters, read.getTime()), answer);
           if (first != null) {
-            findings.count("repeatedReads", 1);
+            findings.addCount("repeatedReads", 1);
             if (first.hash != answer.hash) {
-              findings.report(Violation.Kind.AS_OF_CHANGED, read + " differs from " + first.read);
+              findings.reportViolation(
+                  Violation.Kind.AS_OF_CHANGED, read + " differs from " + first.read);
             }
           }
         });

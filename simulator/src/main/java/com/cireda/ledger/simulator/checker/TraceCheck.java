@@ -33,12 +33,12 @@ record TraceCheck(
     Map<String, DeviceSyncs> syncsByDevice,
     Findings findings) {
 
-  void check(
+  void checkTrace(
       FactTimeline facts,
       Map<String, MemberReplay> replays,
       List<ShownState> packages,
       List<SentAction> actions) {
-    findings.count("traceReads", 1);
+    findings.addCount("traceReads", 1);
     Trace trace = Json.convert(read.loadAnswer(), Trace.class);
     List<Row> moved = facts.listRecords(change.identifiers()).flatMap(List::stream).toList();
     Set<Evidence> movedFacts =
@@ -47,7 +47,7 @@ record TraceCheck(
             row ->
                 row.window().isCertainAt(change.time())
                     && !row.fact().status().equals(Fact.REASSIGNED));
-    compare(
+    compareItems(
         "fact",
         Set.copyOf(trace.facts()),
         movedFacts,
@@ -70,7 +70,7 @@ record TraceCheck(
             .filter(sent ->
                 sent.time() <= read.getTime() && packageIds.contains(sent.action().packageId()))
             .toList();
-    compare(
+    compareItems(
         "action",
         Set.copyOf(trace.actions()),
         citing.stream()
@@ -105,27 +105,28 @@ record TraceCheck(
             number++) {
           var version = new Trace.Version(id, number);
           Truth isAffected =
-              isAffected(replay.getSightings().get(version), endedIdentityVersion, movedFacts);
+              isAffected(
+                  replay.getObservedVersions().get(version), endedIdentityVersion, movedFacts);
           if (isAffected != Truth.FALSE) {
             (isAffected == Truth.TRUE || number > start.max() ? required : allowed).add(version);
           }
         }
       }
     });
-    compare("version", listed, required, allowed::contains);
+    compareItems("version", listed, required, allowed::contains);
   }
 
   private static Truth isAffected(
-      MemberReplay.@Nullable Sighting sighting,
+      MemberReplay.@Nullable ObservedVersion observed,
       int endedIdentityVersion,
       Set<Evidence> movedFacts) {
-    if (sighting == null) {
+    if (observed == null) {
       return Truth.UNKNOWN;
     }
-    if (sighting.identityVersion() >= endedIdentityVersion) {
-      return sighting.identityVersion() == endedIdentityVersion ? Truth.TRUE : Truth.FALSE;
+    if (observed.identityVersion() >= endedIdentityVersion) {
+      return observed.identityVersion() == endedIdentityVersion ? Truth.TRUE : Truth.FALSE;
     }
-    ShownState.Content content = sighting.content();
+    ShownState.Content content = observed.content();
     if (content == null || content.isShortened()) {
       return Truth.UNKNOWN;
     }
@@ -163,7 +164,7 @@ record TraceCheck(
     }
     Set<String> required =
         packages.stream().filter(isAffected).map(ShownState::packageId).collect(Collectors.toSet());
-    compare("package", listed, required, fromLostReplies::contains);
+    compareItems("package", listed, required, fromLostReplies::contains);
     return required;
   }
 
@@ -175,22 +176,24 @@ record TraceCheck(
     long actual = timestamp == null ? Micros.NEVER : Micros.parse(timestamp);
     long expected = syncs.findFirstTime(change.time(), read.getTime(), held);
     if (syncs.isComplete() ? actual != expected : actual > expected || actual <= change.time()) {
-      findings.report(
+      findings.reportViolation(
           Violation.Kind.RECALL,
           "%s shows %s; the device's first such sync was %s"
               .formatted(read, item, expected == Micros.NEVER ? "never" : Micros.format(expected)));
     }
   }
 
-  private <T> void compare(String noun, Set<T> listed, Set<T> required, Predicate<T> isAllowed) {
+  private <T> void compareItems(
+      String noun, Set<T> listed, Set<T> required, Predicate<T> isAllowed) {
     required.stream()
         .filter(item -> !listed.contains(item))
         .forEach(item ->
-            findings.report(Violation.Kind.IDENTITY_TRACE, read + " lacks " + noun + " " + item));
+            findings.reportViolation(
+                Violation.Kind.IDENTITY_TRACE, read + " lacks " + noun + " " + item));
     listed.stream()
         .filter(item -> !required.contains(item) && !isAllowed.test(item))
         .forEach(item ->
-            findings.report(
+            findings.reportViolation(
                 Violation.Kind.IDENTITY_TRACE, read + " lists unaffected " + noun + " " + item));
   }
 

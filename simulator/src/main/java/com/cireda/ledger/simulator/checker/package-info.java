@@ -1,5 +1,5 @@
 /**
- * Checks a recorded history against the documented promises. The model is written from the
+ * Checks a recorded history against the documented guarantees. The model is written from the
  * documentation alone and shares no code with the server.
  */
 @NullMarked

@@ -155,7 +155,7 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
   }
 
   @Override
-  public Exchange get(String nodeId, String pathAndQuery) {
+  public Exchange sendGet(String nodeId, String pathAndQuery) {
     URI url =
         cluster.nodes().stream()
             .filter(node -> node.id().equals(nodeId))

@@ -117,7 +117,7 @@ public final class PartitionProxy implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** Entries of /proc vanish while they are read, and tcp6 is absent without IPv6. */
+  /** Entries of /proc can be removed while they are read, and tcp6 is absent without IPv6. */
   private static <T> T readOrDefault(IOSupplier<T> reader, T defaultValue) throws IOException {
     try {
       return reader.get();

@@ -6,7 +6,7 @@ package com.cireda.ledger.simulator.history;
  * @param node the node that the request was addressed to
  * @param path the path and query, percent-encoded as sent
  * @param startNanos {@link System#nanoTime} before the first byte was sent
- * @param endNanos {@link System#nanoTime} after the reply arrived or the client gave up
+ * @param endNanos {@link System#nanoTime} after the reply arrived or the client timed out
  * @param status the HTTP status, {@link #NO_REPLY} or {@link #NOT_SENT}
  */
 public record Attempt(

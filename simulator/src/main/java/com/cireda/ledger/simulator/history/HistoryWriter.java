@@ -45,7 +45,7 @@ public final class HistoryWriter implements AutoCloseable {
   }
 
   /** Queues {@code exchange}, whose arrays must not change. Blocks while the queue is full. */
-  public void append(Exchange exchange) {
+  public void appendExchange(Exchange exchange) {
     int byteCount =
         Math.min(
             QUEUED_BYTES_MAX, exchange.request().bytes().length + exchange.reply().bytes().length);

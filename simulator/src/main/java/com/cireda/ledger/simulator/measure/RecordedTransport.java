@@ -62,7 +62,7 @@ public final class RecordedTransport implements AutoCloseable {
   /** Records {@code attempt} as having received {@code reply}; null records a lost reply. */
   public void recordAttempt(Attempt attempt, @Nullable Reply reply) {
     String nodeId = Objects.requireNonNull(nodeIds.get(attempt.gateway()));
-    history.append(toExchange(nodeId, attempt, reply));
+    history.appendExchange(toExchange(nodeId, attempt, reply));
   }
 
   public static Exchange toExchange(String nodeId, Attempt attempt, @Nullable Reply reply) {

@@ -14,24 +14,24 @@ final class RoutineFindings {
 
   private static final List<Finding> LABS =
       List.of(
-          measure(ofLab("2345-7", "mg/dL"), 70, 180),
-          measure(ofLab("2951-2", "mmol/L"), 133, 146),
-          measure(ofLab("718-7", "g/dL"), 10, 17),
-          measure(ofLab("3094-0", "mg/dL"), 7, 30),
-          measure(ofLab("6690-2", "10*3/uL"), 4, 12),
-          measure(ofLab("777-3", "10*3/uL"), 140, 420),
-          measure(ofLab("2093-3", "mg/dL"), 130, 260),
-          measure(ofLab("1742-6", "U/L"), 8, 60),
+          createMeasurement(ofLab("2345-7", "mg/dL"), 70, 180),
+          createMeasurement(ofLab("2951-2", "mmol/L"), 133, 146),
+          createMeasurement(ofLab("718-7", "g/dL"), 10, 17),
+          createMeasurement(ofLab("3094-0", "mg/dL"), 7, 30),
+          createMeasurement(ofLab("6690-2", "10*3/uL"), 4, 12),
+          createMeasurement(ofLab("777-3", "10*3/uL"), 140, 420),
+          createMeasurement(ofLab("2093-3", "mg/dL"), 130, 260),
+          createMeasurement(ofLab("1742-6", "U/L"), 8, 60),
           // Rules read these two, but results this old and normal change no conclusion.
           new Finding(ofLab("2823-3", "mmol/L"), 3.6, 5.0, 100, MAX_AGE_DAYS),
           new Finding(ofLab("33914-3", "mL/min/{1.73_m2}"), 50, 95, 150, MAX_AGE_DAYS));
 
   private static final List<Finding> VITALS =
       List.of(
-          measure(ofVital("8480-6", "mm[Hg]"), 100, 165),
-          measure(ofVital("8462-4", "mm[Hg]"), 58, 98),
-          measure(ofVital("8867-4", "/min"), 52, 104),
-          measure(ofVital("59408-5", "%"), 90, 99));
+          createMeasurement(ofVital("8480-6", "mm[Hg]"), 100, 165),
+          createMeasurement(ofVital("8462-4", "mm[Hg]"), 58, 98),
+          createMeasurement(ofVital("8867-4", "/min"), 52, 104),
+          createMeasurement(ofVital("59408-5", "%"), 90, 99));
 
   private static final List<Finding> DISPENSES =
       Stream.of("197361", "966222", "313782", "310798", "745679", "863669", "866412", "665078")
@@ -89,7 +89,7 @@ final class RoutineFindings {
     return finding.withAgeDays(0, kind == SourceKind.CLAIMS ? MAX_CLAIM_DELAY_DAYS - 1 : 0);
   }
 
-  private static Finding measure(Concept concept, double minValue, double maxValue) {
+  private static Finding createMeasurement(Concept concept, double minValue, double maxValue) {
     return new Finding(concept, minValue, maxValue, 0, MAX_AGE_DAYS);
   }
 }

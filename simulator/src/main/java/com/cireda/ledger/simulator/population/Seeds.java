@@ -16,7 +16,7 @@ public final class Seeds {
 
   /**
    * Maps a 48-bit number to a record id. The mapping is a bijection, so ids never collide, and it
-   * scrambles the bits, so ids compress no better than real ones.
+   * mixes the bits, so ids compress no better than real ones.
    */
   static String formatRecordId(String prefix, long number) {
     long mixed = number * 0x9E3779B97F4BL & MASK_48_BITS;

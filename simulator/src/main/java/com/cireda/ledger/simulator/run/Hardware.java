@@ -15,7 +15,7 @@ import java.util.Optional;
 public final class Hardware {
   private Hardware() {}
 
-  public static Map<String, Object> describe(CpuLayout cpus) throws IOException {
+  public static Map<String, Object> describeHardware(CpuLayout cpus) throws IOException {
     var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("cpuModel", readCpuModel().orElse(system.getArch()));

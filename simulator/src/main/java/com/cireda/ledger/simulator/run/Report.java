@@ -113,14 +113,14 @@ public final class Report {
     double seconds =
         Math.max(phase.seconds(), measurement.computeEndSeconds(SimulatedDevice.SYNC_SERIES));
     syncs
-        .put("perSecond", divide(count, seconds))
-        .put("offeredPerSecond", divide(phase.syncsPerSecond(), 1))
+        .put("perSecond", computeRatio(count, seconds))
+        .put("offeredPerSecond", computeRatio(phase.syncsPerSecond(), 1))
         .put("refusedCount", measurement.getCount("sync.refused"))
-        .put("refusedShare", divide(measurement.getCount("sync.refused"), count))
+        .put("refusedShare", computeRatio(measurement.getCount("sync.refused"), count))
         .put("skippedCount", measurement.getCount("sync.skipped"))
-        .put("attemptsPerSync", divide(measurement.getCount("sync.attempts"), count))
-        .put("requestBytesPerSync", divide(measurement.getCount("sync.requestBytes"), count))
-        .put("replyBytesPerSync", divide(measurement.getCount("sync.replyBytes"), count))
+        .put("attemptsPerSync", computeRatio(measurement.getCount("sync.attempts"), count))
+        .put("requestBytesPerSync", computeRatio(measurement.getCount("sync.requestBytes"), count))
+        .put("replyBytesPerSync", computeRatio(measurement.getCount("sync.replyBytes"), count))
         .put("dispatchLagP99Ms", Waits.of(measurement.getSamples("dispatchLag")).p99Ms());
   }
 
@@ -129,7 +129,7 @@ public final class Report {
     long total = counts.values().stream().mapToLong(Long::longValue).sum();
     verdicts
         .put("count", total)
-        .put("appliedShare", divide(measurement.getCount("verdict.applied"), total));
+        .put("appliedShare", computeRatio(measurement.getCount("verdict.applied"), total));
     counts.forEach(verdicts::put);
   }
 
@@ -137,9 +137,11 @@ public final class Report {
     long count = measurement.getCount("package.count");
     packages
         .put("count", count)
-        .put("staleShare", divide(measurement.getCount("package.stale"), count))
-        .put("meanEscapedBytes", divide(measurement.getCount("package.bytes"), count))
-        .put("meanRecommendations", divide(measurement.getCount("package.recommendations"), count))
+        .put("staleShare", computeRatio(measurement.getCount("package.stale"), count))
+        .put("meanEscapedBytes", computeRatio(measurement.getCount("package.bytes"), count))
+        .put(
+            "meanRecommendations",
+            computeRatio(measurement.getCount("package.recommendations"), count))
         .put("recallCount", measurement.getCount("sync.recalls"));
   }
 
@@ -150,16 +152,16 @@ public final class Report {
       ObjectNode feed =
           json.putObject(name)
               .put("rowCount", rowCount)
-              .put("rowsPerSecond", divide(rowCount, savedSeconds))
-              .put("savedSeconds", divide(savedSeconds, 1))
+              .put("rowsPerSecond", computeRatio(rowCount, savedSeconds))
+              .put("savedSeconds", computeRatio(savedSeconds, 1))
               .put("refusalCount", measurement.getCount(name + ".refusals"));
       if (!measurement.getSamples(name + ".allReflected").isEmpty()) {
         double readableSeconds = measurement.computeEndSeconds(name + ".allReadable");
-        feed.put("readableSeconds", divide(readableSeconds, 1))
-            .put("readableRowsPerSecond", divide(rowCount, readableSeconds))
+        feed.put("readableSeconds", computeRatio(readableSeconds, 1))
+            .put("readableRowsPerSecond", computeRatio(rowCount, readableSeconds))
             .put(
                 "reflectedSeconds",
-                divide(measurement.computeEndSeconds(name + ".allReflected"), 1));
+                computeRatio(measurement.computeEndSeconds(name + ".allReflected"), 1));
       }
       writeWaits(feed.putObject("saveWait"), measurement.getSamples(name + ".saved"));
       writeWaits(feed.putObject("reflectWait"), measurement.getSamples(name + ".reflected"));
@@ -167,10 +169,11 @@ public final class Report {
   }
 
   private void writeStorage(StorageUse storage) {
-    json.withObjectProperty("backfill").put("bytesPerFact", divide(storage.bytesPerFact(), 1));
+    json.withObjectProperty("backfill")
+        .put("bytesPerFact", computeRatio(storage.bytesPerFact(), 1));
     json.putObject("storage")
         .put("factCount", storage.factCount())
-        .put("totalBytesPerFact", divide(storage.totalBytesPerFact(), 1));
+        .put("totalBytesPerFact", computeRatio(storage.totalBytesPerFact(), 1));
   }
 
   private void writeEvents(ObjectNode events, ArrayNode faults) {
@@ -190,22 +193,22 @@ public final class Report {
                 faults
                     .objectNode()
                     .put("fault", name.substring("fault.".length()))
-                    .put("atSeconds", divide(sample.dueMicros(), MICROS_PER_SECOND))
+                    .put("atSeconds", computeRatio(sample.dueMicros(), MICROS_PER_SECOND))
                     .put(
                         "recoveredAtSeconds",
-                        divide(sample.computeEndMicros(), MICROS_PER_SECOND)));
+                        computeRatio(sample.computeEndMicros(), MICROS_PER_SECOND)));
           }
         });
     faults.addAll(byStart.values());
   }
 
   private void writeCpu(ObjectNode cpu) {
-    cpu.put("elapsedSeconds", divide(measurement.computeEndSeconds("load"), 1));
+    cpu.put("elapsedSeconds", computeRatio(measurement.computeEndSeconds("load"), 1));
     for (String group : List.of("node", "worker")) {
       ObjectNode seconds = cpu.putObject(group + "Seconds");
       measurement
           .selectCounters(group + "CpuMillis")
-          .forEach((id, millis) -> seconds.put(id, divide(millis, 1000)));
+          .forEach((id, millis) -> seconds.put(id, computeRatio(millis, 1000)));
     }
   }
 
@@ -240,7 +243,7 @@ public final class Report {
   }
 
   /** Returns the quotient to three decimals, or 0 if the divisor is 0. */
-  private static BigDecimal divide(Number dividend, Number divisor) {
+  private static BigDecimal computeRatio(Number dividend, Number divisor) {
     double quotient =
         divisor.doubleValue() == 0 ? 0 : dividend.doubleValue() / divisor.doubleValue();
     return BigDecimal.valueOf(quotient).setScale(3, RoundingMode.HALF_UP);

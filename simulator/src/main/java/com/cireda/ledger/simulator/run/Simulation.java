@@ -161,7 +161,7 @@ public final class Simulation {
         List<PhaseResult> phases = run.runPhases(launcher, cpus);
         files.writeResult(
             new SimulationDirectory.ShardResult(
-                plan, options.shard(), Hardware.describe(cpus), phases));
+                plan, options.shard(), Hardware.describeHardware(cpus), phases));
       }
     }
   }
@@ -185,7 +185,7 @@ public final class Simulation {
     if (checks) {
       LOG.info("Checking the history");
       check =
-          Checker.check(
+          Checker.checkHistory(
               files.getHistoryDirectory(),
               new Population(loaded.spec()),
               loaded.loadedAt(),

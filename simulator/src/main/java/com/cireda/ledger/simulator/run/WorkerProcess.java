@@ -19,7 +19,7 @@ final class WorkerProcess {
           // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
           "-XX:SoftMaxHeapSize=" + Runtime.getRuntime().maxMemory() / 4,
           "-XX:+PerfDisableSharedMem",
-          // Tablets share no TLS sessions, so every sync pays for a full handshake.
+          // Tablets share no TLS sessions, so every sync performs a full handshake.
           "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",
           "-Dio.netty.leakDetection.level=disabled",
           // Standard output carries the protocol.

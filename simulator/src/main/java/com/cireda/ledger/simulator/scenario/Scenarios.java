@@ -52,7 +52,8 @@ public final class Scenarios {
    *
    * @param overrides YAML values by dotted field path; {@code null} removes a feed or an event
    */
-  public static Scenario load(String nameOrFile, Map<String, String> overrides) throws IOException {
+  public static Scenario loadScenario(String nameOrFile, Map<String, String> overrides)
+      throws IOException {
     ObjectNode tree = readTree(nameOrFile, new HashSet<>());
     tree.put("name", Path.of(nameOrFile).getFileName().toString().replaceFirst("\\.\\w+$", ""));
     for (Map.Entry<String, String> override : overrides.entrySet()) {

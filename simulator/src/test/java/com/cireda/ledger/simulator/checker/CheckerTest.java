@@ -18,7 +18,7 @@ class CheckerTest {
 
   @Test
   void acceptsCorrectHistory() throws IOException {
-    CheckReport report = history.check(directory);
+    CheckReport report = history.checkHistory(directory);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts())
@@ -136,13 +136,13 @@ class CheckerTest {
   void takesVerdictsFromResendAfterLostReply() throws IOException {
     history.getStep("accept").status = Attempt.NO_REPLY;
 
-    CheckReport report = history.check(directory);
+    CheckReport report = history.checkHistory(directory);
 
     assertThat(report.violations()).isEmpty();
     assertThat(report.counts()).containsEntry("verdicts", 5L);
   }
 
   private List<Violation.Kind> listViolationKinds() throws IOException {
-    return history.check(directory).violations().stream().map(Violation::kind).toList();
+    return history.checkHistory(directory).violations().stream().map(Violation::kind).toList();
   }
 }

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 
-/** A short correct history, written out by hand, whose named steps a test can corrupt. */
+/** A short correct history, defined step by step, whose named steps a test can corrupt. */
 final class SampleHistory {
   private static final Instant START = Instant.parse("2027-01-07T00:00:00Z");
   private static final List<String> KINDS =
@@ -67,23 +67,23 @@ final class SampleHistory {
     return Micros.format(Micros.of(START.plusSeconds(second)));
   }
 
-  CheckReport check(Path directory) throws IOException {
+  CheckReport checkHistory(Path directory) throws IOException {
     try (var writer = new HistoryWriter(directory, "clock")) {
       long nanos = 0;
       for (Step step : steps.values()) {
         var attempt = new Attempt("n1", step.method, step.path, ++nanos, ++nanos, step.status);
-        writer.append(
+        writer.appendExchange(
             new Exchange(attempt, Body.of(toJson(step.request)), Body.of(encodeReply(step))));
       }
     }
     var population = new Population(new PopulationSpec(1, 0, 6, 2, 1, 0, 0, 0, 0));
-    return Checker.check(directory, population, START);
+    return Checker.checkHistory(directory, population, START);
   }
 
   private void addSetup() {
     byte[] publicKey = new byte[Ed25519.PUBLIC_KEY_SIZE];
     Ed25519.generatePublicKey(PRIVATE_KEY, 0, publicKey, 0);
-    add(
+    addStep(
         "keys",
         "GET",
         SigningKeys.PATH,
@@ -121,7 +121,7 @@ final class SampleHistory {
   private void addDecisions() {
     for (int device = 1; device <= 2; device++) {
       int second = 10 + device;
-      add(
+      addStep(
                   "download d" + device,
                   "POST",
                   "/v1/devices/d" + device + "/sync",
@@ -250,7 +250,7 @@ final class SampleHistory {
       int verdictSecond,
       String verdict,
       int... sequences) {
-    return add(
+    return addStep(
         name,
         "POST",
         "/v1/devices/d" + device + "/sync",
@@ -282,14 +282,14 @@ final class SampleHistory {
   }
 
   private Step addWrite(String name, String method, String path, String request, int second) {
-    return add(name, method, path, request, "{'systemTime':'" + formatTime(second) + "'}");
+    return addStep(name, method, path, request, "{'systemTime':'" + formatTime(second) + "'}");
   }
 
   private void addRead(String name, String path, int second, String fields) {
-    add(name, "GET", path, "", "{'asOf':'" + formatTime(second) + "'," + fields + "}");
+    addStep(name, "GET", path, "", "{'asOf':'" + formatTime(second) + "'," + fields + "}");
   }
 
-  private Step add(String name, String method, String path, String request, String reply) {
+  private Step addStep(String name, String method, String path, String request, String reply) {
     var step = new Step();
     step.method = method;
     step.path = path;

@@ -23,7 +23,7 @@ class HistoryTest {
   void mergesFilesOfSeveralMachines() throws IOException {
     for (String clockId : List.of("first", "second")) {
       try (var writer = new HistoryWriter(directory.resolve(clockId), clockId)) {
-        writer.append(new Exchange(ATTEMPT, Body.of(CONTENT), Body.of(CONTENT).compress()));
+        writer.appendExchange(new Exchange(ATTEMPT, Body.of(CONTENT), Body.of(CONTENT).compress()));
       }
     }
 
@@ -42,7 +42,7 @@ class HistoryTest {
   @Test
   void refusesTruncatedFile() throws IOException {
     try (var writer = new HistoryWriter(directory, "clock")) {
-      writer.append(new Exchange(ATTEMPT, Body.of(CONTENT), Body.EMPTY));
+      writer.appendExchange(new Exchange(ATTEMPT, Body.of(CONTENT), Body.EMPTY));
     }
     try (Stream<Path> files = Files.list(directory)) {
       Path file = files.findFirst().orElseThrow();

@@ -16,7 +16,7 @@ class ScenariosTest {
   @Test
   void bundledScenariosAreValid() throws IOException {
     for (String name : Scenarios.BUNDLED_NAMES) {
-      Scenario scenario = Scenarios.load(name, Map.of());
+      Scenario scenario = Scenarios.loadScenario(name, Map.of());
       assertThat(scenario.name()).isEqualTo(name);
       assertThat(scenario.population().toSpec(1, Instant.EPOCH).memberCount()).isPositive();
       assertThat(Json.decode(Json.encode(scenario), Scenario.class)).isEqualTo(scenario);
@@ -27,17 +27,19 @@ class ScenariosTest {
   void fileExtendsScenarioAndOverridesApplyLast(@TempDir Path directory) throws IOException {
     Path file =
         Files.writeString(
-            directory.resolve("mine.yaml"), "extends: failover\nsyncs: {perSecond: 7, seconds: 3}");
+            directory.resolve("custom.yaml"),
+            "extends: failover\nsyncs: {perSecond: 7, seconds: 3}");
     Scenario scenario =
-        Scenarios.load(
+        Scenarios.loadScenario(
             file.toString(), Map.of("syncs.seconds", "9", "events.fault.fault", "pause"));
-    assertThat(scenario.name()).isEqualTo("mine");
+    assertThat(scenario.name()).isEqualTo("custom");
     assertThat(scenario.syncs().perSecond()).isEqualTo(7);
     assertThat(scenario.syncs().seconds()).isEqualTo(9);
     assertThat(scenario.feeds().get("backfill").rowCount()).isEqualTo(3_000_000);
     assertThat(scenario.events().values())
         .containsExactly(new Event.NodeFault(8, Event.Fault.PAUSE, "leader", 8));
-    assertThat(Scenarios.load("failover", Map.of("events.fault", "null")).events()).isEmpty();
+    assertThat(Scenarios.loadScenario("failover", Map.of("events.fault", "null")).events())
+        .isEmpty();
   }
 
   @Test
@@ -52,13 +54,14 @@ class ScenariosTest {
             "syncs.actionCount",
             "1.5")
         .forEach((field, value) ->
-            assertThatThrownBy(() -> Scenarios.load("storm", Map.of(field, value)))
+            assertThatThrownBy(() -> Scenarios.loadScenario("storm", Map.of(field, value)))
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(field.substring(field.indexOf('.') + 1)));
   }
 
   @Test
   void unknownNameListsTheBundledScenarios() {
-    assertThatThrownBy(() -> Scenarios.load("strom", Map.of())).hasMessageContaining("storm");
+    assertThatThrownBy(() -> Scenarios.loadScenario("strom", Map.of()))
+        .hasMessageContaining("storm");
   }
 }

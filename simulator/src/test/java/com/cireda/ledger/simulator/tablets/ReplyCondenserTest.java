@@ -26,7 +26,8 @@ class ReplyCondenserTest {
   @Test
   void keepsEverythingButThePackages() throws IOException {
     JsonNode condensed =
-        condense(PAYLOAD, PAYLOAD.substring(0, PAYLOAD.indexOf("{\"recommendationId")) + "]}");
+        condensePayloads(
+            PAYLOAD, PAYLOAD.substring(0, PAYLOAD.indexOf("{\"recommendationId")) + "]}");
     assertThat(condensed.path("note").asText()).isEqualTo("Zoë");
     assertThat(
             ((ObjectNode) condensed.at("/packages/0/summary")).<JsonNode>without("escapedLength"))
@@ -42,11 +43,11 @@ class ReplyCondenserTest {
 
   @Test
   void failsIfTheHeadLacksAField() {
-    assertThatThrownBy(() -> condense(PAYLOAD.replace("\"stale\":false,", "")))
+    assertThatThrownBy(() -> condensePayloads(PAYLOAD.replace("\"stale\":false,", "")))
         .hasMessageContaining("stale");
   }
 
-  private static JsonNode condense(String... payloads) {
+  private static JsonNode condensePayloads(String... payloads) {
     List<SignedPackage> packages =
         Stream.of(payloads).map(payload -> new SignedPackage("h", payload, "s")).toList();
     byte[] reply = Json.encode(Map.of("packages", packages, "note", "Zoë"));

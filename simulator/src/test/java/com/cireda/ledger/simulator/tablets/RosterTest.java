@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RosterTest {
   @Test
   void standardRosterHasTheBenchmarkSkew() throws IOException {
-    Scenario storm = Scenarios.load("storm", Map.of());
+    Scenario storm = Scenarios.loadScenario("storm", Map.of());
     var roster = new Roster(storm.population().toSpec(1, Instant.EPOCH), storm.devices());
     int[] deviceCounts = new int[storm.population().visitedMemberCount()];
     for (int deviceIndex = 0; deviceIndex < storm.devices().count(); deviceIndex++) {

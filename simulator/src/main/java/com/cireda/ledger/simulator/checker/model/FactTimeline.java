@@ -36,9 +36,9 @@ public final class FactTimeline {
               catalog
                   .population()
                   .generateFacts(index)
-                  .forEach(fact -> add(new Row(convertGenerated(fact), loadWindow))));
+                  .forEach(fact -> addRow(new Row(convertGenerated(fact), loadWindow))));
     }
-    recordedRows.forEach(this::add);
+    recordedRows.forEach(this::addRow);
     relevantRecords =
         rowsByRecord.values().stream()
             .filter(rows -> rows.stream().anyMatch(row -> row.fact().isRelevant()))
@@ -102,7 +102,7 @@ public final class FactTimeline {
         .toList();
   }
 
-  private void add(Row row) {
+  private void addRow(Row row) {
     List<Row> rows =
         rowsByRecord.computeIfAbsent(
             new RecordKey(row.fact().getIdentifier(), row.fact().recordId()),

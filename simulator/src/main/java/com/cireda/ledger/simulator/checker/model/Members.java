@@ -73,7 +73,7 @@ public final class Members {
             .toList();
     for (Operation write : writes) {
       if (write.matches("POST /v1/members")) {
-        write.parseRequest(Enrolments.class).members.forEach(member -> enroll(member, write));
+        write.parseRequest(Enrolments.class).members.forEach(member -> enrollMember(member, write));
       } else if (write.isSuccessful()) {
         applyChange(write.parseRequest(ChangeRequest.class), write);
       }
@@ -151,7 +151,7 @@ public final class Members {
         true);
   }
 
-  private void enroll(Enrolment member, Operation write) {
+  private void enrollMember(Enrolment member, Operation write) {
     long time = write.getWindow().earliest();
     MemberState previous = findPossibleState(member.memberId, time).orElse(null);
     Set<Identifier> identifiers = new HashSet<>(member.identifiers);

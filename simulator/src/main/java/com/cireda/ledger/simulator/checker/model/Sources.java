@@ -40,7 +40,7 @@ public final class Sources {
         creationTimes.merge(operation.route().id(), operation.systemTime(), Math::min);
         changes
             .computeIfAbsent(operation.systemTime(), _ -> new ArrayList<>())
-            .add(() -> configure(operation));
+            .add(() -> applyConfiguration(operation));
       }
     }
     for (Update update : operations.parallelStream().flatMap(Sources::findUpdate).toList()) {
@@ -66,12 +66,12 @@ public final class Sources {
   }
 
   /** Returns the last configuration of {@code sourceId}, if the history has one. */
-  public Optional<SourceState> find(String sourceId) {
+  public Optional<SourceState> findSource(String sourceId) {
     return Optional.ofNullable(current.get(sourceId));
   }
 
   public ZoneId getZone(String sourceId) {
-    return find(sourceId).map(SourceState::zone).orElse(ZoneOffset.UTC);
+    return findSource(sourceId).map(SourceState::zone).orElse(ZoneOffset.UTC);
   }
 
   /** Returns the times at which some source may fall behind or recover. */
@@ -101,7 +101,7 @@ public final class Sources {
                 watermark));
   }
 
-  private void configure(Operation operation) {
+  private void applyConfiguration(Operation operation) {
     Configuration configuration = operation.parseRequest(Configuration.class);
     long defaultLagDays =
         switch (configuration.kind) {

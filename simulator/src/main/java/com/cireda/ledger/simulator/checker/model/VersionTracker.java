@@ -66,16 +66,16 @@ public final class VersionTracker {
   }
 
   /** Accounts for an evaluation in {@code situation} that certainly or only possibly ran. */
-  public void evaluate(Situation situation, boolean isCertain) {
-    advance(situation, isCertain, false);
+  public void recordEvaluation(Situation situation, boolean isCertain) {
+    advanceVersion(situation, isCertain, false);
   }
 
   /** Accounts for the evaluation at an identity change, which never keeps the active version. */
   public void evaluateNewIdentity(Situation situation) {
-    advance(situation, true, true);
+    advanceVersion(situation, true, true);
   }
 
-  private void advance(Situation situation, boolean isCertain, boolean isNewIdentity) {
+  private void advanceVersion(Situation situation, boolean isCertain, boolean isNewIdentity) {
     evaluations.keySet().removeIf(input -> !situation.charts().contains(input.chart));
     possibleTruths.clear();
     nextChangeTime = Micros.NEVER;
@@ -191,7 +191,7 @@ public final class VersionTracker {
         && step.behindKinds.contains("pharmacy")
         && !Objects.equals(
             next, evaluateRule(step, step.behindKinds, listEvidence(step.chart)).conclusion())) {
-      // The result depends on lapsed fills in evidence that no reply has shown.
+      // The result depends on expired fills in evidence that no reply has shown.
       possibleTruths.add(Truth.TRUE);
       step.collector.accept(UNCONSTRAINED, new VersionRange(range.min(), range.max() + 1));
     } else if (next == null) {

@@ -1,8 +1,8 @@
 package com.cireda.ledger.simulator.checker.rules;
 
-import static com.cireda.ledger.simulator.checker.rules.Outcome.conclude;
-import static com.cireda.ledger.simulator.checker.rules.Terms.filter;
-import static com.cireda.ledger.simulator.checker.rules.Terms.latest;
+import static com.cireda.ledger.simulator.checker.rules.Outcome.createFinding;
+import static com.cireda.ledger.simulator.checker.rules.Terms.filterFacts;
+import static com.cireda.ledger.simulator.checker.rules.Terms.selectLatest;
 import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
 
 import com.cireda.ledger.simulator.checker.wire.Micros;
@@ -17,69 +17,77 @@ final class CareGapRules {
   private CareGapRules() {}
 
   static Outcome evaluateInrOverdue(Terms terms) {
-    List<Fact> drugs = terms.taking(ValueSet.WARFARIN);
-    List<Fact> results = terms.results(ValueSet.INR);
+    List<Fact> drugs = terms.selectActiveMedications(ValueSet.WARFARIN);
+    List<Fact> results = terms.selectResults(ValueSet.INR);
     return Outcome.of(
         terms
-            .some(drugs)
-            .and(terms.some(terms.takingDaysAgo(ValueSet.WARFARIN, 56)))
-            .and(terms.some(terms.within(56, results)).not()),
+            .containsAny(drugs)
+            .and(terms.containsAny(terms.selectMedicationsActiveDaysAgo(ValueSet.WARFARIN, 56)))
+            .and(terms.containsAny(terms.selectWithinDays(56, results)).not()),
         () ->
-            conclude(
+            createFinding(
                 "warning",
-                List.of(drugs, latest(results)),
+                List.of(drugs, selectLatest(results)),
                 List.of(
-                    terms.within(56, terms.events(ValueSet.INR_SERVICE)),
-                    terms.within(56, terms.events(ValueSet.INPATIENT_STAY)),
-                    terms.negatedSince(ValueSet.WARFARIN, drugs))));
+                    terms.selectWithinDays(56, terms.selectEvents(ValueSet.INR_SERVICE)),
+                    terms.selectWithinDays(56, terms.selectEvents(ValueSet.INPATIENT_STAY)),
+                    terms.selectNegatedSince(ValueSet.WARFARIN, drugs))));
   }
 
   static Outcome evaluateHba1cOverdue(Terms terms) {
-    List<Fact> diagnoses = terms.diagnoses(ValueSet.DIABETES);
-    List<Fact> latest = latest(terms.results(ValueSet.HBA1C));
+    List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.DIABETES);
+    List<Fact> latest = selectLatest(terms.selectResults(ValueSet.HBA1C));
     Truth overdueWhileUncontrolled =
-        terms.some(terms.within(90, latest)).not().and(terms.compare(latest, value -> value >= 8));
+        terms
+            .containsAny(terms.selectWithinDays(90, latest))
+            .not()
+            .and(terms.compareResults(latest, value -> value >= 8));
     return Outcome.of(
         terms
-            .some(diagnoses)
-            .and(terms.some(terms.within(180, latest)).not().or(overdueWhileUncontrolled)),
+            .containsAny(diagnoses)
+            .and(
+                terms
+                    .containsAny(terms.selectWithinDays(180, latest))
+                    .not()
+                    .or(overdueWhileUncontrolled)),
         () ->
-            conclude(
+            createFinding(
                 "info",
                 List.of(diagnoses, latest),
                 List.of(
-                    terms.within(90, terms.events(ValueSet.HBA1C_SERVICE)),
-                    terms.within(
+                    terms.selectWithinDays(90, terms.selectEvents(ValueSet.HBA1C_SERVICE)),
+                    terms.selectWithinDays(
                         90,
-                        terms.select(
+                        terms.selectFacts(
                             ValueSet.HBA1C,
                             fact ->
                                 fact.type().equals("lab")
                                     && fact.qualifiers().contains("pending"))),
-                    terms.negated(ValueSet.DIABETES))));
+                    terms.selectNegated(ValueSet.DIABETES))));
   }
 
   static Outcome evaluateStatinGap(Terms terms) {
-    List<Fact> diagnoses = terms.diagnoses(ValueSet.DIABETES);
+    List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.DIABETES);
     boolean isEligible =
         terms.hasReachedAge(40)
             && !terms.hasReachedAge(76)
             && !terms.isInHospice()
-            && terms.allergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
-            && terms.diagnoses(ValueSet.DIALYSIS).isEmpty();
+            && terms.selectAllergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
+            && terms.selectDiagnoses(ValueSet.DIALYSIS).isEmpty();
     return Outcome.of(
         Truth.of(isEligible)
-            .and(terms.some(diagnoses))
-            .and(terms.some(terms.taking(ValueSet.STATIN)).not()),
+            .and(terms.containsAny(diagnoses))
+            .and(terms.containsAny(terms.selectActiveMedications(ValueSet.STATIN)).not()),
         () ->
-            conclude(
+            createFinding(
                 "info",
                 List.of(
                     diagnoses,
                     Quantity.selectMeeting(
-                        terms.within(365, latest(terms.results(ValueSet.LDL))),
+                        terms.selectWithinDays(
+                            365, selectLatest(terms.selectResults(ValueSet.LDL))),
                         value -> value >= 70)),
-                List.of(terms.negated(ValueSet.DIABETES))));
+                List.of(terms.selectNegated(ValueSet.DIABETES))));
   }
 
   static Outcome evaluateRefillGap(Terms terms) {
@@ -88,13 +96,14 @@ final class CareGapRules {
     List<Fact> statements = new ArrayList<>();
     for (ValueSet drugClass :
         List.of(ValueSet.STATIN, ValueSet.ACE_INHIBITOR_OR_ARB, ValueSet.DIABETES_DRUG)) {
-      List<Fact> fills = terms.within(180, terms.select(drugClass, Fact::isDispense));
+      List<Fact> fills =
+          terms.selectWithinDays(180, terms.selectFacts(drugClass, Fact::isDispense));
       Truth gap = detectGap(terms, fills);
       anyGap = anyGap.or(gap);
       if (gap == Truth.TRUE) {
         supporting.add(fills);
         statements.addAll(
-            terms.select(
+            terms.selectFacts(
                 drugClass,
                 fact -> fact.type().equals("medicationStatement") && terms.isActive(fact)));
       }
@@ -102,18 +111,20 @@ final class CareGapRules {
     return Outcome.of(
         anyGap,
         () ->
-            conclude(
+            createFinding(
                 "info",
                 supporting,
-                List.of(terms.within(180, terms.events(ValueSet.INPATIENT_STAY)), statements)));
+                List.of(
+                    terms.selectWithinDays(180, terms.selectEvents(ValueSet.INPATIENT_STAY)),
+                    statements)));
   }
 
   static Outcome evaluateDischarge(Terms terms) {
     List<Fact> stays =
-        terms.select(ValueSet.INPATIENT_STAY, fact -> fact.type().equals("encounter"));
+        terms.selectFacts(ValueSet.INPATIENT_STAY, fact -> fact.type().equals("encounter"));
     List<Fact> discharges =
         Terms.selectMaximal(
-            filter(
+            filterFacts(
                 stays,
                 fact ->
                     terms.hasReached(fact.validToStart())
@@ -124,14 +135,15 @@ final class CareGapRules {
         fact ->
             fact.validFrom() >= dischargeTime
                 || (!fact.hasYearOrMonthPrecision() && fact.validFromEnd() > dischargeTime);
-    List<Fact> reconciliations = filter(terms.events(ValueSet.RECONCILIATION), isAfterDischarge);
+    List<Fact> reconciliations =
+        filterFacts(terms.selectEvents(ValueSet.RECONCILIATION), isAfterDischarge);
     return Outcome.of(
-        terms.some(discharges).and(terms.some(reconciliations).not()),
+        terms.containsAny(discharges).and(terms.containsAny(reconciliations).not()),
         () ->
-            conclude(
+            createFinding(
                 "warning",
                 List.of(discharges),
-                List.of(filter(Terms.subtract(stays, discharges), isAfterDischarge))));
+                List.of(filterFacts(Terms.subtractFacts(stays, discharges), isAfterDischarge))));
   }
 
   private static Truth detectGap(Terms terms, List<Fact> fills) {

@@ -19,7 +19,7 @@ record Outcome(Truth truth, @Nullable Finding finding) {
     Conclusion toConclusion(Chart chart) {
       Set<Fact> allContradicting = new HashSet<>(contradicting);
       for (Fact fact : supporting) {
-        allContradicting.addAll(Terms.filter(chart.getFacts(), fact::isVariantOf));
+        allContradicting.addAll(Terms.filterFacts(chart.getFacts(), fact::isVariantOf));
       }
       boolean citesVariants =
           allContradicting.stream()
@@ -41,12 +41,12 @@ record Outcome(Truth truth, @Nullable Finding finding) {
     return new Outcome(truth, truth == Truth.TRUE ? finding.get() : null);
   }
 
-  static Finding conclude(
+  static Finding createFinding(
       String severity, List<List<Fact>> supporting, List<List<Fact>> contradicting) {
-    return new Finding(severity, flatten(supporting), flatten(contradicting));
+    return new Finding(severity, flattenFacts(supporting), flattenFacts(contradicting));
   }
 
-  private static Set<Fact> flatten(List<List<Fact>> lists) {
+  private static Set<Fact> flattenFacts(List<List<Fact>> lists) {
     return lists.stream().flatMap(List::stream).collect(Collectors.toSet());
   }
 }

@@ -45,24 +45,24 @@ final class Quantity {
   private Quantity() {}
 
   /** Returns the value in its value set's unit, or NaN if it cannot be compared. */
-  static double convert(Fact fact) {
+  static double convertUnit(Fact fact) {
     for (ValueSet set : ValueSet.findAll(fact)) {
       DoubleUnaryOperator conversion =
           CONVERSIONS.getOrDefault(set, Map.of()).get(fact.unit().toLowerCase(Locale.ROOT));
       if (conversion != null && fact.number() != null) {
-        return round(conversion.applyAsDouble(fact.number()));
+        return roundValue(conversion.applyAsDouble(fact.number()));
       }
     }
     return Double.NaN;
   }
 
-  static double round(double value) {
+  static double roundValue(double value) {
     return Math.rint(value * 1e6) / 1e6;
   }
 
   /** Applies the monotonic {@code threshold} to both ends of the fact's interval. */
-  static Truth compare(Fact fact, DoublePredicate threshold) {
-    double value = convert(fact);
+  static Truth compareToThreshold(Fact fact, DoublePredicate threshold) {
+    double value = convertUnit(fact);
     if (Double.isNaN(value)) {
       return Truth.UNKNOWN;
     }
@@ -78,6 +78,6 @@ final class Quantity {
   }
 
   static List<Fact> selectMeeting(List<Fact> results, DoublePredicate threshold) {
-    return Terms.filter(results, fact -> compare(fact, threshold) == Truth.TRUE);
+    return Terms.filterFacts(results, fact -> compareToThreshold(fact, threshold) == Truth.TRUE);
   }
 }

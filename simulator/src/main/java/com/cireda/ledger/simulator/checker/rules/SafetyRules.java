@@ -1,11 +1,11 @@
 package com.cireda.ledger.simulator.checker.rules;
 
-import static com.cireda.ledger.simulator.checker.rules.Outcome.conclude;
+import static com.cireda.ledger.simulator.checker.rules.Outcome.createFinding;
 import static com.cireda.ledger.simulator.checker.rules.Quantity.selectMeeting;
-import static com.cireda.ledger.simulator.checker.rules.Terms.filter;
-import static com.cireda.ledger.simulator.checker.rules.Terms.latest;
+import static com.cireda.ledger.simulator.checker.rules.Terms.filterFacts;
+import static com.cireda.ledger.simulator.checker.rules.Terms.selectLatest;
 import static com.cireda.ledger.simulator.checker.rules.Terms.selectPreceding;
-import static com.cireda.ledger.simulator.checker.rules.Terms.subtract;
+import static com.cireda.ledger.simulator.checker.rules.Terms.subtractFacts;
 import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
 import static com.cireda.ledger.simulator.checker.wire.Micros.HOUR;
 
@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
-/** The rules that fire on facts in hand. */
+/** The rules that fire on the presence of facts. */
 final class SafetyRules {
   private static final Map<ValueSet, ValueSet> ALLERGIES_BY_DRUG_CLASS =
       Map.of(
@@ -29,134 +29,139 @@ final class SafetyRules {
   private SafetyRules() {}
 
   static Outcome evaluateMetforminRenal(Terms terms) {
-    List<Fact> drugs = terms.taking(ValueSet.METFORMIN);
-    List<Fact> results = terms.results(ValueSet.EGFR);
-    List<Fact> latest = terms.within(365, latest(results));
+    List<Fact> drugs = terms.selectActiveMedications(ValueSet.METFORMIN);
+    List<Fact> results = terms.selectResults(ValueSet.EGFR);
+    List<Fact> latest = terms.selectWithinDays(365, selectLatest(results));
     return Outcome.of(
-        terms.some(drugs).and(terms.compare(latest, value -> value < 45)),
+        terms.containsAny(drugs).and(terms.compareResults(latest, value -> value < 45)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value < 30);
           List<Fact> low =
               critical.isEmpty() ? selectMeeting(latest, value -> value < 45) : critical;
-          return conclude(
+          return createFinding(
               critical.isEmpty() ? "warning" : "critical",
-              List.of(drugs, low, terms.diagnoses(ValueSet.ADVANCED_KIDNEY_DISEASE)),
+              List.of(drugs, low, terms.selectDiagnoses(ValueSet.ADVANCED_KIDNEY_DISEASE)),
               List.of(
-                  subtract(latest, low),
+                  subtractFacts(latest, low),
                   selectMeeting(
                       selectPreceding(results, latest.getFirst(), 90 * DAY), value -> value >= 45),
-                  terms.negatedSince(ValueSet.METFORMIN, drugs)));
+                  terms.selectNegatedSince(ValueSet.METFORMIN, drugs)));
         });
   }
 
   static Outcome evaluateHyperkalemia(Terms terms) {
-    List<Fact> drugs = terms.taking(ValueSet.RAAS_INHIBITOR);
-    List<Fact> results = terms.results(ValueSet.POTASSIUM);
-    List<Fact> latest = terms.within(30, latest(results));
+    List<Fact> drugs = terms.selectActiveMedications(ValueSet.RAAS_INHIBITOR);
+    List<Fact> results = terms.selectResults(ValueSet.POTASSIUM);
+    List<Fact> latest = terms.selectWithinDays(30, selectLatest(results));
     return Outcome.of(
-        terms.some(drugs).and(terms.compare(latest, value -> value > 5.5)),
+        terms.containsAny(drugs).and(terms.compareResults(latest, value -> value > 5.5)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value >= 6);
           List<Fact> high =
               critical.isEmpty() ? selectMeeting(latest, value -> value > 5.5) : critical;
-          return conclude(
+          return createFinding(
               critical.isEmpty() ? "warning" : "critical",
               List.of(
                   drugs,
                   high,
                   selectMeeting(
-                      terms.within(365, latest(terms.results(ValueSet.EGFR))),
+                      terms.selectWithinDays(365, selectLatest(terms.selectResults(ValueSet.EGFR))),
                       value -> value < 45)),
               List.of(
-                  subtract(latest, high),
-                  filter(latest, fact -> fact.qualifiers().contains("hemolyzed")),
+                  subtractFacts(latest, high),
+                  filterFacts(latest, fact -> fact.qualifiers().contains("hemolyzed")),
                   selectMeeting(
                       selectPreceding(results, latest.getFirst(), DAY), value -> value <= 5.5),
-                  terms.negatedSince(ValueSet.RAAS_INHIBITOR, drugs)));
+                  terms.selectNegatedSince(ValueSet.RAAS_INHIBITOR, drugs)));
         });
   }
 
   static Outcome evaluateAnticoagulantNsaid(Terms terms) {
-    List<Fact> anticoagulants = terms.taking(ValueSet.ANTICOAGULANT);
-    List<Fact> nsaids = terms.taking(ValueSet.NSAID);
+    List<Fact> anticoagulants = terms.selectActiveMedications(ValueSet.ANTICOAGULANT);
+    List<Fact> nsaids = terms.selectActiveMedications(ValueSet.NSAID);
     return Outcome.of(
-        terms.some(anticoagulants).and(terms.some(nsaids)),
+        terms.containsAny(anticoagulants).and(terms.containsAny(nsaids)),
         () -> {
-          List<Fact> bleeds = terms.diagnoses(ValueSet.BLEEDING);
-          List<Fact> steroids = terms.taking(ValueSet.CORTICOSTEROID);
-          return conclude(
+          List<Fact> bleeds = terms.selectDiagnoses(ValueSet.BLEEDING);
+          List<Fact> steroids = terms.selectActiveMedications(ValueSet.CORTICOSTEROID);
+          return createFinding(
               terms.hasReachedAge(66) || !bleeds.isEmpty() || !steroids.isEmpty()
                   ? "critical"
                   : "warning",
               List.of(anticoagulants, nsaids, bleeds, steroids),
               List.of(
-                  terms.taking(ValueSet.PROTON_PUMP_INHIBITOR),
-                  terms.negatedSince(ValueSet.ANTICOAGULANT, anticoagulants),
-                  terms.negatedSince(ValueSet.NSAID, nsaids)));
+                  terms.selectActiveMedications(ValueSet.PROTON_PUMP_INHIBITOR),
+                  terms.selectNegatedSince(ValueSet.ANTICOAGULANT, anticoagulants),
+                  terms.selectNegatedSince(ValueSet.NSAID, nsaids)));
         });
   }
 
   static Outcome evaluateOpioidBenzodiazepine(Terms terms) {
-    List<Fact> opioids = terms.taking(ValueSet.OPIOID);
-    List<Fact> benzodiazepines = terms.taking(ValueSet.BENZODIAZEPINE);
+    List<Fact> opioids = terms.selectActiveMedications(ValueSet.OPIOID);
+    List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return Outcome.of(
         Truth.of(terms.hasReachedAge(18) && !terms.isInHospice())
-            .and(terms.some(opioids))
-            .and(terms.some(benzodiazepines)),
+            .and(terms.containsAny(opioids))
+            .and(terms.containsAny(benzodiazepines)),
         () ->
-            conclude(
+            createFinding(
                 "critical",
-                List.of(opioids, benzodiazepines, terms.taking(ValueSet.OTHER_DEPRESSANT)),
                 List.of(
-                    terms.diagnoses(ValueSet.CANCER_OR_SICKLE_CELL),
-                    terms.negatedSince(ValueSet.OPIOID, opioids),
-                    terms.negatedSince(ValueSet.BENZODIAZEPINE, benzodiazepines))));
+                    opioids,
+                    benzodiazepines,
+                    terms.selectActiveMedications(ValueSet.OTHER_DEPRESSANT)),
+                List.of(
+                    terms.selectDiagnoses(ValueSet.CANCER_OR_SICKLE_CELL),
+                    terms.selectNegatedSince(ValueSet.OPIOID, opioids),
+                    terms.selectNegatedSince(ValueSet.BENZODIAZEPINE, benzodiazepines))));
   }
 
   static Outcome evaluateFallRisk(Terms terms) {
-    List<Fact> falls = terms.within(365, terms.events(ValueSet.FALL));
-    List<Fact> drugs = terms.taking(ValueSet.FALL_RISK_DRUG);
+    List<Fact> falls = terms.selectWithinDays(365, terms.selectEvents(ValueSet.FALL));
+    List<Fact> drugs = terms.selectActiveMedications(ValueSet.FALL_RISK_DRUG);
     return Outcome.of(
         Truth.of(terms.hasReachedAge(65) && !terms.isInHospice())
-            .and(terms.some(falls))
-            .and(terms.some(drugs)),
+            .and(terms.containsAny(falls))
+            .and(terms.containsAny(drugs)),
         () ->
-            conclude(
+            createFinding(
                 "warning",
-                List.of(drugs, latest(falls)),
+                List.of(drugs, selectLatest(falls)),
                 List.of(
-                    terms.diagnoses(ValueSet.SEIZURE_OR_PSYCHOSIS),
-                    terms.negatedSince(ValueSet.FALL_RISK_DRUG, drugs))));
+                    terms.selectDiagnoses(ValueSet.SEIZURE_OR_PSYCHOSIS),
+                    terms.selectNegatedSince(ValueSet.FALL_RISK_DRUG, drugs))));
   }
 
   static Outcome evaluateWeightGain(Terms terms) {
-    List<Fact> diagnoses = terms.diagnoses(ValueSet.HEART_FAILURE);
-    List<Fact> weights = terms.results(ValueSet.WEIGHT);
-    List<Fact> latest = terms.within(7, latest(weights));
+    List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.HEART_FAILURE);
+    List<Fact> weights = terms.selectResults(ValueSet.WEIGHT);
+    List<Fact> latest = terms.selectWithinDays(7, selectLatest(weights));
     List<Fact> earlier =
         latest.isEmpty() ? List.of() : selectPreceding(weights, latest.getFirst(), 180 * HOUR);
     List<Fact> highest =
         Terms.selectMaximal(
-            filter(latest, SafetyRules::isExact), fact -> Math.round(Quantity.convert(fact) * 1e6));
+            filterFacts(latest, SafetyRules::isExact),
+            fact -> Math.round(Quantity.convertUnit(fact) * 1e6));
     List<Fact> baselines =
         highest.isEmpty()
             ? List.of()
-            : filter(earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst()));
+            : filterFacts(earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst()));
     Truth gain;
     if (!baselines.isEmpty()) {
       gain = Truth.TRUE;
     } else if (!Stream.concat(latest.stream(), earlier.stream()).allMatch(SafetyRules::isExact)) {
       gain = Truth.UNKNOWN;
     } else {
-      gain = earlier.isEmpty() ? terms.some(earlier) : Truth.FALSE;
+      gain = earlier.isEmpty() ? terms.containsAny(earlier) : Truth.FALSE;
     }
     return Outcome.of(
-        terms.some(diagnoses).and(gain),
+        terms.containsAny(diagnoses).and(gain),
         () ->
-            conclude(
+            createFinding(
                 "warning",
                 List.of(diagnoses, highest, baselines),
-                List.of(subtract(latest, highest), terms.negated(ValueSet.HEART_FAILURE))));
+                List.of(
+                    subtractFacts(latest, highest), terms.selectNegated(ValueSet.HEART_FAILURE))));
   }
 
   static Outcome evaluateDrugAllergy(Terms terms) {
@@ -164,13 +169,14 @@ final class SafetyRules {
     List<Fact> contradicting = new ArrayList<>();
     BiConsumer<List<Fact>, List<Fact>> matcher =
         (drugClass, allergyClass) -> {
-          List<Fact> allergies = terms.allergies(allergyClass);
-          List<Fact> drugs = allergies.isEmpty() ? List.of() : terms.taking(drugClass);
+          List<Fact> allergies = terms.selectAllergies(allergyClass);
+          List<Fact> drugs =
+              allergies.isEmpty() ? List.of() : terms.selectActiveMedications(drugClass);
           if (!drugs.isEmpty()) {
             supporting.addAll(allergies);
             supporting.addAll(drugs);
-            contradicting.addAll(terms.negated(allergyClass));
-            contradicting.addAll(terms.negatedSince(drugClass, drugs));
+            contradicting.addAll(terms.selectNegated(allergyClass));
+            contradicting.addAll(terms.selectNegatedSince(drugClass, drugs));
           }
         };
     ALLERGIES_BY_DRUG_CLASS.forEach((drugSet, allergySet) ->
@@ -178,16 +184,17 @@ final class SafetyRules {
     List<Fact> sharedCodeClass = terms.selectSharedCodeClass();
     matcher.accept(sharedCodeClass, sharedCodeClass);
     return Outcome.of(
-        terms.some(supporting),
-        () -> conclude("critical", List.of(supporting), List.of(contradicting)));
+        terms.containsAny(supporting),
+        () -> createFinding("critical", List.of(supporting), List.of(contradicting)));
   }
 
   private static boolean isExact(Fact weight) {
-    return weight.comparator().equals("=") && !Double.isNaN(Quantity.convert(weight));
+    return weight.comparator().equals("=") && !Double.isNaN(Quantity.convertUnit(weight));
   }
 
   private static boolean isGain(Fact earlier, Fact later) {
-    double pounds = Quantity.round(Quantity.convert(later) - Quantity.convert(earlier));
+    double pounds =
+        Quantity.roundValue(Quantity.convertUnit(later) - Quantity.convertUnit(earlier));
     return pounds >= (later.validFrom() - earlier.validFrom() <= 36 * HOUR ? 3 : 5);
   }
 }

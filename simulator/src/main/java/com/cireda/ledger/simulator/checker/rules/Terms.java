@@ -15,9 +15,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * The terms of docs/rules.md for one evaluation; the methods carry the names used there. Every
- * comparison with the evaluation time goes through {@link #hasReached}, which records when the
- * result can next change.
+ * The terms of docs/rules.md for one evaluation. Every comparison with the evaluation time goes
+ * through {@link #hasReached}, which records when the result can next change.
  */
 final class Terms {
   private final Chart chart;
@@ -30,7 +29,8 @@ final class Terms {
    * Creates the terms as of {@code now}.
    *
    * @param isBehind whether a kind that the rule needs is behind
-   * @param retainedDispenses the records that count in {@link #taking} even when lapsed
+   * @param retainedDispenses the records that count in {@link #selectActiveMedications} even when
+   *     expired
    */
   Terms(Chart chart, long now, boolean isBehind, Set<Evidence> retainedDispenses) {
     this.chart = chart;
@@ -62,40 +62,40 @@ final class Terms {
     return isBehind ? Truth.UNKNOWN : Truth.of(value);
   }
 
-  Truth some(List<Fact> facts) {
+  Truth containsAny(List<Fact> facts) {
     return facts.isEmpty() ? concludeFromAbsence(false) : Truth.TRUE;
   }
 
-  Truth compare(List<Fact> results, DoublePredicate threshold) {
+  Truth compareResults(List<Fact> results, DoublePredicate threshold) {
     return results.stream()
-        .map(fact -> Quantity.compare(fact, threshold))
+        .map(fact -> Quantity.compareToThreshold(fact, threshold))
         .reduce(Truth::or)
         .orElse(concludeFromAbsence(false));
   }
 
-  List<Fact> select(ValueSet set, Predicate<Fact> predicate) {
-    return filter(
+  List<Fact> selectFacts(ValueSet set, Predicate<Fact> predicate) {
+    return filterFacts(
         chart.getFacts(set),
         fact -> !fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
   }
 
-  List<Fact> within(int days, List<Fact> facts) {
-    return filter(facts, fact -> isWithin(days, fact));
+  List<Fact> selectWithinDays(int days, List<Fact> facts) {
+    return filterFacts(facts, fact -> isWithin(days, fact));
   }
 
   boolean isActive(Fact fact) {
     return !hasReached(fact.validTo());
   }
 
-  List<Fact> taking(ValueSet set) {
+  List<Fact> selectActiveMedications(ValueSet set) {
     return selectTaken(chart.getFacts(set), 0);
   }
 
-  List<Fact> takingDaysAgo(ValueSet set, int days) {
+  List<Fact> selectMedicationsActiveDaysAgo(ValueSet set, int days) {
     return selectTaken(chart.getFacts(set), days * DAY);
   }
 
-  List<Fact> taking(List<Fact> drugClass) {
+  List<Fact> selectActiveMedications(List<Fact> drugClass) {
     return selectTaken(drugClass, 0);
   }
 
@@ -107,28 +107,29 @@ final class Terms {
   List<Fact> selectSharedCodeClass() {
     List<Fact> drugClass = new ArrayList<>();
     for (Fact allergy :
-        allergies(filter(chart.getFacts(), fact -> fact.type().equals("allergy")))) {
+        selectAllergies(filterFacts(chart.getFacts(), fact -> fact.type().equals("allergy")))) {
       List<Fact> sameCode =
-          filter(chart.getFacts(), fact -> fact.getCodeKey().equals(allergy.getCodeKey()));
-      if (!ValueSet.findAll(allergy).contains(ValueSet.OPIOID) && !taking(sameCode).isEmpty()) {
+          filterFacts(chart.getFacts(), fact -> fact.getCodeKey().equals(allergy.getCodeKey()));
+      if (!ValueSet.findAll(allergy).contains(ValueSet.OPIOID)
+          && !selectActiveMedications(sameCode).isEmpty()) {
         drugClass.addAll(sameCode);
       }
     }
     return drugClass;
   }
 
-  List<Fact> negatedSince(ValueSet set, List<Fact> taking) {
-    return negatedSince(getFacts(set), taking);
+  List<Fact> selectNegatedSince(ValueSet set, List<Fact> taking) {
+    return selectNegatedSince(getFacts(set), taking);
   }
 
-  List<Fact> negatedSince(List<Fact> candidates, List<Fact> taking) {
+  List<Fact> selectNegatedSince(List<Fact> candidates, List<Fact> taking) {
     long start = taking.stream().mapToLong(Fact::validFrom).min().orElse(Micros.NEVER);
     return selectNegated(candidates, fact -> fact.isMedication() && fact.validFrom() >= start);
   }
 
-  List<Fact> diagnoses(ValueSet set) {
+  List<Fact> selectDiagnoses(ValueSet set) {
     return selectPerSourceAndCode(
-        select(
+        selectFacts(
             set,
             fact ->
                 (fact.type().equals("condition") && isActive(fact))
@@ -136,8 +137,8 @@ final class Terms {
         fact -> -fact.validFrom());
   }
 
-  List<Fact> allergies(List<Fact> candidates) {
-    return filter(
+  List<Fact> selectAllergies(List<Fact> candidates) {
+    return filterFacts(
         candidates,
         fact ->
             !fact.negated()
@@ -146,32 +147,32 @@ final class Terms {
                 && isActive(fact));
   }
 
-  List<Fact> negated(List<Fact> candidates) {
+  List<Fact> selectNegated(List<Fact> candidates) {
     return selectNegated(candidates, Terms::isAllergyOrCondition);
   }
 
-  List<Fact> negated(ValueSet set) {
-    return negated(getFacts(set));
+  List<Fact> selectNegated(ValueSet set) {
+    return selectNegated(getFacts(set));
   }
 
-  List<Fact> results(ValueSet set) {
-    return select(
+  List<Fact> selectResults(ValueSet set) {
+    return selectFacts(
         set,
         fact ->
             (fact.type().equals("lab") || fact.type().equals("vital"))
                 && !fact.qualifiers().contains("pending"));
   }
 
-  List<Fact> events(ValueSet set) {
-    return select(
+  List<Fact> selectEvents(ValueSet set) {
+    return selectFacts(
         set, fact -> List.of("procedure", "encounter", "claim", "condition").contains(fact.type()));
   }
 
   boolean isInHospice() {
-    return !within(365, events(ValueSet.HOSPICE)).isEmpty();
+    return !selectWithinDays(365, selectEvents(ValueSet.HOSPICE)).isEmpty();
   }
 
-  static List<Fact> latest(List<Fact> facts) {
+  static List<Fact> selectLatest(List<Fact> facts) {
     return selectMaximal(facts, Fact::validFrom);
   }
 
@@ -180,23 +181,23 @@ final class Terms {
       return facts;
     }
     long maximum = facts.stream().mapToLong(key).max().orElseThrow();
-    return filter(facts, fact -> key.applyAsLong(fact) == maximum);
+    return filterFacts(facts, fact -> key.applyAsLong(fact) == maximum);
   }
 
   /** Returns the facts that precede {@code reference} by at most {@code duration}. */
   static List<Fact> selectPreceding(List<Fact> facts, Fact reference, long duration) {
-    return filter(
+    return filterFacts(
         facts,
         fact ->
             fact.validFrom() < reference.validFrom()
                 && fact.validFrom() >= reference.validFrom() - duration);
   }
 
-  static List<Fact> subtract(List<Fact> facts, List<Fact> excluded) {
-    return filter(facts, fact -> !excluded.contains(fact));
+  static List<Fact> subtractFacts(List<Fact> facts, List<Fact> excluded) {
+    return filterFacts(facts, fact -> !excluded.contains(fact));
   }
 
-  static List<Fact> filter(List<Fact> facts, Predicate<Fact> predicate) {
+  static List<Fact> filterFacts(List<Fact> facts, Predicate<Fact> predicate) {
     List<Fact> selected = new ArrayList<>();
     for (Fact fact : facts) {
       if (predicate.test(fact)) {
@@ -208,7 +209,7 @@ final class Terms {
 
   private List<Fact> selectTaken(List<Fact> candidates, long timeShift) {
     return selectPerSourceAndCode(
-        filter(
+        filterFacts(
             candidates,
             fact ->
                 fact.isMedication()
@@ -235,7 +236,7 @@ final class Terms {
   }
 
   private List<Fact> selectNegated(List<Fact> candidates, Predicate<Fact> predicate) {
-    return filter(
+    return filterFacts(
         candidates, fact -> fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
   }
 

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A tablet's command. The types are loose because malformed actions are part of the workload. */
+/**
+ * A tablet's command. The types are permissive because malformed actions are part of the workload.
+ */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Action(
     long sequence,

@@ -35,24 +35,24 @@ public record Route(String template, String id, Map<String, String> query) {
     if (target.length == 2) {
       for (String parameter : target[1].split("&", -1)) {
         String[] pair = parameter.split("=", 2);
-        query.put(decode(pair[0]), pair.length == 2 ? decode(pair[1]) : "");
+        query.put(decodeSegment(pair[0]), pair.length == 2 ? decodeSegment(pair[1]) : "");
       }
     }
     Matcher resource = RESOURCE.matcher(target[0]);
     return resource.matches()
         ? new Route(
             attempt.method() + " " + resource.group(1) + "{id}" + resource.group(3),
-            decode(resource.group(2)),
+            decodeSegment(resource.group(2)),
             query)
         : new Route(attempt.method() + " " + target[0], "", query);
   }
 
   /** Percent-encodes a path segment or query value. */
-  public static String encode(String text) {
+  public static String encodeSegment(String text) {
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 
-  private static String decode(String text) {
+  private static String decodeSegment(String text) {
     return URLDecoder.decode(text.replace("+", "%2B"), StandardCharsets.UTF_8);
   }
 }
