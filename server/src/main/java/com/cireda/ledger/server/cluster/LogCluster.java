@@ -111,7 +111,18 @@ public final class LogCluster implements Cluster {
     } catch (IllegalArgumentException e) {
       throw new LedgerException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    return awaitReceipt(receipt);
+    try {
+      Commit commit = awaitReceipt(receipt);
+      if (commit.admitted()) {
+        CommitScope.recordCommit();
+      }
+      return commit;
+    } catch (LedgerException e) {
+      if (e.getCode() == Code.OUTCOME_UNKNOWN) {
+        CommitScope.recordCommit();
+      }
+      throw e;
+    }
   }
 
   private static Commit awaitReceipt(Future<Receipt> future) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.server.cluster.CommitScope;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.admission.Ticket;
@@ -115,17 +116,19 @@ final class Exchange implements Ticket.Task {
   }
 
   private ReplyEncoder.Encoded executeHandler() {
-    boolean mayHaveCommitted = false;
+    var commits = new CommitScope();
     try {
-
       if (caller != null) {
         route.access().checkRole(endpoint.node().authenticator().apply(caller));
       }
       byte[] content = body.decodeContent(this::reserveBytes);
       Request authorized = new Request(path, pathParameters, query, caller, content);
-      mayHaveCommitted = !route.method().equals(HttpMethod.GET);
-      return endpoint.encoder().encodeReply(route.handler().handle(authorized), replyCoding);
+      Reply reply = commits.runRequest(() -> route.handler().handle(authorized));
+      return endpoint.encoder().encodeReply(reply, replyCoding);
     } catch (RuntimeException | Error failure) {
+      // A read commits only its audit record, so it may always be refused.
+      boolean mayHaveCommitted =
+          commits.mayHaveCommitted() && !route.method().equals(HttpMethod.GET);
       ProblemException problem = Failures.toProblem(failure, route, mayHaveCommitted);
       return endpoint.encoder().encodeReply(Reply.ofProblem(problem), replyCoding);
     }

@@ -15,6 +15,13 @@ final class Failures {
   private Failures() {}
 
   static ProblemException toProblem(Throwable failure, Route route, boolean mayHaveCommitted) {
+    ProblemException problem = classifyFailure(failure, route);
+    return mayHaveCommitted && problem.isRetryLater()
+        ? convertRefusal(new LedgerException(LedgerException.Code.OUTCOME_UNKNOWN, problem.getDetail()))
+        : problem;
+  }
+
+  private static ProblemException classifyFailure(Throwable failure, Route route) {
     return switch (failure) {
       case ProblemException problem -> problem;
       case LedgerException refusal -> convertRefusal(refusal);
@@ -22,10 +29,7 @@ final class Failures {
       case StoreException _ ->
           convertRefusal(
               new LedgerException(
-                  mayHaveCommitted
-                      ? LedgerException.Code.OUTCOME_UNKNOWN
-                      : LedgerException.Code.UNAVAILABLE,
-                  "this node's storage is unavailable"));
+                  LedgerException.Code.UNAVAILABLE, "this node's storage is unavailable"));
       default -> {
         // The template is logged, because the actual path may name a member.
         LOG.error("{} {} failed", route.method(), route.path(), failure);

@@ -46,12 +46,10 @@ public record Reply(int status, Map<String, String> headers, Body body) {
                 })
             .withStatus(status)
             .withHeader(CONTENT_TYPE, "application/problem+json");
-    return switch (status) {
-      case 401 -> reply.withHeader("WWW-Authenticate", "Bearer");
-      case 429, 503 ->
-          reply.withHeader("Retry-After", Long.toString(problem.getRetryAfterSeconds()));
-      default -> reply;
-    };
+    if (problem.isRetryLater()) {
+      return reply.withHeader("Retry-After", Long.toString(problem.getRetryAfterSeconds()));
+    }
+    return status == 401 ? reply.withHeader("WWW-Authenticate", "Bearer") : reply;
   }
 
   public Reply withStatus(int newStatus) {

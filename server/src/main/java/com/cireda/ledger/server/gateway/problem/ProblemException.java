@@ -40,6 +40,11 @@ public final class ProblemException extends RuntimeException {
     return status;
   }
 
+  /** Whether the status promises that the request applied nothing and asks for a retry. */
+  public boolean isRetryLater() {
+    return status == 429 || status == 503;
+  }
+
   public String getCode() {
     return code;
   }

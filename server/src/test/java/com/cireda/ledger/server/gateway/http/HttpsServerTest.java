@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.cluster.LogCluster;
 import com.cireda.ledger.server.gateway.TestCertificate;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Lane;
@@ -13,15 +17,18 @@ import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
+import com.cireda.ledger.server.replica.LocalReplicas;
 import com.github.luben.zstd.Zstd;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -76,6 +83,7 @@ class HttpsServerTest {
                 Access.ADMIN,
                 request -> Reply.ofJson(json -> json.put("id", request.getPathIdentifier("id")))),
             Route.get("/large", Access.ADMIN, _ -> Reply.ofBytes("text/plain", new byte[64 << 20])),
+            Route.post("/writes/{outcome}", Access.ADMIN, HttpsServerTest::writeAndLoseCatalog),
             Route.get(
                 "/bug",
                 Access.ADMIN,
@@ -223,6 +231,31 @@ class HttpsServerTest {
     Response failure = get("/bug");
     assertProblem(failure, 500, "internalError");
     assertThat(new String(failure.body(), UTF_8)).doesNotContain("private detail");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"admitted, 504, outcomeUnknown", "void, 503, unavailable"})
+  void failureAfterACommitIsNeverReportedAsARefusal(
+      String outcome, int expectedStatus, String expectedCode) throws IOException {
+    assertProblem(
+        connect().sendHead("POST /writes/" + outcome, AUTHORIZATION, "Content-Length: 0").read(),
+        expectedStatus,
+        expectedCode);
+  }
+
+  /** Commits an entry on a node whose catalog has just failed, and then reads that catalog. */
+  private static Reply writeAndLoseCatalog(Request request) {
+    var receipt = new Receipt(1, 1, request.getPathIdentifier("outcome").equals("admitted"));
+    var log =
+        (ReplicatedLog)
+            Proxy.newProxyInstance(
+                ReplicatedLog.class.getClassLoader(),
+                new Class<?>[] {ReplicatedLog.class},
+                (_, _, _) -> CompletableFuture.completedFuture(receipt));
+    var cluster = new LogCluster(log, new LocalReplicas(1), null);
+    cluster.submit(new Proposal());
+    long index = cluster.getCatalog().getPosition().index();
+    return Reply.ofJson(json -> json.put("index", index));
   }
 
   @Test
