@@ -96,7 +96,7 @@ class OperationsTest {
   }
 
   @Test
-  void divergedReplicaIsQuarantinedAndRebuilt(@TempDir Path libraryDirectory) throws Exception {
+  void divergedReplicaIsRebuiltBeforeItAnswers(@TempDir Path libraryDirectory) throws Exception {
     cluster.stopNode("n1");
     try (var engine = new StorageEngine(64 << 20, libraryDirectory);
         Store store = engine.openStore(getStorePath("n1", "partition-0"))) {
@@ -114,9 +114,10 @@ class OperationsTest {
 
     cluster.startNodes("n1");
 
-    EmbeddedCluster.waitUntil("the replica is quarantined", () -> Files.exists(quarantined));
-    cluster.waitUntilHealthy();
+    // The node's first answers, which it gives as soon as it is ready, must not come from that
+    // store.
     writer.assertFacts(cluster, "n1", asOf);
+    assertThat(quarantined).exists();
   }
 
   @Test

@@ -1,80 +1,104 @@
 package com.cireda.ledger.server.cluster;
 
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaException;
+import com.cireda.ledger.server.replica.Trust;
 import com.cireda.ledger.server.topology.Topology;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.WeakHashMap;
 
-/** Compares this node's digests with those of the other replicas, and stops a diverged replica. */
+/**
+ * Compares digests with the other replicas: lets a newly opened replica serve once one of them
+ * agrees, suspends it at the first difference, and stops it when it is outvoted. For one thread.
+ */
 public final class DigestAudit {
-  enum Finding {
-    NO_DIFFERENCE,
-    /** Digests differ, and no majority shows which is wrong. */
-    UNDECIDED,
-    OUTVOTED
+  /**
+   * How long a replica that has caught up waits for reachable peers to confirm it. They may be
+   * empty, and waiting for a copy of this very replica.
+   */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final class Audit {
+    final DigestVotes votes;
+    boolean isCaughtUp;
+    long caughtUpCommitIndex;
+    long caughtUpNanos;
+    boolean isConfirmed;
+
+    Audit(Replica replica) {
+      votes = new DigestVotes(replica.getDigests());
+    }
   }
 
   private final String nodeId;
-  private final LocalReplicas replicas;
   private final Reports reports;
-  private volatile List<String> problems = List.of();
 
-  public DigestAudit(String nodeId, LocalReplicas replicas, Reports reports) {
+  private final Map<Replica, Audit> audits = new WeakHashMap<>();
+
+  public DigestAudit(String nodeId, Reports reports) {
     this.nodeId = nodeId;
-    this.replicas = replicas;
     this.reports = reports;
   }
 
-  public void auditReplicas() {
+  public void auditReplicas(LocalReplicas replicas) {
     Topology topology = replicas.getTopology();
-    var undecided = new ArrayList<String>();
-    for (Replica replica : replicas.listReplicas()) {
-      int storeId = replica.getStoreId();
-      Topology.Placement placement = topology.getPlacement(storeId);
-      List<Map<Long, Long>> peerDigests =
-          placement.replicas().stream()
-              .filter(id -> !id.equals(nodeId))
-              .map(id -> reports.getStore(id, storeId).getDigestsMap())
-              .toList();
-      switch (compareDigests(
-          replica.getDigests().getAll(), peerDigests, placement.countMajority())) {
-        case NO_DIFFERENCE -> {}
-        case UNDECIDED ->
-            undecided.add(Replica.formatName(storeId) + " differs from another replica");
-        case OUTVOTED ->
-            replica.fail(
-                new ReplicaException(
-                    ReplicaException.Reason.DIVERGED, "its digest differs from the majority's"));
+    boolean isCatalogConfirmed = false;
+    // The catalog comes first: partitions read it, so they are no more reliable than it is.
+    for (Replica replica : replicas.listReplicas().reversed()) {
+      Trust trust = auditReplica(replica, topology.getPlacement(replica.getStoreId()));
+      if (replica.getStoreId() == Replica.CATALOG_ID) {
+        isCatalogConfirmed = trust == Trust.CONFIRMED;
       }
+      replica.setTrust(trust == Trust.CONFIRMED && !isCatalogConfirmed ? Trust.UNCONFIRMED : trust);
     }
-    problems = undecided;
   }
 
-  /** Describes the differences that no majority has settled. */
-  public List<String> listProblems() {
-    return problems;
+  private Trust auditReplica(Replica replica, Topology.Placement placement) {
+    int storeId = replica.getStoreId();
+    Audit audit = audits.computeIfAbsent(replica, Audit::new);
+    List<String> peerIds = placement.replicas().stream().filter(id -> !id.equals(nodeId)).toList();
+    DigestVotes.Finding finding =
+        audit.votes.addDigests(
+            peerIds.stream()
+                .collect(toMap(id -> id, id -> reports.getStore(id, storeId).getDigestsMap())),
+            placement.countMajority());
+    if (finding == DigestVotes.Finding.OUTVOTED) {
+      replica.fail(
+          new ReplicaException(
+              ReplicaException.Reason.DIVERGED, "its digest differs from the majority's"));
+    }
+    if (finding != DigestVotes.Finding.NO_DIFFERENCE) {
+      return Trust.DISPUTED;
+    }
+    audit.isConfirmed =
+        audit.isConfirmed || (replica.isCaughtUp() && canConfirm(replica, audit, peerIds));
+    if (audit.isConfirmed) {
+      return Trust.CONFIRMED;
+    }
+    return peerIds.stream().anyMatch(id -> reports.isServing(id, storeId))
+        ? Trust.UNCONFIRMED
+        : Trust.REPLAY_ONLY;
   }
 
-  /** Compares digests by commit index; {@code majority} peers must agree to outvote. */
-  static Finding compareDigests(
-      Map<Long, Long> ownDigests, List<Map<Long, Long>> peerDigests, int majority) {
-    Map<Map.Entry<Long, Long>, Long> dissentCounts =
-        peerDigests.stream()
-            .flatMap(digests -> digests.entrySet().stream())
-            .filter(peer ->
-                !ownDigests.getOrDefault(peer.getKey(), peer.getValue()).equals(peer.getValue()))
-            .collect(groupingBy(Map.Entry::copyOf, counting()));
-    if (dissentCounts.isEmpty()) {
-      return Finding.NO_DIFFERENCE;
+  /** Agreement must cover the replay too, which is where a restarted replica can come to differ. */
+  private boolean canConfirm(Replica replica, Audit audit, List<String> peerIds) {
+    long nowNanos = System.nanoTime();
+    if (!audit.isCaughtUp) {
+      audit.isCaughtUp = true;
+      audit.caughtUpCommitIndex = replica.getDigests().getCommitIndex();
+      audit.caughtUpNanos = nowNanos;
     }
-    return dissentCounts.values().stream().anyMatch(count -> count >= majority)
-        ? Finding.OUTVOTED
-        : Finding.UNDECIDED;
+    if (audit.votes.hasAgreementFrom(audit.caughtUpCommitIndex)) {
+      return true;
+    }
+    // The only usable copy must serve, as there is nothing to compare it with.
+    return peerIds.stream().allMatch(id -> reports.isKnown(id) && !reports.isReachable(id))
+        || (nowNanos - audit.caughtUpNanos > CONFIRMATION_TIMEOUT.toNanos()
+            && peerIds.stream().noneMatch(id -> reports.isServing(id, replica.getStoreId())));
   }
 }

@@ -63,7 +63,7 @@ final class NodeHealth {
     ready =
         started
             && dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
-            && replicas.isCaughtUp()
+            && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
             && isMember();
   }

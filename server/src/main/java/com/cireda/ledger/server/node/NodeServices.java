@@ -91,7 +91,7 @@ final class NodeServices implements NodeRuntime {
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
-    audit = new DigestAudit(nodeId, replicas, reports);
+    audit = new DigestAudit(nodeId, reports);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, load);
     backups = resources.add(new Backups(config, log, cluster, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
@@ -112,7 +112,6 @@ final class NodeServices implements NodeRuntime {
         "housekeeping",
         Duration.ofMillis(250),
         () -> {
-          audit.auditReplicas();
           truncateLog();
           checkpoints.closeIdleCheckpoints();
           storage.measurePressure();
@@ -128,6 +127,7 @@ final class NodeServices implements NodeRuntime {
   }
 
   private void exchangeReports(ReportExchange exchange) {
+    audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.exchangeReports(
         NodeReport.newBuilder()
@@ -171,9 +171,7 @@ final class NodeServices implements NodeRuntime {
   @Override
   public NodeStatus getStatus() {
     return health.getStatus(
-        Stream.of(supervisor.listProblems(), audit.listProblems(), storage.listProblems())
-            .flatMap(List::stream)
-            .toList(),
+        Stream.of(supervisor.listProblems(), storage.listProblems()).flatMap(List::stream).toList(),
         recomputation::countPendingMembers);
   }
 

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.store.StoreState;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recent digests of one store, by commit index. Busy replicas are never at the same index at the
@@ -10,18 +11,18 @@ import java.util.TreeMap;
  * commit on all of them.
  */
 public final class DigestHistory {
-  private static final long INTERVAL_MICROS = 1_000_000;
-  private static final int RETAINED_COUNT = 64;
+  private static final long INTERVAL_MICROS = 100_000;
+  private static final int RETAINED_COUNT = 128;
 
   private final TreeMap<Long, Long> intervalEnds = new TreeMap<>();
   private volatile StoreState latest;
 
-  DigestHistory(StoreState initial) {
+  public DigestHistory(StoreState initial) {
     latest = initial;
   }
 
   /** Called by the applying thread after each commit. */
-  void recordDigest(StoreState state) {
+  public void recordDigest(StoreState state) {
     if (getInterval(state) != getInterval(latest)) {
       synchronized (this) {
         intervalEnds.put(latest.commitIndex(), latest.digest());
@@ -35,18 +36,25 @@ public final class DigestHistory {
 
   /** Returns the current digest and that at the end of the previous interval. */
   public synchronized Map<Long, Long> getLatest() {
-    return addCurrent(intervalEnds.isEmpty() ? Map.of() : Map.ofEntries(intervalEnds.lastEntry()));
-  }
-
-  public synchronized Map<Long, Long> getAll() {
-    return addCurrent(intervalEnds);
-  }
-
-  private Map<Long, Long> addCurrent(Map<Long, Long> digests) {
+    var digests = new TreeMap<Long, Long>();
+    if (!intervalEnds.isEmpty()) {
+      digests.putAll(intervalEnds.tailMap(intervalEnds.lastKey()));
+    }
     StoreState state = latest;
-    var all = new TreeMap<>(digests);
-    all.put(state.commitIndex(), state.digest());
-    return all;
+    digests.put(state.commitIndex(), state.digest());
+    return digests;
+  }
+
+  public long getCommitIndex() {
+    return latest.commitIndex();
+  }
+
+  /** Returns null unless {@code commitIndex} is the latest commit or ends a retained interval. */
+  public synchronized @Nullable Long findDigest(long commitIndex) {
+    StoreState state = latest;
+    return state.commitIndex() == commitIndex
+        ? Long.valueOf(state.digest())
+        : intervalEnds.get(commitIndex);
   }
 
   private static long getInterval(StoreState state) {

@@ -11,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs reads against this node's replicas on the calling thread. */
 public record LocalReader(LocalReplicas replicas) {
-  /** Returns null unless every partition is open here and reaches {@code index} in time. */
-  public @Nullable List<List<Row>> readRows(
-      long index, List<? extends Read> reads, long deadlineNanos) throws InterruptedException {
+  /** Returns null unless every partition is readable here and reaches {@code index} in time. */
+  public @Nullable List<List<Row>> readRows(long index, List<? extends Read> reads, long deadlineNanos)
+      throws InterruptedException {
     var targets = new HashMap<Integer, PartitionReplica>();
     for (Read read : reads) {
       PartitionReplica replica = replicas.findPartition(read.partition());
-      if (replica == null) {
+      if (replica == null || !replica.isReadable()) {
         return null;
       }
       targets.putIfAbsent(read.partition(), replica);

@@ -30,6 +30,12 @@ public final class LocalReplicas {
   /** Whether the catalog, and so the topology, has caught up since it was opened. */
   public boolean isCaughtUp() {
     Dispatcher current = dispatcher;
+    return current != null && current.getCatalog().isCaughtUp();
+  }
+
+  /** Whether the catalog has caught up and its digest is confirmed. */
+  public boolean isCatalogServing() {
+    Dispatcher current = dispatcher;
     return current != null && current.getCatalog().isServing();
   }
 
@@ -64,7 +70,7 @@ public final class LocalReplicas {
     Position bound = getPosition();
     for (PartitionReplica replica : listPartitions()) {
       Position applied = replica.getAppliedBound();
-      if (replica.isServing() && applied.index() < bound.index()) {
+      if (replica.isCaughtUp() && applied.index() < bound.index()) {
         bound = applied;
       }
     }
@@ -81,6 +87,14 @@ public final class LocalReplicas {
     return partitions.get(partition);
   }
 
+  @Nullable Replica findReplica(int storeId) {
+    if (storeId != Replica.CATALOG_ID) {
+      return findPartition(storeId);
+    }
+    Dispatcher current = dispatcher;
+    return current == null ? null : current.getCatalog();
+  }
+
   public List<PartitionReplica> listPartitions() {
     var open = new ArrayList<PartitionReplica>();
     for (int partition = 0; partition < partitions.length(); partition++) {
@@ -92,7 +106,7 @@ public final class LocalReplicas {
     return open;
   }
 
-  /** Lists the open partitions and the catalog. */
+  /** Lists the open partitions, and then the catalog. */
   public List<Replica> listReplicas() {
     var open = new ArrayList<Replica>(listPartitions());
     Dispatcher current = dispatcher;

@@ -25,6 +25,7 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private volatile boolean stopped;
   private volatile boolean caughtUp;
+  private volatile Trust trust = Trust.UNCONFIRMED;
 
   Replica(int storeId, Store store) {
     this.storeId = storeId;
@@ -49,8 +50,26 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
   }
 
   /** Whether the replica has caught up with the log and still follows it. */
-  public boolean isServing() {
+  public boolean isCaughtUp() {
     return caughtUp && !stopped;
+  }
+
+  /** Whether it has caught up, and its digest is confirmed. */
+  public boolean isServing() {
+    return isCaughtUp() && trust == Trust.CONFIRMED;
+  }
+
+  /** Whether it may answer a read of an index that it has reached. */
+  boolean isReadable() {
+    return trust == Trust.CONFIRMED || (trust == Trust.REPLAY_ONLY && !caughtUp);
+  }
+
+  boolean isDisputed() {
+    return trust == Trust.DISPUTED;
+  }
+
+  public void setTrust(Trust trust) {
+    this.trust = trust;
   }
 
   /** Returns the position through which every entry is applied, as far as that is known. */

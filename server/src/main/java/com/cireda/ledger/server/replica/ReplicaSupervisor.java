@@ -53,7 +53,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       openCatalog();
     } else if (dispatcher.getCatalog().getFailure() != null) {
       closeAll(dispatcher);
-    } else if (dispatcher.getCatalog().isServing()) {
+    } else if (dispatcher.getCatalog().isCaughtUp()) {
       // An earlier topology could name this node for other partitions than the current one.
       recovery.clearFault(Replica.CATALOG_ID);
       reconcilePartitions(dispatcher);
@@ -161,17 +161,33 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   /** Whether every replica of this node serves, apart from those that fail persistently. */
   public boolean hasStartedReplicas() {
-    return replicas.isCaughtUp()
-        && listUnservedPartitions().stream().allMatch(recovery::hasPersistentFault);
+    return replicas.isCatalogServing()
+        && listUnservedPartitions().stream()
+            .allMatch(id -> recovery.hasPersistentFault(id) || isDisputed(id));
+  }
+
+  private boolean isDisputed(int storeId) {
+    Replica replica = replicas.findReplica(storeId);
+    return replica != null && replica.isDisputed();
+  }
+
+  private String describeWait(int storeId) {
+    if (isDisputed(storeId)) {
+      return "a majority: the digest differs from another replica's";
+    }
+    Replica replica = replicas.findReplica(storeId);
+    return replica != null && replica.isCaughtUp()
+        ? "another replica to confirm the digest"
+        : recovery.describeStatus(storeId);
   }
 
   /** Describes the stores of this node that do not serve, grouped by what they wait for. */
   public List<String> listProblems() {
-    if (!replicas.isCaughtUp()) {
-      return List.of("the catalog waits for " + recovery.describeStatus(Replica.CATALOG_ID));
+    if (!replicas.isCatalogServing()) {
+      return List.of("the catalog waits for " + describeWait(Replica.CATALOG_ID));
     }
     return listUnservedPartitions().stream()
-        .collect(groupingBy(recovery::describeStatus, TreeMap::new, toList()))
+        .collect(groupingBy(this::describeWait, TreeMap::new, toList()))
         .entrySet()
         .stream()
         .map(group -> "partitions " + group.getValue() + " wait for " + group.getKey())

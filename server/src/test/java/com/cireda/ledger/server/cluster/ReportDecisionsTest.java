@@ -2,7 +2,6 @@ package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.server.cluster.DigestAudit.Finding;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.TestNodes;
@@ -10,7 +9,6 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -104,20 +102,6 @@ class ReportDecisionsTest {
     reports.restartTimeouts();
     assertThat(reports.isDead("n2")).isFalse();
     assertThat(reports.isReachable("n2")).isFalse();
-  }
-
-  @Test
-  void onlyAnAgreeingMajorityOutvotesADigest() {
-    Map<Long, Long> own = Map.of(10L, 1L, 20L, 2L);
-
-    assertThat(DigestAudit.compareDigests(own, List.of(Map.of(10L, 1L), Map.of(30L, 9L)), 2))
-        .isEqualTo(Finding.NO_DIFFERENCE);
-    assertThat(DigestAudit.compareDigests(own, List.of(Map.of(20L, 2L), Map.of(20L, 9L)), 2))
-        .isEqualTo(Finding.UNDECIDED);
-    assertThat(DigestAudit.compareDigests(own, List.of(Map.of(20L, 8L), Map.of(20L, 9L)), 2))
-        .isEqualTo(Finding.UNDECIDED);
-    assertThat(DigestAudit.compareDigests(own, List.of(Map.of(20L, 9L), Map.of(20L, 9L)), 2))
-        .isEqualTo(Finding.OUTVOTED);
   }
 
   private static NodeReport.Builder createReport(String nodeId, long flushedIndex) {
