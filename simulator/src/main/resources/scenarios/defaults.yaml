@@ -33,6 +33,7 @@ syncs:
   skipOverlapping: false      # Whether a device skips the syncs that fall due while it waits.
   cooldownPerSecond: 0        # A second rate that follows the first.
   cooldownSeconds: 0
+  maxRecoverySeconds: 10      # With a cooldown, a slower recovery from the first rate is a violation.
   hedgeDelayMillis: 900       # Wait for a reply before also trying another gateway.
   checkAllUpToPerSecond: 300  # Above this rate, the packages of only checkedShareAbove of the
   checkedShareAbove: 0.05     # syncs are recorded in full. Verdicts are always checked.

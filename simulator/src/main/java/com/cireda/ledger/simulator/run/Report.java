@@ -4,6 +4,7 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.simulator.checker.CheckReport;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
+import com.cireda.ledger.simulator.measure.Recovery;
 import com.cireda.ledger.simulator.measure.Waits;
 import com.cireda.ledger.simulator.scenario.Scenario;
 import com.cireda.ledger.simulator.tablets.SimulatedDevice;
@@ -13,6 +14,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -46,7 +48,16 @@ public final class Report {
         shards.stream()
             .flatMap(shard -> shard.phases().stream())
             .flatMap(result -> result.measurement().failures().stream())
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    Recovery recovery =
+        scenario.syncs().cooldownSeconds() > 0
+            ? Recovery.of(measurement.getSamples(SimulatedDevice.SYNC_SERIES), phase.seconds())
+            : null;
+    if (recovery != null && !recovery.isWithin(scenario.syncs().maxRecoverySeconds())) {
+      failures.add(
+          "%s exceeds maxRecoverySeconds %s"
+              .formatted(recovery, scenario.syncs().maxRecoverySeconds()));
+    }
     violationCount = failures.size() + (check == null ? 0 : check.violationCount());
 
     json.put("scenario", scenario.name())
@@ -60,6 +71,9 @@ public final class Report {
     }
     json.set("violations", violations);
     writeSyncs(json.putObject("syncs"));
+    if (recovery != null) {
+      json.putPOJO("recovery", recovery);
+    }
     writeVerdicts(json.putObject("verdicts"));
     writePackages(json.putObject("packages"));
     writeFeeds();

@@ -93,6 +93,7 @@ public record Scenario(
       boolean skipOverlapping,
       double cooldownPerSecond,
       double cooldownSeconds,
+      double maxRecoverySeconds,
       int hedgeDelayMillis,
       double checkAllUpToPerSecond,
       double checkedShareAbove,
