@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs reads against this node's replicas on the calling thread. */
 public record LocalReader(LocalReplicas replicas) {
   /** Returns null unless every partition is readable here and reaches {@code index} in time. */
-  public @Nullable List<List<Row>> readRows(long index, List<? extends Read> reads, long deadlineNanos)
-      throws InterruptedException {
+  public @Nullable List<List<Row>> readRows(
+      long index, List<? extends Read> reads, long deadlineNanos) throws InterruptedException {
     var targets = new HashMap<Integer, PartitionReplica>();
     for (Read read : reads) {
       PartitionReplica replica = replicas.findPartition(read.partition());

@@ -42,12 +42,12 @@ public record Recovery(
     return new Recovery(
         Math.round(servedCount / loadSeconds),
         backlogMicros.size(),
-        (double) backlogMicros.stream().reduce(0L, Math::max) / MICROS_PER_SECOND,
+        backlogMicros.stream().mapToDouble(micros -> micros / 1e6).max().orElse(0),
         normalSeconds);
   }
 
   public boolean isWithin(double limitSeconds) {
-    return Math.max(drainedSeconds, normalSeconds) <= limitSeconds;
+    return Math.max(drainedSeconds, (double) normalSeconds) <= limitSeconds;
   }
 
   private static boolean isNormal(Waits waits) {

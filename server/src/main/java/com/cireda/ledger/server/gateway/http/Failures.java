@@ -17,7 +17,8 @@ final class Failures {
   static ProblemException toProblem(Throwable failure, Route route, boolean mayHaveCommitted) {
     ProblemException problem = classifyFailure(failure, route);
     return mayHaveCommitted && problem.isRetryLater()
-        ? convertRefusal(new LedgerException(LedgerException.Code.OUTCOME_UNKNOWN, problem.getDetail()))
+        ? convertRefusal(
+            new LedgerException(LedgerException.Code.OUTCOME_UNKNOWN, problem.getDetail()))
         : problem;
   }
 

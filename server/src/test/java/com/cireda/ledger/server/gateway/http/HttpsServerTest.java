@@ -238,7 +238,9 @@ class HttpsServerTest {
   void failureAfterACommitIsNeverReportedAsARefusal(
       String outcome, int expectedStatus, String expectedCode) throws IOException {
     assertProblem(
-        connect().sendHead("POST /writes/" + outcome, AUTHORIZATION, "Content-Length: 0").read(),
+        openConnection()
+            .sendHead("POST /writes/" + outcome, AUTHORIZATION, "Content-Length: 0")
+            .readResponse(),
         expectedStatus,
         expectedCode);
   }
@@ -253,7 +255,7 @@ class HttpsServerTest {
                 new Class<?>[] {ReplicatedLog.class},
                 (_, _, _) -> CompletableFuture.completedFuture(receipt));
     var cluster = new LogCluster(log, new LocalReplicas(1), null);
-    cluster.submit(new Proposal());
+    cluster.submitProposal(new Proposal());
     long index = cluster.getCatalog().getPosition().index();
     return Reply.ofJson(json -> json.put("index", index));
   }
