@@ -10,6 +10,7 @@
   <name>Cireda Ledger</name>
 
   <modules>
+    <module>testing</module>
     <module>core</module>
     <module>log</module>
     <module>store</module>

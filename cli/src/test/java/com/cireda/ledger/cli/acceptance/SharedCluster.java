@@ -33,7 +33,7 @@ public final class SharedCluster implements AutoCloseable {
               "--dir",
               cluster.directory,
               "--base-port",
-              ClusterProcesses.findBasePort(),
+              cluster.processes.reserveBasePort(),
               "--clock=simulated",
               "--partitions=8",
               "--heap-mib=512",
@@ -66,6 +66,7 @@ public final class SharedCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     CommandResult.runCommand("cluster", "stop", "--dir", directory).requireSuccess();
+    processes.close();
     PathUtils.deleteDirectory(directory);
   }
 }

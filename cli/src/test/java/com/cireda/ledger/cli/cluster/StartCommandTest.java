@@ -5,26 +5,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.simulator.cluster.ClusterProcesses;
+import com.cireda.ledger.simulator.cluster.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StartCommandTest {
   @TempDir private Path directory;
 
+  private PortRange ports;
+
+  @BeforeEach
+  void reservePorts() throws IOException {
+    ports = PortRange.reserveFreeRange();
+  }
+
   @AfterEach
-  void stopCluster() {
+  void stopCluster() throws IOException {
     runCommand("cluster", "stop", "--dir", directory);
+    ports.close();
   }
 
   @Test
   void restartUsesTheStoredSettingsAndSecrets() throws IOException {
-    startCluster(ClusterProcesses.findBasePort(), "--heap-mib=300").requireSuccess();
+    startCluster("--heap-mib=300").requireSuccess();
     ClusterFile original = ClusterFile.read(directory);
     runCommand("cluster", "status", "--dir", directory).requireSuccess();
 
@@ -46,9 +55,8 @@ class StartCommandTest {
   }
 
   @Test
-  void nodeThatExitsIsReportedWithItsLog() throws IOException {
-    CommandResult result =
-        startCluster(ClusterProcesses.findBasePort(), "--jvm-option=-XX:+NoSuchOption");
+  void nodeThatExitsIsReportedWithItsLog() {
+    CommandResult result = startCluster("--jvm-option=-XX:+NoSuchOption");
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.errorOutput())
@@ -57,15 +65,14 @@ class StartCommandTest {
 
   @Test
   void busyPortIsRefusedBeforeTheClusterIsCreated() throws IOException {
-    int port = ClusterProcesses.findBasePort();
+    int port = ports.getBasePort();
     try (var _ = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
-      assertThat(startCluster(port, "--no-wait").errorOutput())
-          .contains("cannot listen on port " + port);
+      assertThat(startCluster("--no-wait").errorOutput()).contains("cannot listen on port " + port);
     }
     assertThat(directory.resolve("definition.json")).doesNotExist();
   }
 
-  private CommandResult startCluster(int basePort, String option) {
+  private CommandResult startCluster(String option) {
     return runCommand(
         "cluster",
         "start",
@@ -74,7 +81,7 @@ class StartCommandTest {
         "--nodes=1",
         "--partitions=1",
         "--base-port",
-        basePort,
+        ports.getBasePort(),
         option);
   }
 }

@@ -8,7 +8,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
-import com.cireda.ledger.simulator.cluster.ClusterProcesses;
+import com.cireda.ledger.simulator.cluster.PortRange;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
@@ -28,7 +28,7 @@ final class EmbeddedCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
-  private final int basePort = ClusterProcesses.findBasePort();
+  private final PortRange ports = PortRange.reserveFreeRange();
   private final Map<String, Node> runningNodes = new HashMap<>();
   private Transport transport;
 
@@ -42,7 +42,7 @@ final class EmbeddedCluster implements AutoCloseable {
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory));
     for (int i = 0; i < nodeCount; i++) {
-      command.add("127.0.0.1:" + (basePort + 3 * i));
+      command.add("127.0.0.1:" + (ports.getBasePort() + 3 * i));
     }
     runCommand(command.toArray()).requireSuccess();
     if (transport == null) {
@@ -120,10 +120,11 @@ final class EmbeddedCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (transport != null) {
       transport.close();
     }
     runningNodes.values().forEach(Node::close);
+    ports.close();
   }
 }

@@ -53,7 +53,7 @@ class OperationsTest {
   }
 
   @AfterAll
-  static void stopCluster() {
+  static void stopCluster() throws IOException {
     cluster.close();
   }
 

@@ -10,6 +10,7 @@ import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.TlsFiles;
+import com.cireda.ledger.testing.TestCertificate;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +78,7 @@ class MembershipTest {
     try (TestCluster cluster = new TestCluster(directory, 2, 1)) {
       cluster.startNodes(0);
       cluster.waitUntilHealthy();
-      TlsFiles other = TestCertificates.createFiles(directory.resolve("other"));
+      TlsFiles other = TestCluster.toTlsFiles(TestCertificate.create(directory.resolve("other")));
       cluster.tls =
           new TlsFiles(other.certificate(), other.privateKey(), cluster.tls.certificateAuthority());
       cluster.submitTimeout = Duration.ofMillis(500);

@@ -6,6 +6,7 @@ import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.testing.TestCertificate;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -66,7 +67,7 @@ final class NodeProcess implements AutoCloseable {
             new Peer(arguments[1], TestCluster.HOST, Integer.parseInt(arguments[2])),
             voters,
             directory,
-            TestCertificates.locateFiles(directory.getParent()),
+            TestCluster.toTlsFiles(TestCertificate.locateFiles(directory.getParent())),
             LogState.INITIAL));
   }
 

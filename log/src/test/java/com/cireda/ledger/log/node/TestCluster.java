@@ -8,9 +8,9 @@ import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.TlsFiles;
+import com.cireda.ledger.testing.ReservedPort;
+import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -22,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -36,11 +35,9 @@ final class TestCluster implements AutoCloseable {
   static final String HOST = "127.0.0.1";
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final AtomicInteger NEXT_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(10_000, 18_000));
-
   private final Path directory;
   private final int voterCount;
+  private final List<ReservedPort> ports = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final Map<Integer, RatisLog> nodes = new ConcurrentHashMap<>();
   final Map<Integer, Clock> clocks = new HashMap<>();
@@ -52,10 +49,15 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path directory, int nodeCount, int voterCount) throws IOException {
     this.directory = directory;
     this.voterCount = voterCount;
-    tls = TestCertificates.createFiles(directory);
+    tls = toTlsFiles(TestCertificate.create(directory));
     for (int node = 0; node < nodeCount; node++) {
-      peers.add(new Peer("n" + node, HOST, findFreePort()));
+      ports.add(new ReservedPort());
+      peers.add(new Peer("n" + node, HOST, ports.getLast().getNumber()));
     }
+  }
+
+  static TlsFiles toTlsFiles(TestCertificate certificate) {
+    return new TlsFiles(certificate.certFile(), certificate.keyFile(), certificate.certFile());
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
@@ -171,17 +173,6 @@ final class TestCluster implements AutoCloseable {
   @Override
   public void close() {
     nodes.values().parallelStream().forEach(RatisLog::stop);
-  }
-
-  /** Stays below the ephemeral range, where a stopped node's port could go to a connection. */
-  private static int findFreePort() {
-    while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException e) {
-        // The port is in use.
-      }
-    }
+    ports.forEach(ReservedPort::close);
   }
 }

@@ -7,6 +7,8 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.config.TlsFiles;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.testing.ReservedPort;
+import com.cireda.ledger.testing.TestCertificate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -31,6 +33,8 @@ final class TestNode implements AutoCloseable {
   final OpenApi openApi = new OpenApi();
   final NodeConfig config;
   private final Path directory = Files.createTempDirectory("cireda-gateway");
+  private final List<ReservedPort> ports =
+      List.of(new ReservedPort(), new ReservedPort(), new ReservedPort());
   private final Node node;
   private final HttpClient client;
 
@@ -74,9 +78,9 @@ final class TestNode implements AutoCloseable {
             "n1",
             "z1",
             "127.0.0.1",
-            TestCertificate.findFreePort(),
-            TestCertificate.findFreePort(),
-            TestCertificate.findFreePort());
+            ports.get(0).getNumber(),
+            ports.get(1).getNumber(),
+            ports.get(2).getNumber());
     TlsFiles tls =
         new TlsFiles(certificate.certFile(), certificate.certFile(), certificate.keyFile());
     config =
@@ -91,7 +95,7 @@ final class TestNode implements AutoCloseable {
             .withSetting("partitionCount", 4)
             .withSetting("simulatedClock", true);
     node = Node.start(config);
-    client = HttpClient.newBuilder().sslContext(certificate.clientContext()).build();
+    client = HttpClient.newBuilder().sslContext(certificate.createClientContext()).build();
     long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
     while (send("GET", "/ready", null, null).status() != 200) {
       assertThat(System.nanoTime() - deadline).as("the node becomes ready").isNegative();
@@ -168,6 +172,7 @@ final class TestNode implements AutoCloseable {
   public void close() throws IOException {
     client.shutdownNow();
     node.close();
+    ports.forEach(ReservedPort::close);
     StoreDirectory.deleteRecursively(directory);
   }
 

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,45 +14,30 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, stops and signals the nodes of a cluster directory on this machine. */
 public final class ClusterProcesses implements AutoCloseable {
-  private static final int PORT_RANGE_SIZE = 100;
-  private static final int MIN_BASE_PORT = 10_000;
-  private static final int MAX_BASE_PORT = 20_000;
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final Launcher launcher;
   private final Path directory;
   private @Nullable PartitionProxy proxy;
+  private @Nullable PortRange ports;
 
   public ClusterProcesses(Launcher launcher, Path directory) {
     this.launcher = launcher;
     this.directory = directory;
   }
 
-  /** Finds a range of unused ports below the ephemeral range. */
-  public static int findBasePort() throws IOException {
-    IOException failure = new IOException("no range of 100 free ports was found; set --base-port");
-    for (int attempt = 0; attempt < 20; attempt++) {
-      int basePort =
-          ThreadLocalRandom.current().nextInt(MIN_BASE_PORT, MAX_BASE_PORT)
-              / PORT_RANGE_SIZE
-              * PORT_RANGE_SIZE;
-      try {
-        for (int port = basePort; port < basePort + PORT_RANGE_SIZE; port++) {
-          new ServerSocket(port).close();
-        }
-        return basePort;
-      } catch (IOException e) {
-        failure.addSuppressed(e);
-      }
+  /** Reserves ports for the nodes until this is closed, and returns the first. */
+  public int reserveBasePort() throws IOException {
+    if (ports == null) {
+      ports = PortRange.reserveFreeRange();
     }
-    throw failure;
+    return ports.getBasePort();
   }
 
   /** Creates a cluster that is reachable only through a {@link PartitionProxy}, until closed. */
@@ -170,6 +154,9 @@ public final class ClusterProcesses implements AutoCloseable {
   public void close() throws IOException {
     if (proxy != null) {
       proxy.close();
+    }
+    if (ports != null) {
+      ports.close();
     }
   }
 }

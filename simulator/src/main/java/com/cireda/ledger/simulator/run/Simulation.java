@@ -96,8 +96,7 @@ public final class Simulation {
 
   private void startCluster(CpuLayout cpus) throws IOException, InterruptedException {
     LOG.info("Starting {} nodes in {}", scenario.cluster().nodeCount(), clusterDirectory);
-    int basePort =
-        options.basePort() == null ? ClusterProcesses.findBasePort() : options.basePort();
+    int basePort = options.basePort() == null ? processes.reserveBasePort() : options.basePort();
     List<String> arguments = new ArrayList<>(scenario.cluster().startOptions());
     arguments.add("--nodes=" + scenario.cluster().nodeCount());
     arguments.add("--base-port=" + basePort);

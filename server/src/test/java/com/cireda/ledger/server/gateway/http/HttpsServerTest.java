@@ -9,7 +9,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.LogCluster;
-import com.cireda.ledger.server.gateway.TestCertificate;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.admission.LaneLimits;
@@ -18,6 +17,8 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.testing.ReservedPort;
+import com.cireda.ledger.testing.TestCertificate;
 import com.github.luben.zstd.Zstd;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -61,14 +62,14 @@ class HttpsServerTest {
           CLOCK_NANOS::get);
   private static TestCertificate certificate;
   private static HttpsServer server;
-  private static int port;
+  private static ReservedPort port;
 
   private final List<RawConnection> connections = new ArrayList<>();
 
   @BeforeAll
   static void startServer(@TempDir Path directory) throws Exception {
     certificate = TestCertificate.create(directory);
-    port = TestCertificate.findFreePort();
+    port = new ReservedPort();
     Route.Handler echo =
         request -> {
           String text = request.decodeBody(body -> body.get("text", value -> value));
@@ -99,7 +100,7 @@ class HttpsServerTest {
     server =
         new HttpsServer(
             new HttpsServer.Binding(
-                "127.0.0.1", port, certificate.certFile(), certificate.keyFile()),
+                "127.0.0.1", port.getNumber(), certificate.certFile(), certificate.keyFile()),
             routes,
             new ExchangeContext(
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
@@ -112,6 +113,7 @@ class HttpsServerTest {
   @AfterAll
   static void stopServer() {
     server.close();
+    port.close();
   }
 
   @AfterEach
@@ -310,7 +312,7 @@ class HttpsServerTest {
   }
 
   private RawConnection openConnection() throws IOException {
-    connections.add(new RawConnection(certificate.clientContext(), port));
+    connections.add(new RawConnection(certificate.createClientContext(), port.getNumber()));
     return connections.getLast();
   }
 

@@ -1,17 +1,21 @@
-package com.cireda.ledger.log.node;
+package com.cireda.ledger.testing;
 
-import com.cireda.ledger.log.TlsFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Date;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -20,18 +24,15 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** One self-signed certificate for the loopback address, shared by a cluster's nodes. */
-final class TestCertificates {
-  private TestCertificates() {}
-
-  static TlsFiles locateFiles(Path directory) {
-    Path certificate = directory.resolve("certificate.pem");
-    return new TlsFiles(certificate, directory.resolve("key.pem"), certificate);
+/** A self-signed certificate for 127.0.0.1 and its private key, as PEM files. */
+public record TestCertificate(Path certFile, Path keyFile) {
+  /** Returns the files that {@link #create} writes into {@code directory}. */
+  public static TestCertificate locateFiles(Path directory) {
+    return new TestCertificate(directory.resolve("certificate.pem"), directory.resolve("key.pem"));
   }
 
-  static TlsFiles createFiles(Path directory) throws IOException {
-    Files.createDirectories(directory);
-    TlsFiles files = locateFiles(directory);
+  public static TestCertificate create(Path directory) throws IOException {
+    TestCertificate files = locateFiles(Files.createDirectories(directory));
     try {
       KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);
@@ -49,15 +50,32 @@ final class TestCertificates {
               .addExtension(
                   Extension.subjectAlternativeName,
                   false,
-                  new GeneralNames(new GeneralName(GeneralName.iPAddress, TestCluster.HOST)))
+                  new GeneralNames(new GeneralName(GeneralName.iPAddress, "127.0.0.1")))
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
               .getEncoded();
-      writePem(files.certificate(), "CERTIFICATE", certificate);
-      writePem(files.privateKey(), "PRIVATE KEY", keys.getPrivate().getEncoded());
+      writePem(files.certFile(), "CERTIFICATE", certificate);
+      writePem(files.keyFile(), "PRIVATE KEY", keys.getPrivate().getEncoded());
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException(e);
     }
     return files;
+  }
+
+  /** Returns a client context that trusts only this certificate. */
+  public SSLContext createClientContext() throws IOException {
+    try (InputStream input = Files.newInputStream(certFile)) {
+      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+      store.load(null, null);
+      store.setCertificateEntry(
+          "node", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+      trust.init(store);
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(null, trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
   }
 
   private static void writePem(Path file, String label, byte[] content) throws IOException {
