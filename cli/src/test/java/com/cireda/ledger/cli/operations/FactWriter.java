@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,16 +53,22 @@ final class FactWriter {
 
   /** Grows the log by about {@code mebibyteCount} with facts of a patient who is not enrolled. */
   void writePadding(int mebibyteCount) {
-    String display = "x".repeat(1000);
+    var random = new SplittableRandom(1);
     for (int batch = 0; batch < mebibyteCount; batch++) {
       String patientId = "padding" + batch;
       feed.sendBatch(
           ObservationBatch.of(
               IntStream.range(0, 1000)
-                  .mapToObj(row -> createBuilder(patientId, "-" + row).display(display).build())
+                  .mapToObj(row ->
+                      createBuilder(patientId, "-" + row).display(createRandomText(random)).build())
                   .toList(),
               null));
     }
+  }
+
+  /** Returns 1,000 characters that the log cannot compress. */
+  private static String createRandomText(SplittableRandom random) {
+    return new String(random.ints(1000, '!', '~').toArray(), 0, 1000);
   }
 
   /** Writes one more batch with the same token through another cluster's transport. */

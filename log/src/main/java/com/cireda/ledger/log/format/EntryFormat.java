@@ -6,6 +6,7 @@ import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.Update;
 import com.cireda.ledger.log.format.proto.Admission;
+import com.github.luben.zstd.Zstd;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * version:1  clockMicros:8  submissionId:8  length:4  Admission  (tag:4  length:4  bytes)*
  * </pre>
  *
- * A tag is a partition number, or negative for the broadcast and control parts. Methods take a
- * buffer whose position is 0 and leave it unchanged.
+ * A tag is a partition number, or negative for the broadcast and control parts. Large parts are
+ * wrapped together in one compressed part, because the leader sends them to every follower. Methods
+ * take a buffer whose position is 0 and leave it unchanged.
  */
 public final class EntryFormat {
   private static final byte VERSION = 1;
@@ -33,6 +35,9 @@ public final class EntryFormat {
   private static final int PART_HEADER_BYTES = 8;
   private static final int BROADCAST_TAG = -1;
   private static final int CONTROL_TAG = -2;
+  private static final int COMPRESSED_TAG = -3;
+  private static final int MIN_COMPRESSED_BYTES = 2 << 10;
+  private static final int COMPRESSION_LEVEL = 1;
 
   private EntryFormat() {}
 
@@ -58,7 +63,39 @@ public final class EntryFormat {
     for (Slice slice : entry.slices()) {
       putPart(output, slice.partition(), slice.data());
     }
-    return bytes;
+    return compressParts(bytes, ADMISSION_OFFSET + admission.length);
+  }
+
+  /** Returns {@code entry} itself if its parts are small or compression saves under a quarter. */
+  private static byte[] compressParts(byte[] entry, int partsOffset) {
+    int partsBytes = entry.length - partsOffset;
+    if (partsBytes < MIN_COMPRESSED_BYTES) {
+      return entry;
+    }
+    byte[] frame = new byte[(int) Zstd.compressBound(partsBytes)];
+    int frameBytes =
+        (int)
+            Zstd.compressByteArray(
+                frame, 0, frame.length, entry, partsOffset, partsBytes, COMPRESSION_LEVEL);
+    if (frameBytes > partsBytes - partsBytes / 4) {
+      return entry;
+    }
+    ByteBuffer output = ByteBuffer.allocate(partsOffset + PART_HEADER_BYTES + frameBytes);
+    putPart(
+        output.put(entry, 0, partsOffset), COMPRESSED_TAG, ByteBuffer.wrap(frame, 0, frameBytes));
+    return output.array();
+  }
+
+  /** Returns the entry's uncompressed parts, as a read-only buffer for {@link #decodeParts}. */
+  public static ByteBuffer extractParts(ByteBuffer entry) {
+    int offset = ADMISSION_OFFSET + entry.getInt(ADMISSION_LENGTH_OFFSET);
+    if (offset == entry.limit() || entry.getInt(offset) != COMPRESSED_TAG) {
+      return entry.slice(offset, entry.limit() - offset);
+    }
+    byte[] frame = new byte[entry.getInt(offset + Integer.BYTES)];
+    entry.get(offset + PART_HEADER_BYTES, frame);
+    return ByteBuffer.wrap(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame)))
+        .asReadOnlyBuffer();
   }
 
   public static void checkVersion(ByteBuffer entry) {
@@ -89,21 +126,21 @@ public final class EntryFormat {
    * Returns an admitted entry with views of its parts, keeping the slices of {@code partitions}.
    */
   public static CommittedEntry decodeParts(
-      ByteBuffer entry, long index, long systemTimeMicros, BitSet partitions) {
+      ByteBuffer parts, long index, long systemTimeMicros, BitSet partitions) {
     List<Slice> slices = new ArrayList<>();
     ByteBuffer broadcast = null;
     ByteBuffer control = null;
-    int offset = ADMISSION_OFFSET + entry.getInt(ADMISSION_LENGTH_OFFSET);
-    while (offset < entry.limit()) {
-      int tag = entry.getInt(offset);
-      int length = entry.getInt(offset + Integer.BYTES);
+    int offset = 0;
+    while (offset < parts.limit()) {
+      int tag = parts.getInt(offset);
+      int length = parts.getInt(offset + Integer.BYTES);
       offset += PART_HEADER_BYTES;
       if (tag == BROADCAST_TAG) {
-        broadcast = entry.slice(offset, length);
+        broadcast = parts.slice(offset, length);
       } else if (tag == CONTROL_TAG) {
-        control = entry.slice(offset, length);
+        control = parts.slice(offset, length);
       } else if (partitions.get(tag)) {
-        slices.add(new Slice(tag, entry.slice(offset, length)));
+        slices.add(new Slice(tag, parts.slice(offset, length)));
       }
       offset += length;
     }

@@ -21,6 +21,7 @@ public final class CommittedLog {
   private final OutcomeHistory history;
   private final RaftLog raftLog;
   private final Consumer<Throwable> failureListener;
+  private final PartsCache partsCache = new PartsCache();
 
   CommittedLog(OutcomeHistory history, RaftLog raftLog, Consumer<Throwable> failureListener) {
     this.history = history;
@@ -47,10 +48,9 @@ public final class CommittedLog {
       long index = firstIndex + i;
       LogEntryProto stored = outcome.admitted() ? loadEntry(index) : null;
       if (stored != null && stored.hasStateMachineLogEntry()) {
-        ByteBuffer payload = getPayload(stored);
-        byteCount += payload.remaining();
-        entries.add(
-            EntryFormat.decodeParts(payload, index, outcome.systemTimeMicros(), partitions));
+        ByteBuffer parts = partsCache.getParts(index, getPayload(stored));
+        byteCount += parts.remaining();
+        entries.add(EntryFormat.decodeParts(parts, index, outcome.systemTimeMicros(), partitions));
       } else {
         entries.add(
             new CommittedEntry(

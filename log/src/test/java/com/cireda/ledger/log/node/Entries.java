@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
@@ -31,6 +32,14 @@ final class Entries {
 
   static String decodeText(ByteBuffer data) {
     return StandardCharsets.UTF_8.decode(data.duplicate()).toString();
+  }
+
+  /** Returns ASCII text that keeps its size in the log, because it does not compress. */
+  static String createFiller(int byteCount) {
+    var random = new SplittableRandom(byteCount);
+    var filler = new StringBuilder(byteCount);
+    random.ints(byteCount, 0, 128).forEach(filler::appendCodePoint);
+    return filler.toString();
   }
 
   static LogEntry createEntry(String text) {

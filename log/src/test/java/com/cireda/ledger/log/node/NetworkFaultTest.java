@@ -55,7 +55,7 @@ class NetworkFaultTest {
       TcpProxy followerProxy = proxies.get((leader + 1) % 3);
       followerProxy.startDiscarding();
       proxies.get((leader + 2) % 3).startDiscarding();
-      String text = "x".repeat(100_000);
+      String text = Entries.createFiller(100_000);
       CompletableFuture<Receipt> receipt = cluster.getLog(3).submit(Entries.createEntry(text));
       TestCluster.waitUntil(
           "the entry is lost in flight",

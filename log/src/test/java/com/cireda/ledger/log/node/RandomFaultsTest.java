@@ -8,7 +8,6 @@ import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.Slice;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,7 +96,12 @@ class RandomFaultsTest {
         // Rolls a segment and deletes it, so that the node returns behind the start of the log.
         cluster
             .getLog(OBSERVER)
-            .submit(new LogEntry(List.of(), List.of(), List.of(), ByteBuffer.allocate(8_300_000)))
+            .submit(
+                new LogEntry(
+                    List.of(),
+                    List.of(),
+                    List.of(),
+                    Entries.encodeText(Entries.createFiller(8_300_000))))
             .join();
         workload.waitForProgress();
         tailAndTruncate(cluster);

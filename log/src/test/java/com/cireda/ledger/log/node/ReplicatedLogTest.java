@@ -127,7 +127,7 @@ class ReplicatedLogTest {
 
   @Test
   void entryNearTheLimitCommitsAndOnePastItIsRefused() throws Exception {
-    ByteBuffer data = ByteBuffer.allocate(LogEntry.MAX_BYTES - 100).putInt(1_000_000, 7);
+    ByteBuffer data = Entries.encodeText(Entries.createFiller(LogEntry.MAX_BYTES - 100));
     Receipt receipt =
         cluster
             .getLog(NON_VOTER)
