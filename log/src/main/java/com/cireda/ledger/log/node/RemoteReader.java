@@ -7,7 +7,8 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ReadRequest;
-import com.cireda.ledger.log.rpc.RpcConnection;
+import com.cireda.ledger.log.rpc.ConnectionPool;
+import com.cireda.ledger.log.rpc.HedgeDelay;
 import com.cireda.ledger.log.rpc.RpcMethod;
 import com.cireda.ledger.log.rpc.RpcTransport;
 import com.google.protobuf.ByteString;
@@ -16,62 +17,75 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Long-polls other voters for committed entries, moving to another when one fails or lags. */
+/**
+ * Long-polls another voter for committed entries. If an entry that is known to be committed is
+ * late, a second voter is asked too, and the one that answers first becomes the source.
+ */
 final class RemoteReader implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
+  private static final int MAX_OUTSTANDING_COUNT = 2;
 
   private final String nodeId;
   private final ClusterView view;
-  private final RpcTransport transport;
+  private final ConnectionPool connections;
   private final ByteString partitions;
-  private final LagDetector sourceLag;
-  private @Nullable Peer source;
-  private @Nullable RpcConnection connection;
-  private @Nullable Request request;
+  private final HedgeDelay hedgeDelay =
+      new HedgeDelay(0.02, Duration.ofMillis(5), Duration.ofMillis(100));
+  private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
 
-  private record Request(long firstIndex, CompletableFuture<List<CommittedEntry>> reply) {}
+  // The voters that have been asked for requestedIndex, the first of them at requestedNanos.
+  private final Set<Peer> askedPeers = new HashSet<>();
+  private long requestedIndex;
+  private long requestedNanos;
+  private @Nullable Peer source;
+  private @Nullable Peer failedPeer;
+
+  /** The outcome of one request; {@code entries} is null if it failed. */
+  private record Reply(Peer peer, long firstIndex, @Nullable List<CommittedEntry> entries) {}
 
   RemoteReader(String nodeId, ClusterView view, RpcTransport transport, BitSet partitions) {
     this.nodeId = nodeId;
     this.view = view;
-    this.sourceLag = new LagDetector(view);
-    this.transport = transport;
+    this.connections = new ConnectionPool(transport, REPLY_TIMEOUT);
     this.partitions = ByteString.copyFrom(partitions.toByteArray());
   }
 
-  /** Returns nothing after the timeout; the request stays outstanding for the next call. */
+  /** Returns nothing at or before the timeout; requests stay outstanding for the next call. */
   List<CommittedEntry> readEntries(long firstIndex, long timeoutNanos)
       throws InterruptedException, LogTruncatedException {
-    Request current =
-        request != null && request.firstIndex() == firstIndex ? request : sendRequest(firstIndex);
-    request = current;
-    if (current == null) {
-      TimeUnit.NANOSECONDS.sleep(timeoutNanos);
+    if (firstIndex != requestedIndex || askedPeers.isEmpty()) {
+      askedPeers.clear();
+      requestedIndex = firstIndex;
+      requestedNanos = System.nanoTime();
+      sendRequest(source == null || isLeader(source) ? chooseSource() : source);
+    } else if (isHedgeDue()) {
+      Peer second = chooseSource();
+      sendRequest(Objects.equals(second, failedPeer) ? null : second);
+    }
+    Reply reply = replies.poll(Math.min(timeoutNanos, hedgeDelay.getNanos()), TimeUnit.NANOSECONDS);
+    if (reply == null || reply.firstIndex() != firstIndex) {
       return List.of();
     }
-    try {
-      List<CommittedEntry> entries = current.reply().get(timeoutNanos, TimeUnit.NANOSECONDS);
-      request = null;
-      sourceLag.reset();
-      if (entries.isEmpty()) {
-        close();
-      }
+    askedPeers.remove(reply.peer());
+    List<CommittedEntry> entries = reply.entries();
+    if (entries != null && !entries.isEmpty()) {
+      hedgeDelay.recordLatency(System.nanoTime() - requestedNanos);
+      source = reply.peer();
+      failedPeer = null;
       return entries;
-    } catch (TimeoutException e) {
-      sourceLag.recordMiss(firstIndex);
-      // A source that has the entry may be slow only because the reply is large.
-      if (sourceLag.isLagging() && !hasSourceReported(firstIndex)) {
-        close();
-      }
-    } catch (ExecutionException e) {
-      close();
+    }
+    source = null;
+    failedPeer = reply.peer();
+    if (entries == null && askedPeers.isEmpty()) {
       TimeUnit.NANOSECONDS.sleep(timeoutNanos);
     }
     return List.of();
@@ -79,49 +93,50 @@ final class RemoteReader implements AutoCloseable {
 
   @Override
   public void close() {
-    if (connection != null) {
-      connection.close();
-    }
-    connection = null;
-    request = null;
-    sourceLag.reset();
+    connections.closeConnections();
   }
 
-  private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
-    if (connection == null) {
-      source = chooseSource(firstIndex);
-      if (source == null) {
-        return null;
-      }
-      connection = transport.connect(source, REPLY_TIMEOUT);
+  private boolean isHedgeDue() {
+    return askedPeers.size() < MAX_OUTSTANDING_COUNT
+        && System.nanoTime() - requestedNanos >= hedgeDelay.getNanos()
+        && view.getCommittedIndex() >= requestedIndex;
+  }
+
+  private void sendRequest(@Nullable Peer peer) {
+    if (peer == null) {
+      return;
     }
+    long firstIndex = requestedIndex;
     byte[] body =
         ReadRequest.newBuilder()
             .setFirstIndex(firstIndex)
             .setPartitions(partitions)
             .build()
             .toByteArray();
-    return new Request(firstIndex, connection.call(RpcMethod.READ, Protos::decodeEntries, body));
+    askedPeers.add(peer);
+    var _ =
+        connections
+            .getConnection(peer)
+            .call(RpcMethod.READ, Protos::decodeEntries, body)
+            .whenComplete((entries, _) -> replies.add(new Reply(peer, firstIndex, entries)));
   }
 
-  private boolean hasSourceReported(long index) {
-    return view.listReports().stream()
-        .anyMatch(report -> report.peer().equals(source) && isAhead(report, index));
+  private boolean isLeader(Peer peer) {
+    StatusReport leader = view.getLeader();
+    return leader != null && leader.peer().equals(peer);
   }
 
-  private static boolean isAhead(StatusReport report, long index) {
-    return report.status().getAppliedIndex() >= index;
-  }
-
-  /** Prefers a voter that has the entry, then another than last time, then a random follower. */
-  private @Nullable Peer chooseSource(long index) throws LogTruncatedException {
-    List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, index));
-    holders.removeIf(report -> report.peer().nodeId().equals(nodeId));
+  /** Prefers a voter that has the entry, then one that has not just failed, then a follower. */
+  private @Nullable Peer chooseSource() throws LogTruncatedException {
+    List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, requestedIndex));
+    holders.removeIf(
+        report -> report.peer().nodeId().equals(nodeId) || askedPeers.contains(report.peer()));
     Collections.shuffle(holders);
     return holders.stream()
         .min(
-            Comparator.comparing((StatusReport report) -> !isAhead(report, index))
-                .thenComparing(report -> report.peer().equals(source))
+            Comparator.comparing(
+                    (StatusReport report) -> report.status().getAppliedIndex() < requestedIndex)
+                .thenComparing(report -> report.peer().equals(failedPeer))
                 .thenComparing(report -> report.status().getLeader()))
         .map(StatusReport::peer)
         .orElse(null);

@@ -20,6 +20,10 @@ public final class ConnectionPool {
     this.connector = connector;
   }
 
+  public void closeConnections() {
+    connections.values().forEach(RpcConnection::close);
+  }
+
   public RpcConnection getConnection(Peer peer) {
     return Objects.requireNonNull(
         connections.compute(
