@@ -46,6 +46,7 @@ final class AppendStream {
 
   private final CompletableFuture<Void> snapshotNeeded = new CompletableFuture<>();
   private final AtomicBoolean sendScheduled = new AtomicBoolean();
+  private final CatchUpPacer pacer = new CatchUpPacer(System.nanoTime());
   private boolean probing = true;
   private long probeStep;
   private long nextIndex;
@@ -124,7 +125,8 @@ final class AppendStream {
         && nextIndex < endIndex
         && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
         && unacknowledgedBatchCount < MAX_UNACKNOWLEDGED_BATCHES
-        && !snapshotNeeded.isDone()) {
+        && !snapshotNeeded.isDone()
+        && (!appender.isFollowerCatchingUp() || pacer.isBatchDue(System.nanoTime(), endIndex))) {
       sendBatch();
     }
     if (nextIndex > firstUnsentIndex) {
@@ -174,6 +176,7 @@ final class AppendStream {
       entries.add(entry);
       byteCount += entry.getSerializedSize();
     }
+    pacer.recordBatch(System.nanoTime(), endIndex, entries.size(), byteCount);
     sendEntries(entries, byteCount);
   }
 

@@ -70,7 +70,12 @@ final class FollowerAppender extends LogAppenderBase {
     return AppendEntriesRequestProto.newBuilder()
         .setServerRequest(header)
         .setLeaderTerm(term)
-        .setInitializing(getLeaderState().isFollowerBootstrapping(getFollower()));
+        .setInitializing(isFollowerCatchingUp());
+  }
+
+  /** Whether the follower is being added, and does not count toward a majority yet. */
+  boolean isFollowerCatchingUp() {
+    return getLeaderState().isFollowerBootstrapping(getFollower());
   }
 
   long getHeartbeatIntervalMillis() {
@@ -90,7 +95,7 @@ final class FollowerAppender extends LogAppenderBase {
     try {
       while (isRunning()) {
         replicateLog(thread.next());
-        if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+        if (isFollowerCatchingUp()) {
           // Makes Ratis check whether adding this voter has timed out.
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         }
