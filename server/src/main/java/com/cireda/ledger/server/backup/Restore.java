@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 
 /** Fills the data directory of one node of a new cluster from a backup. */
 public final class Restore {
@@ -48,7 +49,8 @@ public final class Restore {
   private static void restoreStores(Path backup, NodeConfig config, StoreDirectory stores)
       throws IOException {
     Topology topology =
-        PlacementPlanner.planInitial(config.initialNodes(), config.partitionCount());
+        PlacementPlanner.planInitial(
+            config.initialNodes(), Set.copyOf(config.initialVoters()), config.partitionCount());
     copyStore(backup, Replica.CATALOG_ID, stores);
     try (Store catalog = stores.openStore(Replica.CATALOG_ID)) {
       // The versions continue, because the log's registers and the stored rows do.

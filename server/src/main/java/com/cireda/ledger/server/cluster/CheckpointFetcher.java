@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.CheckpointSource;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies a store from a node that serves it, at a rate that falls as the cluster's load rises. */
+/**
+ * Copies a store from a node that serves it, at a rate that falls as the load of the cluster or of
+ * that node rises.
+ */
 public final class CheckpointFetcher implements CheckpointSource {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetcher.class);
 
@@ -34,6 +39,7 @@ public final class CheckpointFetcher implements CheckpointSource {
   private static final double MIN_RATE_SHARE = 0.1;
 
   private final NodeConfig config;
+  private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final PeerTransport transport;
   private final Reports reports;
@@ -41,11 +47,13 @@ public final class CheckpointFetcher implements CheckpointSource {
 
   public CheckpointFetcher(
       NodeConfig config,
+      ReplicatedLog log,
       LocalReplicas replicas,
       PeerTransport transport,
       Reports reports,
       ClusterLoad load) {
     this.config = config;
+    this.log = log;
     this.replicas = replicas;
     this.transport = transport;
     this.reports = reports;
@@ -98,6 +106,9 @@ public final class CheckpointFetcher implements CheckpointSource {
     }
     var shuffled = new ArrayList<>(sources);
     Collections.shuffle(shuffled);
+    // Every write waits for the leader, while a read can avoid any other node.
+    String leaderId = log.getStatus().leaderId();
+    shuffled.sort(Comparator.comparing(source -> source.id().equals(leaderId)));
     return shuffled;
   }
 
@@ -142,13 +153,15 @@ public final class CheckpointFetcher implements CheckpointSource {
         }
         output.write(chunk);
         offset += chunk.length;
-        TimeUnit.NANOSECONDS.sleep(startNanos + getTransferNanos(chunk.length) - System.nanoTime());
+        TimeUnit.NANOSECONDS.sleep(
+            startNanos + getTransferNanos(source, chunk.length) - System.nanoTime());
       }
     }
   }
 
-  private long getTransferNanos(int byteCount) {
-    double share = Math.max(MIN_RATE_SHARE, 1 - load.getPressure());
+  private long getTransferNanos(NodeAddress source, int byteCount) {
+    double sourcePressure = ClusterLoad.computeNodePressure(reports.getLast(source.id()));
+    double share = Math.max(MIN_RATE_SHARE, 1 - Math.max(load.getPressure(), sourcePressure));
     double bytesPerSecond = share * config.copyMiBPerSecond() * (1 << 20);
     return (long) (byteCount / bytesPerSecond * TimeUnit.SECONDS.toNanos(1));
   }

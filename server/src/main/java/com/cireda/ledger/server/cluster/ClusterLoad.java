@@ -16,6 +16,11 @@ public final class ClusterLoad {
 
   private static final double HIGH_LAG_MILLIS = 100;
 
+  /** Queues form, and lags follow, only above these CPU loads. */
+  private static final double LOW_CPU_LOAD = 0.55;
+
+  private static final double HIGH_CPU_LOAD = 0.8;
+
   private volatile LoadSignals signals = new LoadSignals(0, MAX_BULK_CREDIT_BYTES);
   private volatile double pressure;
 
@@ -26,6 +31,17 @@ public final class ClusterLoad {
   /** Returns 0 when replicas keep up, rising to 1 when background work should nearly stop. */
   double getPressure() {
     return pressure;
+  }
+
+  /** As {@link #getPressure}, for work that burdens one node. */
+  static double computeNodePressure(NodeReport report) {
+    double cpuPressure = (report.getCpuLoad() - LOW_CPU_LOAD) / (HIGH_CPU_LOAD - LOW_CPU_LOAD);
+    return Math.clamp(
+        Math.max(cpuPressure, computeLagPressure((double) report.getApplyLagMillis())), 0, 1);
+  }
+
+  private static double computeLagPressure(double lagMillis) {
+    return (lagMillis - LOW_LAG_MILLIS) / (HIGH_LAG_MILLIS - LOW_LAG_MILLIS);
   }
 
   /** Whether a node is so far behind the majority that its work is better done elsewhere. */
@@ -49,8 +65,7 @@ public final class ClusterLoad {
       storagePressure =
           Math.max(storagePressure, selectNth(serving, majority, NodeReport::getStoragePressure));
     }
-    double lagPressure = (lagMillis - LOW_LAG_MILLIS) / (HIGH_LAG_MILLIS - LOW_LAG_MILLIS);
-    pressure = Math.clamp(Math.max(lagPressure, storagePressure), 0, 1);
+    pressure = Math.clamp(Math.max(computeLagPressure(lagMillis), storagePressure), 0, 1);
     signals = new LoadSignals((long) lagMillis, (long) ((1 - pressure) * MAX_BULK_CREDIT_BYTES));
   }
 

@@ -50,16 +50,24 @@ public final class Controller {
     }
     Topology topology = replicas.getTopology();
     Set<String> voterIds = getVoterIds(status);
+    List<Member> planned = VoterPlanner.planVoters(topology, voterIds, config.node().id(), reports);
     Topology next =
         topology.version() == 0
-            ? PlacementPlanner.planInitial(config.initialNodes(), config.partitionCount())
-            : dropRemovedMembers(PlacementPlanner.planNext(topology, reports), voterIds)
+            ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
+            : dropRemovedMembers(
+                    PlacementPlanner.planNext(topology, getIds(planned), reports), voterIds)
                 .raiseEngineVersion(reports::getEngineVersion);
     if (!next.equals(topology)) {
       cluster.submitTopology(next);
-    } else if (topology.members().stream().allMatch(member -> reports.isKnown(member.id()))) {
-      reconcileVoters(topology, voterIds);
+    } else if (mayChangeVoters(topology, voterIds)) {
+      reconcileVoters(planned, voterIds);
     }
+  }
+
+  /** Only a dead voter is replaced while replicas move, because both changes load the old nodes. */
+  private boolean mayChangeVoters(Topology topology, Set<String> voterIds) {
+    return topology.members().stream().allMatch(member -> reports.isKnown(member.id()))
+        && (!topology.hasMoves() || voterIds.stream().anyMatch(reports::isDead));
   }
 
   /** Whether the leader, with the same reports, would have nothing to start or to wait for. */
@@ -68,8 +76,8 @@ public final class Controller {
     String leaderId = status.leaderId();
     return topology.version() > 0
         && leaderId != null
-        && topology.placements().stream().allMatch(placement -> placement.incoming() == null)
-        && PlacementPlanner.planNext(topology, reports).equals(topology)
+        && !topology.hasMoves()
+        && PlacementPlanner.planNext(topology, voterIds, reports).equals(topology)
         && getIds(VoterPlanner.planVoters(topology, voterIds, leaderId, reports)).equals(voterIds);
   }
 
@@ -93,9 +101,8 @@ public final class Controller {
     return remaining;
   }
 
-  private void reconcileVoters(Topology topology, Set<String> voterIds) throws IOException {
+  private void reconcileVoters(List<Member> planned, Set<String> voterIds) throws IOException {
     String nodeId = config.node().id();
-    List<Member> planned = VoterPlanner.planVoters(topology, voterIds, nodeId, reports);
     Set<String> plannedIds = getIds(planned);
     if (plannedIds.equals(voterIds)) {
       return;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -26,13 +27,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each read to a replica of its partition: the local one if it serves, otherwise one batch
- * per remote node. A failed or slow attempt is repeated on another replica; the first answer is
- * used.
+ * per remote node. A failed or slow attempt is repeated on another replica; the first answer wins.
  */
 public final class ReadRouter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration MIN_HEDGE_DELAY = Duration.ofMillis(40);
-  private static final Duration MAX_HEDGE_DELAY = Duration.ofMillis(640);
+  private static final Duration MIN_LOCAL_WAIT = Duration.ofMillis(40);
+  private static final long MAX_HEDGE_DELAY_NANOS = ReadLatencies.MAX_HEDGE_DELAY.toNanos();
 
   private final String nodeId;
   private final LocalReplicas replicas;
@@ -40,6 +40,7 @@ public final class ReadRouter {
   private final PeerTransport transport;
   private final Reports reports;
   private final ClusterLoad load;
+  private final ReadLatencies latencies = new ReadLatencies(System::nanoTime);
 
   public ReadRouter(
       String nodeId,
@@ -60,7 +61,7 @@ public final class ReadRouter {
     try {
       long startNanos = System.nanoTime();
       if (reads.stream().allMatch(read -> isServedLocally(read.partition()))) {
-        var results = localReader.readRows(index, reads, startNanos + getFirstHedgeDelayNanos());
+        var results = localReader.readRows(index, reads, startNanos + getLocalWaitNanos());
         return results != null ? results : new HedgedRead(index, reads, startNanos).run(false);
       }
       return new HedgedRead(index, reads, startNanos).run(true);
@@ -71,9 +72,9 @@ public final class ReadRouter {
   }
 
   /** When every replica lags, hedging early would only add load. */
-  private long getFirstHedgeDelayNanos() {
+  private long getLocalWaitNanos() {
     long lagNanos = TimeUnit.MILLISECONDS.toNanos(load.getSignals().applyLagMillis());
-    return Math.min(MIN_HEDGE_DELAY.toNanos() + 2 * lagNanos, MAX_HEDGE_DELAY.toNanos());
+    return Math.min(MIN_LOCAL_WAIT.toNanos() + 2 * lagNanos, MAX_HEDGE_DELAY_NANOS);
   }
 
   private boolean isServedLocally(int partition) {
@@ -85,7 +86,7 @@ public final class ReadRouter {
     return load.isStraggler(reports.getLast(candidateId));
   }
 
-  /** The reads of one partition, and the nodes that are not to be retried yet. */
+  /** The reads of one partition, and the nodes that are not to be asked again yet. */
   private record Group(int partition, List<Integer> readIndexes, Set<String> askedNodeIds) {}
 
   /** The outcome of one attempt; {@code results} is null if it failed. */
@@ -97,6 +98,7 @@ public final class ReadRouter {
     private final long deadlineNanos;
     private final List<List<Row>> results;
     private final Map<Integer, Group> unanswered = new HashMap<>();
+    private final Set<String> zoneNodeIds = replicas.getTopology().findZoneMembers(nodeId);
     private final List<Answer> failures = new ArrayList<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
 
@@ -115,12 +117,12 @@ public final class ReadRouter {
       }
     }
 
-    /** Unless this is the {@code firstAttempt}, two replicas are queried at once. */
+    /** Unless this is the {@code firstAttempt}, two replicas are asked at once. */
     List<List<Row>> run(boolean firstAttempt) throws InterruptedException {
       if (!firstAttempt) {
         startAttempts(List.copyOf(unanswered.values()));
       }
-      long delayNanos = getFirstHedgeDelayNanos();
+      long delayNanos = latencies.getHedgeDelayNanos();
       while (!unanswered.isEmpty()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new LedgerException(
@@ -133,7 +135,7 @@ public final class ReadRouter {
           failure.groups().forEach(group -> group.askedNodeIds().remove(failure.nodeId()));
         }
         failures.clear();
-        delayNanos = Math.min(2 * delayNanos, MAX_HEDGE_DELAY.toNanos());
+        delayNanos = Math.min(2 * delayNanos, MAX_HEDGE_DELAY_NANOS);
       }
       return results;
     }
@@ -176,16 +178,21 @@ public final class ReadRouter {
       groupsByNode.forEach((chosenId, batch) -> startAttempt(topology, chosenId, batch));
     }
 
-    /** Prefers a serving node that keeps up, then this node, then one that is queried anyway. */
+    /**
+     * Prefers a serving node that keeps up and answers quickly, then this node, then one in its
+     * zone, then one that is asked anyway.
+     */
     private @Nullable String chooseNode(Topology topology, Group group, Set<String> chosenIds) {
       String bestId = null;
       double bestScore = -1;
       for (String candidateId : topology.getPlacement(group.partition()).listHolders()) {
         double score =
-            (reports.isReachable(candidateId) ? 16 : 0)
-                + (reports.isServing(candidateId, group.partition()) ? 8 : 0)
-                + (isLagging(candidateId) ? 0 : 4)
-                + (candidateId.equals(nodeId) ? 2 : 0)
+            (reports.isReachable(candidateId) ? 64 : 0)
+                + (reports.isServing(candidateId, group.partition()) ? 32 : 0)
+                + (isLagging(candidateId) ? 0 : 16)
+                + (latencies.isSlow(candidateId) ? 0 : 8)
+                + (candidateId.equals(nodeId) ? 4 : 0)
+                + (zoneNodeIds.contains(candidateId) ? 2 : 0)
                 + (chosenIds.contains(candidateId) ? 1 : 0)
                 + ThreadLocalRandom.current().nextDouble();
         if (score > bestScore && !group.askedNodeIds().contains(candidateId)) {
@@ -199,17 +206,19 @@ public final class ReadRouter {
     private void startAttempt(Topology topology, String chosenId, List<Group> groups) {
       var batch = new ArrayList<Read>();
       groups.forEach(group -> group.readIndexes().forEach(i -> batch.add(reads.get(i))));
-      if (chosenId.equals(nodeId)) {
-        Thread.startVirtualThread(() -> answers.add(new Answer(nodeId, groups, readHere(batch))));
-        return;
-      }
-      var _ =
-          transport
-              .sendRequest(
+      Runnable recordEnd = latencies.startRead(chosenId);
+      CompletableFuture<List<List<Row>>> reply =
+          chosenId.equals(nodeId)
+              ? CompletableFuture.supplyAsync(() -> readHere(batch), Thread::startVirtualThread)
+              : transport.sendRequest(
                   topology.findMember(chosenId).orElseThrow().address(),
                   PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch)),
-                  ReadCodec::decodeResults)
-              .whenComplete((rows, _) -> answers.add(new Answer(chosenId, groups, rows)));
+                  ReadCodec::decodeResults);
+      var _ =
+          reply.whenComplete((rows, _) -> {
+            recordEnd.run();
+            answers.add(new Answer(chosenId, groups, rows));
+          });
     }
 
     private @Nullable List<List<Row>> readHere(List<Read> batch) {

@@ -11,6 +11,7 @@ import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,12 +20,19 @@ import java.util.concurrent.TimeUnit;
 public final class ReportExchange {
   private static final Duration MAX_PASS_INTERVAL = Duration.ofSeconds(1);
 
+  /** Polling every node in every pass would cost the cluster the square of its size. */
+  private static final int POLLS_PER_PASS = 5;
+
+  /** Keeps each report well within its lifetime, however many nodes there are. */
+  private static final int MAX_PASSES_PER_POLL = 4;
+
   private final String nodeId;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final PeerTransport transport;
   private final Reports reports;
   private final Set<String> polledNodeIds = ConcurrentHashMap.newKeySet();
+  private int passCount;
   private long lastPassNanos = System.nanoTime();
 
   // The log had committed sampledIndex at sampledNanos; kept until the catalog has reached it.
@@ -54,8 +62,14 @@ public final class ReportExchange {
     lastPassNanos = nowNanos;
     reports.recordReport(addReplicas(report.setNodeId(nodeId)).build());
     var knownIds = new HashSet<>(Set.of(nodeId));
-    for (Member member : replicas.getTopology().members()) {
-      if (knownIds.add(member.id()) && polledNodeIds.add(member.id())) {
+    List<Member> members = replicas.getTopology().members();
+    int period =
+        Math.clamp(Math.ceilDiv(members.size() - 1, POLLS_PER_PASS), 1, MAX_PASSES_PER_POLL);
+    passCount++;
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      boolean isDue = Math.floorMod(passCount + i, period) == 0;
+      if (knownIds.add(member.id()) && isDue && polledNodeIds.add(member.id())) {
         pollReport(member);
       }
     }

@@ -57,6 +57,7 @@ final class NodeServices implements NodeRuntime {
   private final LocalReplicas replicas;
   private final Reports reports;
   private final ClusterLoad load = new ClusterLoad();
+  private final CpuLoad cpuLoad = new CpuLoad();
   private final LogCluster cluster;
   private final ReplicaSupervisor supervisor;
   private final StorageMaintenance storage;
@@ -87,7 +88,7 @@ final class NodeServices implements NodeRuntime {
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
         new ApplyContext(config.partitionCount(), bundles::get, applyThreads, router::readRows);
-    var fetcher = new CheckpointFetcher(config, replicas, transport, reports, load);
+    var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, load);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
@@ -115,6 +116,7 @@ final class NodeServices implements NodeRuntime {
           truncateLog();
           checkpoints.closeIdleCheckpoints();
           storage.measurePressure();
+          cpuLoad.takeSample();
           finishStartup();
         });
     // The first bundle is needed soon, and the log's election leaves time to compile it.
@@ -134,6 +136,7 @@ final class NodeServices implements NodeRuntime {
             .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
             .setStoragePressure(storage.getPressure())
+            .setCpuLoad(cpuLoad.getShare())
             .setPinsLog(backups.isRunning()));
     load.updateFromReports(replicas.getTopology(), reports);
   }

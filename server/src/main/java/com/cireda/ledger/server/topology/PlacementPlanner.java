@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +27,20 @@ public final class PlacementPlanner {
   /** Bounds the copies that one node has queued, so that plans can follow failures. */
   private static final int MAX_INCOMING_PER_NODE = 4;
 
+  /** Up to this many nodes nearly all are voters, so replicas are spread evenly over all. */
+  private static final int MAX_EVEN_NODE_COUNT = 6;
+
   private final Liveness liveness;
   private final List<Placement> placements;
   private final Map<String, Member> members = new HashMap<>();
   private final List<String> targets;
+  private final long targetZoneCount;
 
-  // By node id, kept in step with placements.
-  private final Map<String, Integer> finalReplicaCounts = new HashMap<>();
+  // By node id, kept in step with placements. A load is in replicas.
+  private final Map<String, Integer> finalLoads = new HashMap<>();
   private final Map<String, Integer> incomingCounts = new HashMap<>();
 
-  private PlacementPlanner(Topology topology, Liveness liveness) {
+  private PlacementPlanner(Topology topology, Set<String> voterIds, Liveness liveness) {
     this.liveness = liveness;
     placements = new ArrayList<>(topology.placements());
     placements.forEach(placement -> addToCounts(placement, 1));
@@ -45,10 +50,26 @@ public final class PlacementPlanner {
             .map(Member::id)
             .filter(id -> isEligible(id) && liveness.isReachable(id))
             .toList();
+    targetZoneCount = countZones(targets);
+    int voterLoad = computeVoterLoad(topology);
+    voterIds.forEach(id -> finalLoads.merge(id, voterLoad, Integer::sum));
+  }
+
+  /**
+   * Returns how many replicas a vote counts as. A voter stores every entry and feeds the other
+   * nodes' tails, so its work grows with the cluster: of 64 partitions, it holds 8 replicas fewer
+   * than other nodes among 12, and none among 24.
+   */
+  private static int computeVoterLoad(Topology topology) {
+    int nodeCount = (int) topology.countActiveMembers();
+    return nodeCount <= MAX_EVEN_NODE_COUNT
+        ? 0
+        : topology.placements().size() * (nodeCount - MAX_EVEN_NODE_COUNT) / (4 * nodeCount);
   }
 
   /** Returns the topology of a new cluster, with version 0. */
-  public static Topology planInitial(List<NodeAddress> nodes, int partitionCount) {
+  public static Topology planInitial(
+      List<NodeAddress> nodes, Set<String> voterIds, int partitionCount) {
     var allServing =
         new Liveness() {
           @Override
@@ -73,14 +94,14 @@ public final class PlacementPlanner {
     }
     for (Topology previous = Topology.NONE; !topology.equals(previous); ) {
       previous = topology;
-      topology = planNext(topology, allServing);
+      topology = planNext(topology, voterIds, allServing);
     }
     return topology;
   }
 
   /** Returns a topology equal to {@code topology} if there is nothing to do now. */
-  public static Topology planNext(Topology topology, Liveness liveness) {
-    var planner = new PlacementPlanner(topology, liveness);
+  public static Topology planNext(Topology topology, Set<String> voterIds, Liveness liveness) {
+    var planner = new PlacementPlanner(topology, voterIds, liveness);
     planner.finishMoves();
     planner.startMoves(planner::planRepair);
     planner.startMoves(planner::planImprovement);
@@ -113,7 +134,7 @@ public final class PlacementPlanner {
   }
 
   private void addToCounts(Placement placement, int change) {
-    placement.listFinalReplicas().forEach(id -> finalReplicaCounts.merge(id, change, Integer::sum));
+    placement.listFinalReplicas().forEach(id -> finalLoads.merge(id, change, Integer::sum));
     if (placement.incoming() != null) {
       incomingCounts.merge(placement.incoming(), change, Integer::sum);
     }
@@ -137,8 +158,11 @@ public final class PlacementPlanner {
       return Optional.empty();
     }
     long zoneCount = countZones(replicas);
+    boolean isSpread = zoneCount >= Math.min(replicas.size(), targetZoneCount);
     return replicas.stream()
         .flatMap(outgoing -> listMoves(replicas, outgoing))
+        // Saves counting the zones of every move, on the leader, when there is nothing to do.
+        .filter(move -> !isSpread || getLoadDifference(move) > 1)
         .min(orderByBenefit())
         .filter(move -> {
           long gainedZoneCount = countZones(move.listFinalReplicas()) - zoneCount;
@@ -164,8 +188,8 @@ public final class PlacementPlanner {
   }
 
   private long getLoadDifference(Placement move) {
-    return (long) finalReplicaCounts.getOrDefault(move.outgoing(), 0)
-        - finalReplicaCounts.getOrDefault(move.incoming(), 0);
+    return (long) finalLoads.getOrDefault(move.outgoing(), 0)
+        - finalLoads.getOrDefault(move.incoming(), 0);
   }
 
   private long countZones(List<String> nodeIds) {

@@ -105,6 +105,19 @@ public record Topology(
         : placements.get(storeId);
   }
 
+  /** Returns the ids of the members in the zone of {@code nodeId}; none if it is not a member. */
+  public Set<String> findZoneMembers(String nodeId) {
+    String zone = findMember(nodeId).map(member -> member.address().zone()).orElse(null);
+    return members.stream()
+        .filter(member -> member.address().zone().equals(zone))
+        .map(Member::id)
+        .collect(Collectors.toSet());
+  }
+
+  public boolean hasMoves() {
+    return placements.stream().anyMatch(placement -> placement.incoming() != null);
+  }
+
   public long countActiveMembers() {
     return members.stream().filter(member -> member.state() == State.ACTIVE).count();
   }

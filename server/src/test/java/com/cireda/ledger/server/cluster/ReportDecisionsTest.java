@@ -10,6 +10,7 @@ import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** What a node concludes from the reports of three nodes that each store both partitions. */
@@ -17,7 +18,7 @@ class ReportDecisionsTest {
   private static final Duration DEAD_NODE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Topology topology =
-      PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), 2);
+      PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), Set.of(), 2);
   private long nowNanos;
   private final Reports reports = new Reports(DEAD_NODE_TIMEOUT, () -> nowNanos);
 

@@ -16,6 +16,7 @@ class PlannerTest {
   private static final int PARTITION_COUNT = 64;
 
   private final TestNodes nodes = new TestNodes();
+  private Set<String> voterIds = Set.of();
   private int moveCount;
 
   @ParameterizedTest
@@ -38,6 +39,22 @@ class PlannerTest {
     Topology shrunk = planUntilStable(withState(grown, added, State.DRAINING));
     assertThat(added).allMatch(node -> shrunk.findPartitions(node.id()).isEmpty());
     assertThat(moveCount).isEqualTo(192);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6,32,32", "12,10,20", "24,0,11"})
+  void votersOfALargeClusterHoldFewerReplicas(int nodeCount, int voterMin, int otherMax) {
+    voterIds = Set.of("n1", "n2", "n3", "n4", "n5");
+    Topology topology = planUntilStable(createTopology(nodeCount, 3));
+
+    for (Member member : topology.members()) {
+      int replicaCount = topology.findPartitions(member.id()).size();
+      if (voterIds.contains(member.id())) {
+        assertThat(replicaCount).isBetween(voterMin, voterMin + 3);
+      } else {
+        assertThat(replicaCount).isBetween(otherMax - 3, otherMax + 1);
+      }
+    }
   }
 
   @Test
@@ -120,7 +137,8 @@ class PlannerTest {
   }
 
   private static Topology createTopology(int nodeCount, int zoneCount) {
-    return PlacementPlanner.planInitial(createAddresses(nodeCount, zoneCount), PARTITION_COUNT);
+    return PlacementPlanner.planInitial(
+        createAddresses(nodeCount, zoneCount), Set.of(), PARTITION_COUNT);
   }
 
   private static Topology withState(Topology topology, List<NodeAddress> addresses, State state) {
@@ -134,7 +152,7 @@ class PlannerTest {
   private Topology planUntilStable(Topology start) {
     Topology topology = start;
     for (int step = 0; step < 1000; step++) {
-      Topology next = PlacementPlanner.planNext(topology, nodes);
+      Topology next = PlacementPlanner.planNext(topology, voterIds, nodes);
       if (next.equals(topology)) {
         return topology;
       }
