@@ -9,6 +9,7 @@ import {
   listPending,
   type Outbox,
   recordResults,
+  resolveReuse,
   rewindOutbox,
 } from "../main/tablet/outbox";
 import { explainAging, verifyPackage } from "../main/tablet/packages";
@@ -43,6 +44,19 @@ test("a rewind resends retained actions and fills the gap of expired ones", () =
       [3, "third"],
     ],
   );
+});
+
+test("a reused sequence drops a placeholder, and renumbers from a decision on", () => {
+  const outbox: Outbox = { lastSequence: 1, entries: [] };
+  appendNote(outbox, "second");
+  appendNote(outbox, "third");
+  const listSequences = () => listPending(outbox).map(({ action }) => action.sequence);
+  rewindOutbox(outbox, 0);
+
+  resolveReuse(outbox, 5);
+  assert.deepEqual(listSequences(), [2, 3]);
+  resolveReuse(outbox, 5);
+  assert.deepEqual(listSequences(), [6, 7]);
 });
 
 test("a reinstalled device continues after the cluster's cursor", () => {

@@ -52,7 +52,7 @@ export function recordResults(
 
 /**
  * Makes every action after `acknowledgedThrough` pending, because a cluster restored from a backup
- * no longer has them. An action that is not retained becomes an empty one, which the cluster
+ * no longer has them. An action that is not retained becomes a placeholder, which the cluster
  * rejects; otherwise the gap would block the outbox for ever.
  */
 export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void {
@@ -69,14 +69,24 @@ export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void 
 }
 
 /**
- * Moves the pending actions after `acknowledgedThrough`. Call this only when the cluster holds
- * other content under the first pending number, which proves that it has saved none of them.
+ * Handles the cluster's holding other content under the first pending sequence. A placeholder is
+ * then no longer needed. For a decision it proves that no pending action is saved, because every
+ * request starts at the first, so they all move after `acknowledgedThrough`.
  */
-export function renumberPending(outbox: Outbox, acknowledgedThrough: number): void {
+export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void {
   const pending = listPending(outbox);
+  const [first] = pending;
+  if (first && isPlaceholder(first)) {
+    outbox.entries = outbox.entries.filter((entry) => entry !== first);
+    return;
+  }
   outbox.entries = outbox.entries.filter((entry) => entry.result);
   outbox.lastSequence = acknowledgedThrough;
-  for (const entry of pending) {
+  for (const entry of pending.filter((entry) => !isPlaceholder(entry))) {
     appendEntry(outbox, entry);
   }
+}
+
+function isPlaceholder(entry: OutboxEntry): boolean {
+  return entry.action.kind === undefined;
 }

@@ -1,6 +1,6 @@
 import { ApiError, encodePath, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { listPending, recordResults, renumberPending, rewindOutbox } from "./outbox";
+import { listPending, recordResults, resolveReuse, rewindOutbox } from "./outbox";
 import { verifyPackage } from "./packages";
 import { loadState, runExclusively, type TabletState, updateState } from "./storage";
 
@@ -27,7 +27,7 @@ export function syncTablet(): Promise<void> {
           // saved without a reply, so single actions are sent to find the first reused number.
           batchSize = 1;
         } else {
-          await updateState(({ outbox }) => renumberPending(outbox, acknowledgedThrough));
+          await updateState(({ outbox }) => resolveReuse(outbox, acknowledgedThrough));
           batchSize = MAX_BATCH_SIZE;
         }
       }

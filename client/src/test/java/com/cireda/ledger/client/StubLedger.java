@@ -32,6 +32,7 @@ final class StubLedger {
   volatile boolean truncateReplies;
   volatile int undecidedReplyCount;
   volatile boolean recallHeld;
+  volatile boolean refusesActions;
   volatile String packageDeviceId = "d-1";
   volatile UnaryOperator<String> payloadAlteration = UnaryOperator.identity();
   private KeyPair keyPair;
@@ -62,7 +63,7 @@ final class StubLedger {
       return;
     }
     SyncRequest sync = Json.decode(body, SyncRequest.class);
-    if (sync.actions().size() > 1000) {
+    if (sync.actions().size() > (refusesActions ? 0 : 1000)) {
       sendJson(request, 400, Map.of("code", "tooManyActions"));
       return;
     }
@@ -70,6 +71,16 @@ final class StubLedger {
         && sync.actions().getFirst().sequence() > savedActions.size() + 1) {
       sendJson(
           request, 409, Map.of("code", "sequenceGap", "acknowledgedThrough", savedActions.size()));
+      return;
+    }
+    if (sync.actions().stream()
+        .anyMatch(action ->
+            action.sequence() <= savedActions.size()
+                && !action.equals(savedActions.get((int) action.sequence() - 1)))) {
+      sendJson(
+          request,
+          409,
+          Map.of("code", "sequenceReused", "acknowledgedThrough", savedActions.size()));
       return;
     }
     sync.actions().stream()

@@ -156,6 +156,27 @@ class TabletTest {
   }
 
   @Test
+  void aPlaceholderThatMeetsItsOriginalDoesNotRenumberSavedActions() {
+    List<Action> actions = new ArrayList<>(recordDecisions(1));
+    tablet.sync();
+    ledger.now = StubLedger.START.plus(Duration.ofDays(31));
+    actions.addAll(recordDecisions(1));
+    tablet.sync();
+    ledger.savedActions.clear();
+    ledger.refusesActions = true;
+    assertThat(tablet.sync().isComplete()).isFalse();
+    assertThat(tablet.getPendingActions())
+        .extracting(Action::kind)
+        .containsExactly("lost", "accept");
+
+    // A later backup replaces the first.
+    ledger.savedActions.addAll(actions);
+    ledger.refusesActions = false;
+    assertThat(openTablet(transport).sync().failure()).isNull();
+    assertThat(ledger.savedActions).isEqualTo(actions);
+  }
+
+  @Test
   void refusesAlteredAndForeignPackagesButKeepsVerdicts() {
     recordDecisions(1);
     ledger.payloadAlteration = payload -> payload.replace("m-1", "m-2");

@@ -82,6 +82,28 @@ class TabletResilienceTest {
   }
 
   @Test
+  void aTabletWithOutdatedStorageRenumbersOnlyItsUnsavedDecisions() {
+    String memberId = ledger.enrollMemberWithAlert("a");
+    TestDevice device = ledger.createDevice("tablet", memberId);
+    var storage = new MemoryTabletStorage();
+    Tablet tablet = createTablet(device, ledger.getTransport(), storage);
+    tablet.sync();
+    queueDecisions(tablet, 1);
+    var copy = new MemoryTabletStorage();
+    copy.saveState(storage.loadState());
+    queueDecisions(tablet, 2);
+    assertThat(tablet.sync().results()).hasSize(3);
+
+    Tablet outdated = createTablet(device, ledger.getTransport(), copy);
+    queueDecisions(outdated, 2);
+    assertThat(outdated.sync().results())
+        .extracting(SyncReply.Result::sequence)
+        .containsExactly(1L, 4L, 5L);
+    assertThat(createTablet(device, ledger.getTransport(), copy).getPendingActions()).isEmpty();
+    assertThat(ledger.readList(memberId, "actions", null)).hasSize(5);
+  }
+
+  @Test
   void refusedTabletsWaitAsToldAndEveryQueueDrains() throws Exception {
     String memberId = ledger.enrollMemberWithAlert("a");
     Map<TestDevice, TabletStorage> storages = new LinkedHashMap<>();

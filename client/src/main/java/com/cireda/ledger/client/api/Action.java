@@ -14,4 +14,18 @@ public record Action(
     Instant occurredAt,
     @Nullable String overrideReason,
     @Nullable String note,
-    @Nullable Instant deferUntil) {}
+    @Nullable Instant deferUntil) {
+  public Action withSequence(long newSequence) {
+    return new Action(
+        newSequence,
+        memberId,
+        packageId,
+        recommendationId,
+        recommendationVersion,
+        kind,
+        occurredAt,
+        overrideReason,
+        note,
+        deferUntil);
+  }
+}

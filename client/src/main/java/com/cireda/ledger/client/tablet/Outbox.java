@@ -61,6 +61,30 @@ final class Outbox {
   }
 
   /**
+   * Handles the cluster's holding other content under the first pending sequence. A placeholder is
+   * then no longer needed. For a decision it proves that no pending action is saved, because every
+   * request starts at the first, so they all move after {@code acknowledgedThrough}.
+   */
+  void resolveReuse(long acknowledgedThrough) {
+    List<Action> pending = getPendingActions();
+    if (isPlaceholder(pending.getFirst())) {
+      entries.remove(pending.getFirst().sequence());
+      return;
+    }
+    pending.forEach(action -> entries.remove(action.sequence()));
+    lastSequence = acknowledgedThrough;
+    for (Action action : pending) {
+      if (!isPlaceholder(action)) {
+        addAction(action.withSequence(lastSequence + 1));
+      }
+    }
+  }
+
+  private static boolean isPlaceholder(Action action) {
+    return action.memberId().isEmpty();
+  }
+
+  /**
    * Makes every action after {@code acknowledgedThrough} pending, because a cluster restored from a
    * backup no longer has them. One past {@link #RETENTION} is replaced by a placeholder, which the
    * cluster records as rejected; otherwise the gap would block the queue for ever.

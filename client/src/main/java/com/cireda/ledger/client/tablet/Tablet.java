@@ -31,11 +31,14 @@ public final class Tablet {
   private final DeviceClient client;
   private final TabletStorage storage;
   private final InstantSource clock;
-  private final Outbox outbox;
+  private Outbox outbox;
   private final PackageStore packages;
 
   /** Serializes syncs. The monitor guards the state and is never held across a request. */
   private final ReentrantLock syncLock = new ReentrantLock();
+
+  /** Guarded by {@link #syncLock}. 1 while looking for a reused sequence. */
+  private int batchSize = ACTIONS_PER_REQUEST;
 
   public Tablet(DeviceClient client, TabletStorage storage, InstantSource clock) {
     this.client = client;
@@ -100,6 +103,7 @@ public final class Tablet {
     List<SyncReply.Recall> recalls = new ArrayList<>();
     syncLock.lock();
     try {
+      batchSize = ACTIONS_PER_REQUEST;
       int resendCount = 0;
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
@@ -141,8 +145,8 @@ public final class Tablet {
     long sentThrough;
     synchronized (this) {
       List<Action> pending = outbox.getPendingActions();
-      lastBatch = pending.size() <= ACTIONS_PER_REQUEST;
-      List<Action> batch = lastBatch ? pending : pending.subList(0, ACTIONS_PER_REQUEST);
+      lastBatch = pending.size() <= batchSize;
+      List<Action> batch = lastBatch ? pending : pending.subList(0, batchSize);
       sentThrough = batch.isEmpty() ? outbox.getLastSequence() : batch.getLast().sequence();
       request = new SyncRequest(batch, packages.getHeld(), download && lastBatch ? null : "none");
     }
@@ -150,10 +154,11 @@ public final class Tablet {
     try {
       httpReply = client.sendSync(request);
     } catch (ApiException e) {
-      if (!e.getCode().equals("sequenceGap")) {
-        throw e;
-      }
-      return rewindOutbox(e.getProblem().required("acknowledgedThrough").asLong());
+      return switch (e.getCode()) {
+        case "sequenceGap" -> rewindOutbox(getAcknowledgedThrough(e));
+        case "sequenceReused" -> resolveReuse(request, getAcknowledgedThrough(e));
+        default -> throw e;
+      };
     }
     SyncReply reply = httpReply.parseBody(SyncReply.class);
     if (reply.acknowledgedThrough() < sentThrough) {
@@ -174,6 +179,26 @@ public final class Tablet {
     outbox.rewindTo(acknowledgedThrough);
     saveState();
     return Progress.RESEND;
+  }
+
+  private synchronized Progress resolveReuse(SyncRequest refused, long acknowledgedThrough) {
+    if (refused.actions().size() > 1) {
+      // The batch may begin with actions that were saved without a reply, and must keep their
+      // numbers.
+      batchSize = 1;
+      return Progress.PARTIAL;
+    }
+    // The new numbers are durable before they are sent, or a restart would send the actions twice.
+    var resolved = new Outbox(createState(outbox));
+    resolved.resolveReuse(acknowledgedThrough);
+    storage.saveState(createState(resolved));
+    outbox = resolved;
+    batchSize = ACTIONS_PER_REQUEST;
+    return Progress.PARTIAL;
+  }
+
+  private static long getAcknowledgedThrough(ApiException refusal) {
+    return refusal.getProblem().required("acknowledgedThrough").asLong();
   }
 
   /** Verdicts and recalls are saved even if the packages turn out to be invalid. */
@@ -209,12 +234,15 @@ public final class Tablet {
   }
 
   private synchronized void saveState() {
-    storage.saveState(
-        new TabletState(
-            outbox.getLastSequence(),
-            outbox.getEntries(),
-            packages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
-            packages.getKeys(),
-            packages.getKeysFetchedAt()));
+    storage.saveState(createState(outbox));
+  }
+
+  private TabletState createState(Outbox savedOutbox) {
+    return new TabletState(
+        savedOutbox.getLastSequence(),
+        savedOutbox.getEntries(),
+        packages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
+        packages.getKeys(),
+        packages.getKeysFetchedAt());
   }
 }
