@@ -14,10 +14,24 @@ preliminary and final pair).
 | MSH-7 | A resent final undoes its correction. |
 | OBR-22 | It is blank, or present in only one of two messages. |
 | Status, then time | A lab re-reports a corrected or deleted result as `F` with a later OBR-22, and is ignored. |
-| Tiers: pending, preliminary, undated final, the rest by time (chosen) | An undated final follows a `D` or `W` under the same key. |
+| Tiers: pending, preliminary, undated final, the rest by time | An undated final follows a `D` or `W` under the same key. |
+| Tiers, and a reissue of new reports (chosen) | A deletion is the first version that the ledger sees, and an undated final follows. That cannot be told from a late original, so it stays withdrawn. |
 
-Putting the patient id in the key would repair the last case for `W`, but after an A40 a correction would
-no longer replace its original, which is the more common event.
+No total order of single messages can work: an undated final must rank below a correction, a correction below a later
+deletion, and the deletion below a new final. Only the record's history tells a new final from a resend.
+
+| Where the history is read | Why not |
+|---|---|
+| Nowhere: the patient id in the key | Repairs `W` only, and after an A40 a correction would no longer replace its original. |
+| The importer, after each commit | An audited read of a whole chart per undated result. It cannot find the other patient of a `W`. |
+| The chart, when it is resolved | A fact would become effective without arriving, which the test for changed facts relies on. One chart does not show the other patient either. |
+| The record directory (chosen) | |
+
+The gateway already reads the record's directory entry, serialized per source and across patients. The entry now keeps one
+copy of each distinct undated final, and the gateway adds a row at `reissueRevision` to the same log entry. Charts and apply
+are unchanged. `ReissueTest` runs 13 message sequences in every arrival order. One order dependence remains by construction: if a
+resend overtakes its own original, it is reissued and then retracted when the original arrives, and that retraction also
+outranks a correction that was sent between the deletion and the resend.
 
 **Lists in ADT messages.** Every A08 repeats AL1 and DG1. With the message time as the revision, each repeat
 changes a recommendation's evidence, so offline actions would conflict for nothing. The revision falls
@@ -25,8 +39,21 @@ with time instead: the first report stands until an action code changes it.
 
 **Records that shrink.** An adjusted claim may drop a diagnosis or a line. Each diagnosis column is a
 slot, and an adjustment retracts its blank slots, which needs no state and holds in any order. The
-number of lines is not known from a row, so dropped lines are read back from the ledger after the new version
-commits. That part depends on order, and the docs say so.
+number of lines is not known from a row. The importer first read dropped lines back from the ledger after the new version
+committed, which left them effective whenever the original arrived later. Two stateless replacements were considered:
+
+| Option | Cost |
+|---|---|
+| A group id on every fact, where the group's highest revision wins | Bytes on every line. It does not fit an HL7 order, whose results are corrected one by one, or a claim that replaces another id. |
+| A retraction of a record id prefix (chosen) | One row per later version. A chart that has one pays a lookup per record and distinct prefix length; any other pays one flag test per fact. |
+
+The test for this also showed that a replacement claim without `meta.lastUpdated` compared its `versionId` with that of
+the claim that it replaces. It now outranks every version of that claim.
+
+**Duplicate reviews.** An action got a second retraction review in two cases, both reproduced in `RareInterleavingTest`.
+After a merge, a retraction and a split back, the first member saw the retraction as news, although the second had raised it;
+imported facts are now left out of that entry's check. And a second retraction of a retracted record counted as a
+replacement; now only an effective revision can be replaced. The simulation bounds an action's reviews by its replaced revisions.
 
 **Ended orders.** 1,722 of the 1,745 orders in the bulk sample are `stopped` and have no `meta.lastUpdated`.
 Without an end they would count as taken for ever, and an invented end would be shown as evidence, so they are negated.
@@ -75,6 +102,14 @@ alone was a mistake: a FHIR claim is many times the size of a CSV row.
 
 Repeated at `6797d33` with pinned nodes on a lightly loaded machine, alternating: native 6.5, 5.7, 6.1 and 6.0 s;
 import 9.5, 8.7, 9.9 and 9.2 s. That is 0.62 to 0.68 of the native rate.
+
+## Reused sequences
+
+The web tablet renumbered its queue after 409 `sequenceReused`, while the Java tablet failed on every later sync. Failing strands
+decisions that a clinician made, so both now renumber. That is safe only for actions that the cluster provably lacks. Every request
+starts at the first pending action and is atomic, so a refusal of that action alone proves it for all of them. The exception is a
+placeholder for an action lost in a restore: after a second restore from a later backup it meets its original, and the web tablet
+would have sent the saved decisions behind it a second time. Such a placeholder is now dropped.
 
 ## Client failover
 

@@ -971,6 +971,18 @@ components:
         recordId: {type: string, minLength: 1, maxLength: 256}
         revision: {type: integer, minimum: 0}
         status: {enum: [active, retracted, reassigned], description: "Defaults to active. Only the ledger writes reassigned."}
+        prefix:
+          type: boolean
+          description: >-
+            With status retracted. Also withdraws this patient's lower revisions of every record whose id starts with recordId,
+            whenever they arrive.
+        reissueRevision:
+          type: integer
+          minimum: 1
+          description: >-
+            With status active, and not below revision. For a source that cannot tell a new report from a resend: the observation
+            is also stored under this revision if the record has a retraction below it, an active revision below that retraction,
+            and no copy of this report (patientId, validFrom, value and comparator) below that retraction. Ignored for claims sources.
         type: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}
         system: {type: string}
         code: {type: string}

@@ -35,10 +35,6 @@ public sealed interface Instruction {
     }
   }
 
-  /** Retracts the patient's facts under {@code recordIdPrefix} that are below {@code revision}. */
-  record Supersession(String patientId, String recordIdPrefix, long revision)
-      implements Instruction {}
-
   /** Content of a type that the ledger does not store. It is counted, and holds nothing back. */
   record Unsupported(String type) implements Instruction {}
 

@@ -54,6 +54,10 @@ class Hl7ImportTest {
             .formatted(patientId, orderId, observedAt, code, value, status));
   }
 
+  private String createCancellation(String orderId) {
+    return createMessage("ORU^R01", minute++, "PID|1||@\rOBR|1||" + orderId + "|".repeat(22) + "X");
+  }
+
   private void importMessages(String... messages) throws IOException {
     feed.importText("messages.hl7", String.join("", messages)).requireSuccess();
   }
@@ -121,16 +125,36 @@ class Hl7ImportTest {
 
   @Test
   void cancelledResultsAreWithdrawnInAnyOrder() throws IOException {
-    importMessages(createResult("@", "early", POTASSIUM, "", "W"));
-    for (String orderId : List.of("X", "D", "W", "early", "order", "kept")) {
+    importMessages(
+        createResult("@", "early", POTASSIUM, "", "W"), createCancellation("earlyOrder"));
+    for (String orderId : List.of("X", "D", "W", "early", "earlyOrder", "order", "kept")) {
       importMessages(createResult("@", orderId, POTASSIUM, "^6.2", "F"));
     }
     importMessages(
         createResult("@", "X", POTASSIUM, "", "X"),
         createResult("@", "D", POTASSIUM, "", "D"),
         createResult("@", "W", POTASSIUM, "^6.2", "W"),
-        createMessage("ORU^R01", minute++, "PID|1||@\rOBR|1||order" + "|".repeat(22) + "X"));
+        createCancellation("order"));
     assertThat(feed.readFactField("@", "recordId")).singleElement().asString().contains("kept");
+  }
+
+  @Test
+  void aNewFinalFollowsADeletionButAResentOneDoesNot() throws IOException {
+    importMessages(
+        createResult("@", "new", POTASSIUM, "^6.2", "F"),
+        createResult("@", "resent", POTASSIUM, "^6.3", "F"),
+        createResult("@", "moved", POTASSIUM, "^6.4", "F"));
+    importMessages(
+        createResult("@", "new", POTASSIUM, "", "D"),
+        createResult("@", "resent", POTASSIUM, "", "D"),
+        createResult("@", "moved", POTASSIUM, "^6.4", "W"));
+    importMessages(
+        createResult("@", "new", POTASSIUM, "^4.2", "F"),
+        createResult("@", "new", POTASSIUM, "^6.2", "F"),
+        createResult("@", "resent", POTASSIUM, "^6.3", "F"),
+        createResult("@other", "moved", POTASSIUM, "^6.4", "F"));
+    assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
+    assertThat(feed.readFactField("@other", "value")).containsExactly("6.4");
   }
 
   @Test

@@ -167,7 +167,34 @@ class ImportCommandTest {
     assertThat(feed.readFactField("@", "code"))
         .containsExactlyInAnyOrder("E119", "83037", "E119", "99495", "99496");
     feed.importText("3.csv", header + row.formatted("DELETE", "c2", 1, "")).requireSuccess();
+    feed.importText("late.csv", header + row.formatted("INSERT", "c", 3, "80048")).requireSuccess();
     assertThat(feed.readFactField("@", "code")).containsExactlyInAnyOrder("E119", "83037");
+  }
+
+  @Test
+  void anOriginalThatArrivesAfterItsAdjustmentLeavesNoDroppedLine() throws IOException {
+    String claim =
+        """
+        {"resourceType": "Claim", "id": "%s", "meta": {"versionId": "%d"}, "status": "active", \
+        "patient": {"reference": "Patient/@"}, "billablePeriod": {"start": "2026-03-05"}, %s"item": [%s]}
+        """;
+    String item = "{\"productOrService\": {\"coding\": [{\"system\": \"CPT\", \"code\": \"%d\"}]}}";
+    String related =
+        """
+        "related": [{"claim": {"reference": "Claim/prior"}, "relationship": {"coding": [{"code": "prior"}]}}],\
+        """;
+    feed.importText(
+            "later.ndjson",
+            claim.formatted("c", 2, "", item.formatted(1))
+                + claim.formatted("replacement", 1, related, item.formatted(2)))
+        .requireSuccess();
+    feed.importText(
+            "earlier.ndjson",
+            claim.formatted("c", 1, "", item.formatted(3) + "," + item.formatted(4))
+                + claim.formatted("prior", 2, "", item.formatted(5))
+                + claim.formatted("c2", 1, "", item.formatted(6)))
+        .requireSuccess();
+    assertThat(feed.readFactField("@", "code")).containsExactlyInAnyOrder("1", "2", "6");
   }
 
   @Test

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One revision of a source record.
  *
+ * @param reissueRevision the revision that it also takes if it is a new report after a retraction
+ * @param prefix whether a retraction also covers the records whose ids start with {@code recordId}
  * @param value a {@link Number} or a {@link String}
  * @param validFrom RFC 3339, or a partial date in the source's time zone
  */
@@ -14,7 +16,9 @@ public record Observation(
     String patientId,
     String recordId,
     long revision,
+    @Nullable Long reissueRevision,
     @Nullable String status,
+    @Nullable Boolean prefix,
     @Nullable String type,
     @Nullable String system,
     @Nullable String code,
@@ -36,12 +40,22 @@ public record Observation(
     return builder(patientId, recordId, revision).status("retracted").build();
   }
 
+  /** Retracts the patient's revisions below {@code revision} under {@code recordIdPrefix}. */
+  public static Observation ofPrefixRetraction(
+      String patientId, String recordIdPrefix, long revision) {
+    Builder builder = builder(patientId, recordIdPrefix, revision).status("retracted");
+    builder.prefix = true;
+    return builder.build();
+  }
+
   /** Sets the optional fields by name. */
   public static final class Builder {
     private final String patientId;
     private final String recordId;
     private final long revision;
+    private @Nullable Long reissueRevision;
     private @Nullable String status;
+    private @Nullable Boolean prefix;
     private @Nullable String type;
     private @Nullable String system;
     private @Nullable String code;
@@ -59,6 +73,11 @@ public record Observation(
       this.patientId = patientId;
       this.recordId = recordId;
       this.revision = revision;
+    }
+
+    public Builder reissueRevision(long reissueRevision) {
+      this.reissueRevision = reissueRevision;
+      return this;
     }
 
     public Builder status(String status) {
@@ -128,7 +147,9 @@ public record Observation(
           patientId,
           recordId,
           revision,
+          reissueRevision,
           status,
+          prefix,
           type,
           system,
           code,

@@ -160,6 +160,7 @@ public final class Partition {
       appendFacts(group, context);
       timeline.add(block.setSystemTime(context.systemTime()).build());
     }
+    context.reviews().excludeImports(update);
     store.putInheritedActions(memberId, imports.actions(), context);
     if (before != null && update.getSplit()) {
       context.reviews().addAfterSplit(before, update.getUnlinkedList());

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberEventOrBuilder;
 import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
@@ -16,6 +17,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +31,7 @@ final class ReviewCollector {
   private final MemberStore store;
   private final RuleBundle rules;
   private final Map<String, Set<ReviewItem>> itemsByMember = new LinkedHashMap<>();
+  private final Map<String, List<Identifier>> importedByMember = new HashMap<>();
 
   ReviewCollector(MemberStore store, RuleBundle rules) {
     this.store = store;
@@ -67,6 +70,18 @@ final class ReviewCollector {
                 .build());
   }
 
+  /**
+   * Excludes the facts that {@code update} imports from {@link #addAfterRetractions}: their
+   * previous holder has raised the retractions that happened there.
+   */
+  void excludeImports(MemberUpdate update) {
+    importedByMember.put(
+        update.getMember().getMemberId(),
+        update.getImportsList().stream()
+            .flatMap(source -> source.getIdentifiersList().stream())
+            .toList());
+  }
+
   /** Raises the applied actions that a split undermines. {@code before} precedes the split. */
   void addAfterSplit(MemberStore.Head before, List<Identifier> moved) {
     int endedVersion = before.member().getIdentityVersion();
@@ -83,12 +98,15 @@ final class ReviewCollector {
     if (timeline.getRecords().values().stream().noneMatch(r -> r.isReplacedSince(evaluatedAt))) {
       return;
     }
+    List<Identifier> imported =
+        importedByMember.getOrDefault(before.member().getMemberId(), List.of());
     BiPredicate<String, List<Fact>> isUndermined =
         (ruleId, supporting) -> {
           boolean withdrawnNow =
               Recommendations.findStanding(before.state(), ruleId) != null
                   && Recommendations.findStanding(after, ruleId) == null;
           return supporting.stream()
+              .filter(fact -> !Timeline.isFrom(fact, imported))
               .map(fact -> timeline.getRecords().get(RecordKey.of(fact)))
               .anyMatch(history ->
                   history != null

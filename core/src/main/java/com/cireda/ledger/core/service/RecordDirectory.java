@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordDirectory {
   private RecordDirectory() {}
 
-  /** Adds the directory's updates to {@code proposal}; returns the facts with their markers. */
+  /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
   static List<Fact> trackRecords(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
     var reads = new LinkedHashMap<String, Read.Get>();
     for (Fact fact : facts) {
@@ -39,9 +38,15 @@ final class RecordDirectory {
     var changed = new LinkedHashMap<String, RecordHolders>();
     var result = new ArrayList<>(facts);
     for (Fact fact : facts) {
-      RecordHolders updated =
-          addHolder(Objects.requireNonNull(directory.get(fact.getRecordId())), fact, result);
-      if (updated != null) {
+      RecordHolders known = Objects.requireNonNull(directory.get(fact.getRecordId()));
+      int derivedStart = result.size();
+      RecordHolders updated = Reissues.trackFact(known, fact, result);
+      int derivedEnd = result.size();
+      updated = addHolder(updated, fact, result);
+      for (int index = derivedStart; index < derivedEnd; index++) {
+        updated = addHolder(updated, result.get(index), result);
+      }
+      if (!updated.equals(known)) {
         directory.put(fact.getRecordId(), updated);
         changed.put(fact.getRecordId(), updated);
       }
@@ -54,15 +59,14 @@ final class RecordDirectory {
     return result;
   }
 
-  /** Returns the holders with {@code fact} added, or null if it raises no patient's revision. */
-  private static @Nullable RecordHolders addHolder(
-      RecordHolders known, Fact fact, List<Fact> markers) {
-    var updated = RecordHolders.newBuilder();
+  /** Returns the holders with {@code fact} added. */
+  private static RecordHolders addHolder(RecordHolders known, Fact fact, List<Fact> markers) {
+    var updated = known.toBuilder().clearHolders();
     for (RecordHolders.Holder holder : known.getHoldersList()) {
       if (!holder.getPatientId().equals(fact.getPatientId())) {
         updated.addHolders(holder);
       } else if (holder.getHighestRevision() >= fact.getRevision()) {
-        return null;
+        return known;
       }
     }
     for (RecordHolders.Holder other : updated.getHoldersList()) {
@@ -87,6 +91,7 @@ final class RecordDirectory {
         .setRecordId(fact.getRecordId())
         .setRevision(revision)
         .setStatus(Fact.Status.REASSIGNED)
+        .setPrefix(fact.getPrefix())
         .build();
   }
 }

@@ -17,6 +17,9 @@ public final class RecordHistory {
   /** The revisions without their system times; built only once one may be a redelivery. */
   private @Nullable Set<Fact> contents;
 
+  /** The prefix retractions that cover this record's id. */
+  private List<Fact> prefixRetractions = List.of();
+
   /** Adds a revision unless it is a redelivery. */
   void add(Fact fact) {
     if (contents == null && fact.getRevision() <= highestRevision) {
@@ -28,6 +31,15 @@ public final class RecordHistory {
     }
     revisions.add(fact);
     highestRevision = Math.max(highestRevision, fact.getRevision());
+  }
+
+  /** Withdraws the revisions below that of {@code retraction}. */
+  void addPrefixRetraction(Fact retraction) {
+    if (prefixRetractions.isEmpty()) {
+      prefixRetractions = new ArrayList<>(1);
+    }
+    prefixRetractions.add(retraction);
+    highestRevision = Math.max(highestRevision, retraction.getRevision());
   }
 
   public List<Fact> getRevisions() {
@@ -55,15 +67,25 @@ public final class RecordHistory {
     return revisions.stream().noneMatch(this::isEffective);
   }
 
-  /** Returns whether a revision known at {@code systemTime} has been replaced since. */
+  /**
+   * Returns whether a revision that was effective at {@code systemTime} has been replaced since.
+   */
   public boolean isReplacedSince(long systemTime) {
-    long highestThen = -1;
+    long activeThen = -1;
     for (Fact fact : revisions) {
-      if (fact.getSystemTime() <= systemTime) {
-        highestThen = Math.max(highestThen, fact.getRevision());
+      if (fact.getSystemTime() <= systemTime && fact.getStatus() == Fact.Status.ACTIVE) {
+        activeThen = Math.max(activeThen, fact.getRevision());
       }
     }
-    return highestThen >= 0 && highestThen < highestRevision;
+    return activeThen >= 0
+        && activeThen < highestRevision
+        && !hasHigherRevision(revisions, activeThen, systemTime)
+        && !hasHigherRevision(prefixRetractions, activeThen, systemTime);
+  }
+
+  private static boolean hasHigherRevision(List<Fact> facts, long revision, long asOf) {
+    return facts.stream()
+        .anyMatch(fact -> fact.getRevision() > revision && fact.getSystemTime() <= asOf);
   }
 
   private static Fact getContent(Fact fact) {

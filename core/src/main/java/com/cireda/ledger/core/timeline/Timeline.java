@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Timeline {
   private final Map<RecordKey, RecordHistory> records = new LinkedHashMap<>();
+  private boolean hasPrefixRetraction;
 
   private Timeline() {}
 
@@ -29,10 +30,11 @@ public final class Timeline {
     if (chart != null) {
       for (ChartBlock block : Messages.parse(Chart.parser(), chart).getBlocksList()) {
         if (block.getSystemTime() <= asOf) {
-          timeline.add(block);
+          timeline.addRevisions(block);
         }
       }
     }
+    timeline.applyPrefixRetractions();
     return timeline;
   }
 
@@ -59,6 +61,17 @@ public final class Timeline {
 
   /** Extends the timeline by a later block. */
   public void add(ChartBlock block) {
+    addRevisions(block);
+    applyPrefixRetractions();
+  }
+
+  private void applyPrefixRetractions() {
+    if (hasPrefixRetraction) {
+      PrefixRetractions.applyAll(records);
+    }
+  }
+
+  private void addRevisions(ChartBlock block) {
     if (block.getUnlinkedCount() > 0) {
       records
           .values()
@@ -71,6 +84,7 @@ public final class Timeline {
               ? stored.toBuilder().setSystemTime(block.getSystemTime()).build()
               : stored;
       records.computeIfAbsent(RecordKey.of(fact), _ -> new RecordHistory()).add(fact);
+      hasPrefixRetraction |= fact.getPrefix();
     }
   }
 

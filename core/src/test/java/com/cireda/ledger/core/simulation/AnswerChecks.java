@@ -211,6 +211,20 @@ record AnswerChecks(Coverage coverage) {
             model.actionsUnderminedBySplit.stream().map(AnswerChecks::convertAction).toList());
     assertThat(listActions(model, saved -> isAppliedOn(saved, model.facts::isReplaced)))
         .containsAll(listReviewed(reviews, ReviewItem.Cause.RETRACTION));
+    List<Tuple> retractionReviews = listReviewed(reviews, ReviewItem.Cause.RETRACTION);
+    for (SavedAction saved : model.actions) {
+      if (isAppliedOn(saved, model.facts::isCovered)) {
+        coverage.recordSituation("action on a fact under a prefix retraction");
+      }
+      if (isAppliedOn(saved, model.facts::isReplaced)) {
+        assertThat((long) Collections.frequency(retractionReviews, convertAction(saved)))
+            .as("retraction reviews of %s", saved.action())
+            .isLessThanOrEqualTo(
+                saved.version().content().supporting().stream()
+                    .mapToLong(model.facts::countReplacedRevisions)
+                    .sum());
+      }
+    }
     if (isRecomputed) {
       assertThat(reviews)
           .map(review -> convertAction(review.action()))

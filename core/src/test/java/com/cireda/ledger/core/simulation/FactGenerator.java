@@ -11,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 final class FactGenerator {
   static final int PATIENT_COUNT = 5;
 
+  /** Above 10, so that the prefixes differ in length. */
+  private static final int GROUP_COUNT = 12;
+
   private record Concept(Fact.Type type, String system, String code) {}
 
   private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
@@ -58,7 +61,7 @@ final class FactGenerator {
                 Fact.newBuilder()
                     .setSourceId(sourceId)
                     .setPatientId(pickPatientId())
-                    .setRecordId("r" + recordCount++)
+                    .setRecordId("g" + random.nextInt(GROUP_COUNT) + "/r" + recordCount++)
                     .setRevision(firstRevision + random.nextInt(4) / 3),
                 now)
             : reviseFact(earlier.get(random.nextInt(earlier.size())), now);
@@ -77,6 +80,10 @@ final class FactGenerator {
             .setPatientId(random.nextInt(5) == 0 ? pickPatientId() : previous.getPatientId())
             .setRecordId(previous.getRecordId())
             .setRevision(Math.max(firstRevision, previous.getRevision() + random.nextInt(-1, 3)));
+    if (previous.getPrefix() || random.nextInt(8) == 0) {
+      String prefix = previous.getRecordId().substring(0, previous.getRecordId().indexOf('/') + 1);
+      return key.setRecordId(prefix).setPrefix(true).setStatus(Fact.Status.RETRACTED).build();
+    }
     return switch (random.nextInt(5)) {
       case 0 -> previous;
       case 1 -> key.setStatus(Fact.Status.RETRACTED).build();

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.service.IngestionService;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.TreeMap;
 final class FactModel {
   private final Map<Fact, Fact> stampedFactsByContent = new LinkedHashMap<>();
   private final Map<List<String>, Long> highestRevisions = new HashMap<>();
+  private final Set<Fact> prefixRetractions = new HashSet<>();
   private final Map<String, Source> sources = new TreeMap<>();
   private final Map<String, Long> watermarks = new HashMap<>();
   private final Map<String, Long> statedWatermarks = new HashMap<>();
@@ -70,6 +72,17 @@ final class FactModel {
   private void addFact(Fact fact, long time) {
     stampedFactsByContent.putIfAbsent(fact, fact.toBuilder().setSystemTime(time).build());
     highestRevisions.merge(getRevisionKey(fact), fact.getRevision(), Math::max);
+    if (fact.getPrefix()) {
+      prefixRetractions.add(fact);
+    }
+  }
+
+  /** Counts the active revisions that {@code fact}'s record has had and that were replaced. */
+  long countReplacedRevisions(Fact fact) {
+    return listRevisions(List.of(getIdentifier(fact))).stream()
+        .filter(other -> other.getRecordId().equals(fact.getRecordId()))
+        .filter(other -> other.getStatus() == Fact.Status.ACTIVE && isReplaced(other))
+        .count();
   }
 
   List<Fact> listRevisions(Collection<Identifier> identifiers) {
@@ -90,7 +103,16 @@ final class FactModel {
   }
 
   boolean isReplaced(Fact fact) {
-    return fact.getRevision() < highestRevisions.get(getRevisionKey(fact));
+    return fact.getRevision() < highestRevisions.get(getRevisionKey(fact)) || isCovered(fact);
+  }
+
+  /** A prefix retraction follows its record to a higher revision that names another patient. */
+  boolean isCovered(Fact fact) {
+    return prefixRetractions.stream()
+        .anyMatch(retraction ->
+            getIdentifier(retraction).equals(getIdentifier(fact))
+                && fact.getRecordId().startsWith(retraction.getRecordId())
+                && fact.getRevision() < highestRevisions.get(getRevisionKey(retraction)));
   }
 
   /** Returns whether the record of {@code fact} is retracted or belongs to another patient. */

@@ -92,9 +92,7 @@ class RareInterleavingTest {
     List<String> memberIds = List.of("a", "b", "c");
     for (int index = 0; index < memberIds.size(); index++) {
       if (index == mergeCountBeforeRetraction) {
-        ingestFacts(
-            OptionalLong.empty(),
-            ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED).build());
+        retractAllergy(2);
       }
       if (index + 1 < memberIds.size()) {
         var merge =
@@ -107,6 +105,46 @@ class RareInterleavingTest {
       }
     }
     downloadPackage(device);
+    assertOneRetractionReview();
+  }
+
+  @Test
+  void reviewsARetractionOnceWhenASplitReturnsTheFactToItsMember() {
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
+    var change = IdentityChange.newBuilder().setChangeId("merge");
+    ledger
+        .getIdentity()
+        .commitChange(ROOT, change.setFromMemberId("a").setIntoMemberId("b").build());
+    retractAllergy(2);
+    change
+        .setChangeId("split")
+        .setKind(IdentityChange.Kind.SPLIT)
+        .addIdentifiers(Identifier.newBuilder().setSourceId("clinic").setPatientId("a"));
+    ledger
+        .getIdentity()
+        .commitChange(ROOT, change.setFromMemberId("b").setIntoMemberId("a").build());
+    downloadPackage(device);
+    assertOneRetractionReview();
+  }
+
+  @Test
+  void reviewsARetractionOnceWhenALaterRevisionRepeatsIt() {
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
+    retractAllergy(2);
+    downloadPackage(device);
+    retractAllergy(3);
+    ingestFacts(OptionalLong.empty(), ORDER.toBuilder().setRecordId("another order").build());
+    downloadPackage(device);
+    assertOneRetractionReview();
+  }
+
+  private void retractAllergy(int revision) {
+    ingestFacts(
+        OptionalLong.empty(),
+        ALLERGY.toBuilder().setRevision(revision).setStatus(Fact.Status.RETRACTED).build());
+  }
+
+  private void assertOneRetractionReview() {
     assertThat(
             ledger
                 .getReviews()

@@ -40,6 +40,7 @@ class SimulationTest {
             "review CONFLICT",
             "review SPLIT",
             "review RETRACTION",
+            "action on a fact under a prefix retraction",
             "disposition DEFERRED",
             "void entry",
             "incomplete sync",

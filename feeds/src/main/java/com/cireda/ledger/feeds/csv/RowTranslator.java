@@ -172,9 +172,9 @@ final class RowTranslator {
     }
     observations.forEach(translation::addObservation);
     if (multiLine && replacing && !continuation) {
-      // Lines that this version no longer has can be found only in the ledger.
-      translation.addInstruction(
-          new Instruction.Supersession(patientKey, version.recordId() + "/", version.revision()));
+      // A row does not say which lines the earlier versions had.
+      translation.addObservation(
+          Observation.ofPrefixRetraction(patientKey, version.recordId() + "/", version.revision()));
     }
     previousVersion = version;
   }

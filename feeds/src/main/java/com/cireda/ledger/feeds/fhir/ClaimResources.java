@@ -3,7 +3,6 @@ package com.cireda.ledger.feeds.fhir;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 
 import com.cireda.ledger.feeds.Coding;
-import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import java.util.List;
@@ -80,19 +79,14 @@ final class ClaimResources {
         facts.addRetraction("/stay");
       }
     }
-    addSupersessions(claim, facts, active, translation);
+    retractEarlierVersions(claim, facts, active);
   }
 
   /** A later version may have fewer lines, and a replacement has another id. */
-  private static void addSupersessions(
-      Resource claim, ResourceFacts facts, boolean active, Translation translation) {
-    boolean versioned = claim.getMeta().hasLastUpdated() || claim.getMeta().hasVersionId();
-    if (!active || (versioned && !"1".equals(claim.getMeta().getVersionId()))) {
-      translation.addInstruction(
-          new Instruction.Supersession(
-              facts.patientId,
-              facts.recordId + "/",
-              facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED)));
+  private static void retractEarlierVersions(Resource claim, ResourceFacts facts, boolean active) {
+    if (!active || facts.mayHaveEarlierVersion()) {
+      facts.addPrefixRetraction(
+          facts.recordId + "/", facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED));
     }
     for (Base related : listChildren(claim, "related")) {
       if (active
@@ -101,9 +95,12 @@ final class ClaimResources {
           && prior.getReferenceElement().hasIdPart()) {
         String prefix = claim.fhirType() + "/" + prior.getReferenceElement().getIdPart() + "/";
         if (!prefix.equals(facts.recordId + "/")) {
-          translation.addInstruction(
-              new Instruction.Supersession(
-                  facts.patientId, prefix, facts.getRevision(Stage.RETRACTED)));
+          // The versionIds of two resources have no order.
+          facts.addPrefixRetraction(
+              prefix,
+              claim.getMeta().hasLastUpdated()
+                  ? facts.getRevision(Stage.RETRACTED)
+                  : ResourceFacts.FINAL_REVISION);
         }
       }
     }

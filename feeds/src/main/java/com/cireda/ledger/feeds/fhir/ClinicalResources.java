@@ -44,10 +44,11 @@ final class ClinicalResources {
         result.getCategory().stream().anyMatch(category -> hasCode(category, "vital-signs"))
             ? "vital"
             : "lab";
-    if (stage == Stage.AMENDED || stage == Stage.RETRACTED) {
-      translation.addInstruction(
-          new Instruction.Supersession(
-              facts.patientId, facts.recordId + "#", facts.getRevision(stage)));
+    if (stage == Stage.AMENDED
+        || stage == Stage.RETRACTED
+        || (result.hasComponent() && facts.mayHaveEarlierVersion())) {
+      // An earlier version may have more components.
+      facts.addPrefixRetraction(facts.recordId + "#", facts.getRevision(stage));
     }
     // Index 0 is the resource itself, and the others are its components.
     for (int index = 0; index <= result.getComponent().size(); index++) {

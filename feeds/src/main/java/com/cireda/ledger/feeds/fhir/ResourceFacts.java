@@ -5,12 +5,14 @@ import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
 import org.hl7.fhir.r4.model.BaseDateTimeType;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.IdType;
+import org.hl7.fhir.r4.model.Meta;
 import org.hl7.fhir.r4.model.Period;
 import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Resource;
@@ -37,6 +39,10 @@ final class ResourceFacts {
     }
   }
 
+  /** Outranks every version of a resource. */
+  static final long FINAL_REVISION =
+      Stage.RETRACTED.toRevision(Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
+
   final String patientId;
   final String recordId;
   private final Resource resource;
@@ -62,6 +68,11 @@ final class ResourceFacts {
     return stage.toRevision(versionId.matches("\\d{1,9}") ? Long.parseLong(versionId) : 0);
   }
 
+  boolean mayHaveEarlierVersion() {
+    Meta meta = resource.getMeta();
+    return (meta.hasLastUpdated() || meta.hasVersionId()) && !"1".equals(meta.getVersionId());
+  }
+
   Observation.Builder startFact(String type, Stage stage, @Nullable Type concept) {
     return getCoding(concept).startObservation(type, patientId, recordId, getRevision(stage));
   }
@@ -74,6 +85,10 @@ final class ResourceFacts {
     translation.addObservation(
         Observation.ofRetraction(
             patientId, recordId + recordIdSuffix, getRevision(Stage.RETRACTED)));
+  }
+
+  void addPrefixRetraction(String recordIdPrefix, long revision) {
+    translation.addObservation(Observation.ofPrefixRetraction(patientId, recordIdPrefix, revision));
   }
 
   void addUnsupported(String status) {

@@ -9,7 +9,6 @@ import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -106,9 +105,6 @@ final class ResourceTranslator {
               + id
               + " names no patient; replay it as the resource with status entered-in-error");
     }
-    long revision =
-        ResourceFacts.Stage.RETRACTED.toRevision(
-            Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
     for (int component = 0;
         component <= (type.equals("Observation") ? DELETED_COMPONENT_COUNT : 0);
         component++) {
@@ -116,7 +112,7 @@ final class ResourceTranslator {
           Observation.ofRetraction(
               DELETED_PATIENT_ID,
               type + "/" + id.getIdPart() + (component == 0 ? "" : "#" + component),
-              revision));
+              ResourceFacts.FINAL_REVISION));
     }
   }
 

@@ -2,7 +2,6 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
-import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
@@ -17,6 +16,8 @@ import java.util.stream.IntStream;
 
 /** Translates the OBR and OBX segments of one message. */
 final class ResultSegments {
+  private static final Set<String> FINAL_STATUSES = Set.of("F", "U", "V", "B");
+
   private final MessageContext context;
   private final String factType;
   private final Map<String, Integer> occurrenceCounts = new HashMap<>();
@@ -29,8 +30,9 @@ final class ResultSegments {
   /** A cancelled order may come without OBX segments. */
   void translateOrder(Hl7Segment order) {
     if (order.getCode(25).equals("X")) {
-      context.translation.addInstruction(
-          new Instruction.Supersession(context.getPatientId(), getOrderPrefix(), getRevision("X")));
+      context.translation.addObservation(
+          Observation.ofPrefixRetraction(
+              context.getPatientId(), getOrderPrefix(), getRevision("X")));
     }
   }
 
@@ -79,6 +81,9 @@ final class ResultSegments {
               value.applyTo(
                   fact, MessageContext.getFirstNonEmpty(result.get(6), result.get(6, 2))));
     }
+    if (isUndatedFinal(status)) {
+      fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
+    }
     if (isHemolyzed(following)) {
       fact.qualifier(Qualifiers.HEMOLYZED);
     }
@@ -87,20 +92,26 @@ final class ResultSegments {
 
   /**
    * Pending and preliminary results rank below every final one. So that a resent final, whose MSH-7
-   * is new, cannot undo a correction, a final without OBR-22 ranks below every correction.
+   * is new, cannot undo a correction, a final without OBR-22 ranks below every correction and
+   * deletion. The ledger reissues it after a deletion if it is not a resend.
    */
   private long getRevision(String status) {
-    Optional<String> reportedAt = context.getSegment("OBR").findTime(22);
-    String time = reportedAt.orElseGet(context::getRecordedTime);
+    String time = context.getSegment("OBR").findTime(22).orElseGet(context::getRecordedTime);
+    if (FINAL_STATUSES.contains(status)) {
+      return context.toRevision(isUndatedFinal(status) ? 2 : 3, time, 0);
+    }
     return switch (status) {
       case "I" -> context.toRevision(0, time, 0);
       case "P", "R", "S" -> context.toRevision(1, time, 0);
-      case "F", "U", "V", "B" -> context.toRevision(reportedAt.isPresent() ? 3 : 2, time, 0);
       case "C", "A" -> context.toRevision(3, time, 1);
       case "D", "W", "X" -> context.toRevision(3, time, 2);
       default ->
           throw new InvalidRecordException("OBX-11 '" + status + "' is not in HL7 table 0085");
     };
+  }
+
+  private boolean isUndatedFinal(String status) {
+    return FINAL_STATUSES.contains(status) && context.getSegment("OBR").findTime(22).isEmpty();
   }
 
   private String getOrderPrefix() {

@@ -25,7 +25,8 @@ public final class LoadCounts {
     for (Observation observation : item.translation().getObservations()) {
       if (observation.status() == null) {
         factCount++;
-      } else {
+      } else if (observation.prefix() == null) {
+        // Most prefix retractions accompany a new version and withdraw nothing.
         retractionCount++;
       }
     }

@@ -5,7 +5,6 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
-import com.cireda.ledger.feeds.Instruction.Supersession;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ final class Loader {
   private static final int BATCH_ROW_COUNT = 5000;
   private static final int BATCH_SIZE_BYTES = 4 << 20;
   private static final int IN_FLIGHT_BATCH_COUNT_MAX = 12;
-  private static final int SUPERSESSION_COUNT_MAX = 10_000;
 
   private record Batch(List<LoadItem> items, CompletableFuture<Void> task) {}
 
@@ -33,13 +31,10 @@ final class Loader {
   private final @Nullable Enrolment enrolment;
   private final IdentityEvents identityEvents;
   private final Deque<Batch> inFlight = new ArrayDeque<>();
-  private final List<Supersession> supersessions = new ArrayList<>();
   private List<LoadItem> openItems = new ArrayList<>();
   private int openRowCount;
   private long openSizeBytes;
-  private long addedCount;
   private long committedCount;
-  private long firstSupersessionIndex;
 
   Loader(
       SourceSession session,
@@ -54,23 +49,11 @@ final class Loader {
   }
 
   void addItem(LoadItem item) {
-    List<Supersession> added = item.listInstructions(Supersession.class);
-    if (!added.isEmpty()) {
-      // Flushing only before a new version keeps the rows of one version on one side of it.
-      if (supersessions.size() >= SUPERSESSION_COUNT_MAX) {
-        flush();
-      }
-      if (supersessions.isEmpty()) {
-        firstSupersessionIndex = addedCount;
-      }
-      supersessions.addAll(added);
-    }
     List<IdentityEvent> events = item.listInstructions(IdentityEvent.class);
     if (!events.isEmpty()) {
       sendOpenBatch();
       applyIdentityEvents(item, events);
     }
-    addedCount++;
     openItems.add(item);
     openRowCount += Math.max(1, item.translation().getObservations().size());
     openSizeBytes += item.record().sizeBytes();
@@ -85,15 +68,11 @@ final class Loader {
     while (!inFlight.isEmpty()) {
       finishOldestBatch();
     }
-    counts.retractionCount += Supersessions.retractSuperseded(session, supersessions);
-    supersessions.clear();
   }
 
   /** Returns how many of the first records added need nothing more. */
   long getCompletedCount() {
-    return supersessions.isEmpty()
-        ? committedCount
-        : Math.min(committedCount, firstSupersessionIndex);
+    return committedCount;
   }
 
   private void applyIdentityEvents(LoadItem item, List<IdentityEvent> events) {

@@ -43,6 +43,14 @@ public final class FactJson {
       reader.requireField(!fact.getCode().isEmpty(), "code");
       reader.requireField(hasValidFrom, "validFrom");
     }
+    if (fact.getPrefix() && fact.getStatus() == Fact.Status.ACTIVE) {
+      reader.failField("prefix", "requires status retracted");
+    }
+    if (fact.getReissueRevision() != 0
+        && (fact.getStatus() != Fact.Status.ACTIVE
+            || fact.getReissueRevision() < fact.getRevision())) {
+      reader.failField("reissueRevision", "requires status active, and must not be below revision");
+    }
     if (hasValidFrom && fact.hasValidTo() && fact.getValidTo() < fact.getValidFrom()) {
       reader.failField("validTo", "must not precede validFrom");
     }
@@ -56,6 +64,8 @@ public final class FactJson {
       case "recordId" ->
           fact.setRecordId(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
       case "revision" -> fact.setRevision(reader.getLong(0, Long.MAX_VALUE));
+      case "reissueRevision" -> fact.setReissueRevision(reader.getLong(1, Long.MAX_VALUE - 1));
+      case "prefix" -> fact.setPrefix(reader.getBoolean());
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));
       case "type" -> fact.setType(TYPES.parse(reader.getString()));
       case "system" -> fact.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
@@ -102,7 +112,13 @@ public final class FactJson {
     json.put("patientId", fact.getPatientId());
     json.put("recordId", fact.getRecordId());
     json.put("revision", fact.getRevision());
+    if (fact.getReissueRevision() != 0) {
+      json.put("reissueRevision", fact.getReissueRevision());
+    }
     json.put("status", fact.getStatus());
+    if (fact.getPrefix()) {
+      json.put("prefix", true);
+    }
     if (fact.getType() != Fact.Type.TYPE_UNSPECIFIED) {
       json.put("type", fact.getType());
     }

@@ -40,6 +40,8 @@ class ObservationJsonTest {
         "{\"value\": \"positive\", \"negated\": true, \"display\": \"<b>\\\"é😀\\\"</b>\\n\"}",
         "{\"type\": \"medicationDispense\", \"daysSupply\": 0, \"qualifiers\": [\"a\", \"b\"]}",
         "{\"validFrom\": \"1931\", \"validTo\": \"9999-12-31\"}",
+        "{\"reissueRevision\": 9}",
+        "{\"status\": \"retracted\", \"prefix\": true}",
         "{\"validFrom\": \"1969-12-31T23:59:59.000001Z\", \"revision\": 9007199254740993}"
       })
   void writesObservationBackAsSent(String changes) throws IOException {
@@ -88,6 +90,8 @@ class ObservationJsonTest {
           validFrom  | "01/05/2027"
           validFrom  | "2027-01-05T09:00:00"
           validFrom  | "2027-01-05T25:00:00Z"
+          prefix     | true
+          reissueRevision | 1
           validTo    | "2027-01-04T09:00:00Z"
           validTo    | "9999-12-31T23:59:59-05:00"
           comparator | "<>"

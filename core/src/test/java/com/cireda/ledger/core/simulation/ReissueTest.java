@@ -1,0 +1,102 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.IngestionService;
+import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.ReadService;
+import com.google.common.collect.Collections2;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReissueTest {
+  /**
+   * Each message is a status, a patient and a value, in the order of sending. F has a reissue
+   * revision, P ranks below it, and C and D rank above it.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "Fa1 Da0 Fa2, a2",
+    "Fa1 Da0 Fa1, ''",
+    "Da0 Fa1, ''",
+    "Pa1 Da0 Fa1, a1",
+    "Pa1 Fa2 Da0 Fa2, ''",
+    "Fa1 Da0 Fa2 Fa1, a2",
+    "Fa1 Da0 Fa2 Fa3, a3",
+    "Fa1 Da0 Fa2 Ca3, a3",
+    "Fa1 Ca2 Da0 Fa3, a3",
+    "Fa1 Ca2 Fa1, a2",
+    "Fa1 Da0 Fa2 Da0, ''",
+    "Fa1 Da0 Fb1, b1",
+    "Fa1 Da0 Fb1 Fa1, b1"
+  })
+  void theResultIsTheSameInEveryArrivalOrder(String messages, String expected) {
+    var random = new Random(0);
+    var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
+    var ledger = new Ledger(cluster.connectGateway(_ -> {}));
+    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
+    var source = Source.newBuilder().setSourceId("lab").setKind(Source.Kind.LAB);
+    Principal lab = ledger.getAccess().putSource(ROOT, source.build()).principal();
+    var sent = new ArrayList<Fact>();
+    for (String message : messages.split(" ", -1)) {
+      sent.add(createFact(message, 4L * sent.size()));
+    }
+
+    int orderCount = 0;
+    for (List<Fact> order : Collections2.permutations(sent)) {
+      String id = Integer.toString(orderCount++);
+      for (Fact template : order) {
+        Fact fact =
+            template.toBuilder().setRecordId(id).setPatientId(template.getPatientId() + id).build();
+        var batch =
+            new IngestionService.Batch(
+                "lab", List.of(fact), OptionalLong.empty(), List.of(), List.of());
+        ledger.getIngestion().ingestBatch(lab, "lab", _ -> batch);
+      }
+      assertThat(readValues(ledger, "a", id) + readValues(ledger, "b", id))
+          .as("arrival order %s", order.stream().map(sent::indexOf).toList())
+          .isEqualTo(expected);
+    }
+  }
+
+  private static Fact createFact(String message, long time) {
+    var fact =
+        Fact.newBuilder()
+            .setSourceId("lab")
+            .setPatientId(message.substring(1, 2))
+            .setValueText(message.substring(1));
+    return switch (message.charAt(0)) {
+      case 'P' -> fact.setRevision(100 + time).build();
+      case 'F' -> fact.setRevision(200 + time).setReissueRevision(300 + time).build();
+      case 'C' -> fact.setRevision(301 + time).build();
+      default -> fact.setRevision(302 + time).setStatus(Fact.Status.RETRACTED).build();
+    };
+  }
+
+  private static String readValues(Ledger ledger, String patient, String id) {
+    var identifier = Identifier.newBuilder().setSourceId("lab").setPatientId(patient + id).build();
+    return ledger
+        .getReads()
+        .listFacts(
+            ROOT,
+            identifier,
+            new ReadService.FactFilter(false, OptionalLong.empty()),
+            new PageRequest(OptionalLong.empty(), "", 10))
+        .items()
+        .stream()
+        .map(view -> view.fact().getValueText())
+        .collect(Collectors.joining());
+  }
+}
