@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An entry to submit. It is admitted if every condition holds at its index; otherwise it is void
- * and has no effect. The buffers are copied during {@link ReplicatedLog#submit}.
+ * An entry to submit. It is admitted if every condition holds at its index and no claim conflicts;
+ * otherwise it is void and has no effect. The buffers are copied during {@link
+ * ReplicatedLog#submit}.
  *
  * @param broadcast delivered to every tail
  * @param control delivered to every tail; meant for cluster management, such as placement
@@ -19,7 +20,8 @@ public record LogEntry(
     List<Slice> slices,
     @Nullable ByteBuffer broadcast,
     @Nullable ByteBuffer control,
-    Duration clockAdvance) {
+    Duration clockAdvance,
+    Claims claims) {
   /** The limit on an encoded entry. */
   public static final int MAX_BYTES = 32 << 20;
 
@@ -36,6 +38,16 @@ public record LogEntry(
       throw new IllegalArgumentException(
           "clockAdvance must be between 0 and " + MAX_CLOCK_ADVANCE + ": " + clockAdvance);
     }
+  }
+
+  public LogEntry(
+      List<Condition> conditions,
+      List<Update> updates,
+      List<Slice> slices,
+      @Nullable ByteBuffer broadcast,
+      @Nullable ByteBuffer control,
+      Duration clockAdvance) {
+    this(conditions, updates, slices, broadcast, control, clockAdvance, Claims.NONE);
   }
 
   public LogEntry(

@@ -59,7 +59,6 @@ class RuleVersionTest {
                 "application/yaml",
                 body,
                 true,
-                null,
                 null));
   }
 

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -70,6 +71,15 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
       }
       next = Keys.getSuccessor(rows.getLast().key());
     }
+  }
+
+  /** Lists the values whose id starts with {@code prefix}, in id order after {@code afterId}. */
+  List<V> listByPrefix(String prefix, String afterId, long asOf, int limit) {
+    byte[] terminated = Keys.encode(prefix);
+    byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
+    byte[] after = Keys.getSuccessor(Keys.encode(afterId));
+    byte[] from = Arrays.compareUnsigned(start, after) > 0 ? start : after;
+    return listValues(from, Keys.getPrefixEnd(start), asOf, limit);
   }
 
   /** Adds a version; a null {@code value} removes the key from {@code systemTime} on. */

@@ -45,20 +45,22 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
         + "'";
   }
 
-  /** Sends {@code update} to its partition, and its member and new links to the catalog. */
-  static void addUpdate(Snapshot snapshot, MemberUpdate update, Proposal proposal) {
+  /** Sends {@code update} to its partition, and its member and {@code linked} to the catalog. */
+  static void addUpdate(
+      Snapshot snapshot, MemberUpdate update, List<Identifier> linked, Proposal proposal) {
     String memberId = update.getMember().getMemberId();
     proposal.editSlice(snapshot.catalog().getPartition(memberId)).addMemberUpdates(update);
     CatalogChange.Builder catalog = proposal.editCatalog().addMembers(update.getMember());
-    for (MemberUpdate.Import source : update.getImportsList()) {
-      for (Identifier identifier : source.getIdentifiersList()) {
-        catalog.addLinks(Link.newBuilder().setIdentifier(identifier).setMemberId(memberId));
-      }
+    for (Identifier identifier : linked) {
+      catalog.addLinks(Link.newBuilder().setIdentifier(identifier).setMemberId(memberId));
     }
   }
 
   Proposal createProposal() {
     var proposal = new Proposal();
+    proposal.claimExclusive(ClaimKeys.hashChange(change.getChangeId()));
+    proposal.claimExclusive(ClaimKeys.hashMember(from.getMemberId()));
+    proposal.claimExclusive(ClaimKeys.hashMember(into.getMemberId()));
     List<Identifier> moved = change.getIdentifiersList();
     boolean split = change.getKind() == IdentityChange.Kind.SPLIT;
     var sourceUpdate =
@@ -68,9 +70,12 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
             .setHolder(from.getMemberId())
             .addAllIdentifiers(moved)
             .setMerge(!split);
-    addUpdate(snapshot, sourceUpdate.build(), proposal);
+    addUpdate(snapshot, sourceUpdate.build(), List.of(), proposal);
     addUpdate(
-        snapshot, MemberUpdate.newBuilder().setMember(into).addImports(source).build(), proposal);
+        snapshot,
+        MemberUpdate.newBuilder().setMember(into).addImports(source).build(),
+        moved,
+        proposal);
     proposal.editCatalog().setIdentityChange(change);
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
@@ -80,11 +85,12 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
       registers.add(Registers.formatSchedule(visit.getClinicianId()));
     }
     registers.forEach(proposal::markChanged);
-    Member restoredMember = snapshot.findMember(into.getMemberId());
-    if (restoredMember != null
-        && !restoredMember.getMergedInto().isEmpty()
-        && !restoredMember.getMergedInto().equals(from.getMemberId())) {
-      Member parent = snapshot.getMember(restoredMember.getMergedInto());
+    Member revived = snapshot.findMember(into.getMemberId());
+    if (revived != null
+        && !revived.getMergedInto().isEmpty()
+        && !revived.getMergedInto().equals(from.getMemberId())) {
+      Member parent = snapshot.getMember(revived.getMergedInto());
+      proposal.claimExclusive(ClaimKeys.hashMember(parent.getMemberId()));
       proposal.editCatalog().addMembers(removeMergedFrom(parent, into.getMemberId()));
     }
     return proposal;

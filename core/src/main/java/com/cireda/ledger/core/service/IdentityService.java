@@ -42,7 +42,7 @@ public final class IdentityService {
           original.set(saved.getSystemTime());
           return new Proposal();
         };
-    Position position = transactions.commitQueued(user, Registers.DIRECTORY, planner);
+    Position position = transactions.commitPlan(user, planner);
     return original.get() == 0 ? position.systemTime() : original.get();
   }
 

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Credential;
@@ -10,6 +9,7 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.storage.Keys;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -53,12 +53,7 @@ public final class IngestionService {
       }
       plan = new Plan(latest, decoder);
     }
-    Position position =
-        plan.tracksRecords
-            ? transactions.commitQueued(
-                principal, Registers.formatRecords(sourceId), plan::createProposal)
-            : transactions.commitPlan(principal, plan::createProposal);
-    return position.systemTime();
+    return transactions.commitPlan(principal, plan::createProposal).systemTime();
   }
 
   /** Closes a quarantine item without replaying it. */
@@ -123,19 +118,27 @@ public final class IngestionService {
       Catalog catalog = snapshot.catalog();
       staleRoutingCount += catalog.getDirectory().getLinksChangedAt() > plannedAt ? 1 : 0;
       plannedAt = snapshot.asOf();
+      Environment environment = snapshot.getEnvironment();
+      List<HolderFacts> groups =
+          catalog.getDirectory().routeFacts(facts, snapshot.asOf(), environment);
       if (staleRoutingCount < MAX_ROUTING_ATTEMPTS) {
-        Environment environment = snapshot.getEnvironment();
-        for (HolderFacts group :
-            catalog.getDirectory().routeFacts(facts, snapshot.asOf(), environment)) {
+        for (HolderFacts group : groups) {
           proposal
               .editSlice(catalog.getPartition(group.getHolder()))
               .setFactsRulesActivatedAt(environment.rulesActivatedAt())
               .addFacts(group);
+          if (!Keys.isMember(group.getHolder())) {
+            proposal.claimShared(ClaimKeys.hashUnlinkedChart(group.getHolder()));
+          }
         }
         return proposal.requireUnchanged(Registers.formatLinks(batch.sourceId()), snapshot.index());
       }
       // This entry depends on no link, so a burst of link changes cannot livelock ingestion.
       proposal.editCatalog().addAllUnroutedFacts(facts);
+      // A linked identifier never becomes unlinked.
+      if (!groups.stream().map(HolderFacts::getHolder).allMatch(Keys::isMember)) {
+        proposal.markChanged(Registers.formatUnlinkedFacts(batch.sourceId()));
+      }
       for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
         proposal.editSlice(partition).setRoutedByCatalog(true);
       }

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
@@ -20,6 +21,9 @@ public final class Proposal {
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Update> updates = new ArrayList<>();
   private final SortedMap<Integer, Slice.Builder> slices = new TreeMap<>();
+  private final KeyList exclusiveKeys = new KeyList();
+  private final KeyList sharedKeys = new KeyList();
+  private long readIndex;
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
 
@@ -37,6 +41,21 @@ public final class Proposal {
   public Proposal compareAndSet(String register, long expected, long value) {
     conditions.add(new Condition(register, expected, expected));
     updates.add(new Update(register, OptionalLong.of(value)));
+    return this;
+  }
+
+  /** Voids the entry if another one after the read index has claimed {@code key}. */
+  void claimExclusive(long key) {
+    exclusiveKeys.add(key);
+  }
+
+  /** Voids the entry if another one after the read index has claimed {@code key} exclusively. */
+  void claimShared(long key) {
+    sharedKeys.add(key);
+  }
+
+  Proposal setReadIndex(long index) {
+    readIndex = index;
     return this;
   }
 
@@ -64,6 +83,18 @@ public final class Proposal {
     return updates;
   }
 
+  public long getReadIndex() {
+    return readIndex;
+  }
+
+  public long[] getExclusiveKeys() {
+    return exclusiveKeys.toArray();
+  }
+
+  public long[] getSharedKeys() {
+    return sharedKeys.toArray();
+  }
+
   public SortedMap<Integer, Slice> buildSlices() {
     var built = new TreeMap<Integer, Slice>();
     slices.forEach((partition, slice) -> built.put(partition, slice.build()));
@@ -77,5 +108,21 @@ public final class Proposal {
 
   public long getClockAdvanceMicros() {
     return clockAdvanceMicros;
+  }
+
+  private static final class KeyList {
+    private long[] keys = new long[0];
+    private int keyCount;
+
+    void add(long key) {
+      if (keyCount == keys.length) {
+        keys = Arrays.copyOf(keys, 4 * keyCount + 4);
+      }
+      keys[keyCount++] = key;
+    }
+
+    long[] toArray() {
+      return Arrays.copyOf(keys, keyCount);
+    }
   }
 }

@@ -88,7 +88,10 @@ public final class ReadService {
             user, page.asOf(), "readPatientFacts", "", IdentityPlan.describeIdentifier(identifier));
     return selectFacts(
         snapshot,
-        snapshot.catalog().getDirectory().getHolder(identifier, snapshot.asOf()),
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getHolder(identifier.getSourceId(), identifier.getPatientId(), snapshot.asOf()),
         filter,
         key ->
             key.sourceId().equals(identifier.getSourceId())

@@ -16,7 +16,7 @@ import java.util.Objects;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
- * withdraws the record from the first in the same entry. The caller holds the source's register.
+ * withdraws the record from the first in the same entry.
  */
 final class RecordDirectory {
   private RecordDirectory() {}
@@ -27,6 +27,7 @@ final class RecordDirectory {
     for (Fact fact : facts) {
       byte[] key = Keys.encode(fact.getSourceId(), fact.getRecordId());
       int partition = snapshot.catalog().getPartition(fact.getRecordId());
+      proposal.claimExclusive(ClaimKeys.hashRecord(fact.getSourceId(), fact.getRecordId()));
       reads.putIfAbsent(fact.getRecordId(), new Read.Get(partition, Table.RECORDS, key));
     }
     var rows = snapshot.readRows(List.copyOf(reads.values())).iterator();

@@ -7,9 +7,6 @@ final class Registers {
   /** Changed by revocations, key rotations and clock advances; every client entry depends on it. */
   static final String EPOCH = "epoch";
 
-  /** Changed by writes to members, links and visits. */
-  static final String DIRECTORY = "directory";
-
   static final String RULES = "rules";
 
   private Registers() {}
@@ -23,12 +20,14 @@ final class Registers {
     return "schedule/" + clinicianId;
   }
 
+  /** Changed by link changes that do not claim the unlinked charts of their identifiers. */
   static String formatLinks(String sourceId) {
     return "links/" + sourceId;
   }
 
-  static String formatRecords(String sourceId) {
-    return "records/" + sourceId;
+  /** Changed by batches that may append to unlinked charts without claiming them. */
+  static String formatUnlinkedFacts(String sourceId) {
+    return "unlinked/" + sourceId;
   }
 
   static String formatCredential(Credential.Kind kind, String id) {

@@ -131,11 +131,8 @@ public final class SyncService {
     var reads = new ArrayList<Read>();
     for (HeldPackage item : new LinkedHashSet<>(held)) {
       long issuedAt = PackageIds.parseSystemTime(item.packageId());
-      Member now =
-          snapshot.catalog().getDirectory().mayHaveChangedIdentity(item.memberId())
-              ? snapshot.findMember(item.memberId())
-              : null;
-      if (now != null && issuedAt < snapshot.asOf()) {
+      Member now = snapshot.findMember(item.memberId());
+      if (now != null && now.getIdentityVersion() > 1 && issuedAt < snapshot.asOf()) {
         Member then = snapshot.rewindTo(issuedAt).findMember(item.memberId());
         if (then != null && then.getIdentityVersion() != now.getIdentityVersion()) {
           candidates.add(item);

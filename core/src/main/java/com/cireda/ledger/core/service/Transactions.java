@@ -6,11 +6,8 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
 /**
@@ -21,14 +18,7 @@ final class Transactions {
   private static final int MAX_ATTEMPTS = 32;
   private static final long MAX_FUTURE_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-  /** Orders this gateway's writers of one register, which would otherwise void each other. */
-  private static final class WriterQueue {
-    private final ReentrantLock lock = new ReentrantLock(true);
-    private long lastIndex;
-  }
-
   private final Cluster cluster;
-  private final Map<String, WriterQueue> writerQueues = new ConcurrentHashMap<>();
 
   Transactions(Cluster cluster) {
     this.cluster = cluster;
@@ -65,7 +55,10 @@ final class Transactions {
       Proposal proposal =
           runConfirmedCheck(snapshot -> {
             snapshot.authenticatePrincipal(principal);
-            return planner.apply(snapshot).requireUnchanged(Registers.EPOCH, snapshot.index());
+            return planner
+                .apply(snapshot)
+                .setReadIndex(snapshot.index())
+                .requireUnchanged(Registers.EPOCH, snapshot.index());
           });
       Cluster.Commit commit = cluster.submitProposal(proposal);
       if (commit.admitted()) {
@@ -87,21 +80,6 @@ final class Transactions {
                 .apply(snapshot)
                 .requireUnchanged(register, snapshot.index())
                 .markChanged(register));
-  }
-
-  /** As {@link #commitExclusive}, for a register that has concurrent writers in normal use. */
-  Position commitQueued(
-      Principal principal, String register, Function<Snapshot, Proposal> planner) {
-    WriterQueue queue = writerQueues.computeIfAbsent(register, _ -> new WriterQueue());
-    queue.lock.lock();
-    try {
-      cluster.awaitCatalog(queue.lastIndex);
-      Position position = commitExclusive(principal, register, planner);
-      queue.lastIndex = position.index();
-      return position;
-    } finally {
-      queue.lock.unlock();
-    }
   }
 
   /** Opens a read that sees every acknowledged write, or the state at {@code asOf}. */

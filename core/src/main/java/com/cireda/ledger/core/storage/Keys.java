@@ -77,7 +77,11 @@ public final class Keys {
 
   /** Returns the holder of an unlinked identifier's facts, which no member id can equal. */
   public static String formatHolder(Identifier identifier) {
-    return identifier.getSourceId() + '\0' + identifier.getPatientId();
+    return formatHolder(identifier.getSourceId(), identifier.getPatientId());
+  }
+
+  public static String formatHolder(String sourceId, String patientId) {
+    return sourceId + '\0' + patientId;
   }
 
   public static boolean isMember(String holder) {

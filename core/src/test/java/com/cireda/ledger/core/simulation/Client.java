@@ -66,7 +66,7 @@ final class Client {
       refusalObservers.add(observer);
       var commitTimes = new ArrayList<Long>();
       try {
-        // Each attempt has its own gateway, so no writer queue hides a race between writers.
+
         var ledger =
             new Ledger(
                 cluster.connectGateway(time -> {

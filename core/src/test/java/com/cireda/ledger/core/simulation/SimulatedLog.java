@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,16 @@ final class SimulatedLog {
 
   private final List<Entry> entries = new ArrayList<>();
   private final Map<String, Long> registers = new HashMap<>();
+  private final Map<Long, Long> exclusiveIndexes = new HashMap<>();
+  private final Map<Long, Long> sharedIndexes = new HashMap<>();
 
   SimulatedLog(long startTime) {
     entries.add(new Entry(new Position(0, startTime), Map.of(), null));
   }
 
   Cluster.Commit appendProposal(Proposal proposal, long elapsedMicros) {
-    boolean admitted = proposal.getConditions().stream().allMatch(this::isMet);
+    boolean admitted =
+        grantClaims(proposal) && proposal.getConditions().stream().allMatch(this::isMet);
     long systemTime = getLastPosition().systemTime() + elapsedMicros;
     var position =
         new Position(
@@ -50,6 +54,24 @@ final class SimulatedLog {
 
   Position getLastPosition() {
     return entries.getLast().position();
+  }
+
+  /** As on the leader, claims count even if a condition then voids their entry. */
+  private boolean grantClaims(Proposal proposal) {
+    long[] exclusiveKeys = proposal.getExclusiveKeys();
+    long[] sharedKeys = proposal.getSharedKeys();
+    if (isClaimedAfter(exclusiveIndexes, exclusiveKeys, proposal.getReadIndex())
+        || isClaimedAfter(exclusiveIndexes, sharedKeys, proposal.getReadIndex())
+        || isClaimedAfter(sharedIndexes, exclusiveKeys, proposal.getReadIndex())) {
+      return false;
+    }
+    Arrays.stream(exclusiveKeys).forEach(key -> exclusiveIndexes.put(key, (long) entries.size()));
+    Arrays.stream(sharedKeys).forEach(key -> sharedIndexes.put(key, (long) entries.size()));
+    return true;
+  }
+
+  private static boolean isClaimedAfter(Map<Long, Long> indexes, long[] keys, long readIndex) {
+    return Arrays.stream(keys).anyMatch(key -> indexes.getOrDefault(key, 0L) > readIndex);
   }
 
   private boolean isMet(Proposal.Condition condition) {

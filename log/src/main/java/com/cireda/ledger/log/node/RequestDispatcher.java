@@ -3,6 +3,7 @@ package com.cireda.ledger.log.node;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.ReadRequest;
 import com.cireda.ledger.log.format.proto.SetVotersReply;
@@ -37,12 +38,11 @@ final class RequestDispatcher implements RpcHandler {
     this.view = view;
   }
 
-  static CompletableFuture<SubmitReply> submitLocally(
-      Voter voter, ByteBuffer entry, long afterIndex) {
+  static CompletableFuture<SubmitReply> submitLocally(Voter voter, SubmitRequest request) {
     RaftSession session = voter.getSession();
     return session == null
         ? CompletableFuture.completedFuture(Sequencer.createRefusal("the node is not a voter"))
-        : session.getSequencer().submitEntry(entry, afterIndex);
+        : session.getSequencer().submitEntry(request);
   }
 
   @Override
@@ -66,8 +66,7 @@ final class RequestDispatcher implements RpcHandler {
   }
 
   private CompletableFuture<byte[]> handleSubmit(ByteBuffer body) {
-    long afterIndex = body.getLong();
-    return submitLocally(voter, body.slice(), afterIndex).thenApply(SubmitReply::toByteArray);
+    return submitLocally(voter, SubmitRequest.decode(body)).thenApply(SubmitReply::toByteArray);
   }
 
   private byte[] exchangeStatus(VoterSet callerVoters) {

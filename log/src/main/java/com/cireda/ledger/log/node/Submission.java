@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.format.proto.SubmitReply;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One entry's attempts, and whether any of them may have reached a log. Not thread-safe. */
 final class Submission {
   private final byte[] entry;
+  private final Claims claims;
   private final long deadlineNanos;
   private final CompletableFuture<Receipt> result = new CompletableFuture<>();
   private @Nullable Attempt outstanding;
@@ -20,13 +22,18 @@ final class Submission {
   /** No attempt of the submission can have committed at or before {@code afterIndex}. */
   record Attempt(int number, long term, long afterIndex) {}
 
-  Submission(byte[] entry, long deadlineNanos) {
+  Submission(byte[] entry, Claims claims, long deadlineNanos) {
+    this.claims = claims;
     this.entry = entry;
     this.deadlineNanos = deadlineNanos;
   }
 
   byte[] getEntry() {
     return entry;
+  }
+
+  Claims getClaims() {
+    return claims;
   }
 
   CompletableFuture<Receipt> getResult() {

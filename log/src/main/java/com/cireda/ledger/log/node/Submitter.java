@@ -7,6 +7,7 @@ import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.EntryFormat;
+import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
 import com.cireda.ledger.log.rpc.ConnectionPool;
 import com.cireda.ledger.log.rpc.FrameBody;
@@ -83,6 +84,7 @@ final class Submitter {
     Submission submission =
         new Submission(
             EntryFormat.encode(entry, lastSubmissionId.incrementAndGet()),
+            entry.claims(),
             System.nanoTime() + config.submitTimeout().toNanos());
     if (pendingBytes.addAndGet(countBytes(submission)) > MAX_PENDING_BYTES) {
       abandonSubmission(
@@ -166,7 +168,7 @@ final class Submitter {
         submission.beginAttempt(leader.status().getTerm(), view.getCommittedIndex());
     if (attempt != null) {
       var _ =
-          sendEntry(leader.peer(), submission.getEntry(), attempt.afterIndex())
+          sendEntry(leader.peer(), submission, attempt.afterIndex())
               .exceptionally(Submitter::toReply)
               .thenAcceptAsync(reply -> handleReply(submission, attempt, reply), eventLoop);
     }
@@ -187,18 +189,21 @@ final class Submitter {
     }
   }
 
-  private CompletableFuture<SubmitReply> sendEntry(Peer leader, byte[] entry, long afterIndex) {
-    if (!leader.nodeId().equals(config.self().nodeId())) {
-      return connections
-          .getConnection(leader)
-          .call(
-              RpcMethod.SUBMIT,
-              SubmitReply::parseFrom,
-              new FrameBody(
-                  Long.BYTES + entry.length, buffer -> buffer.putLong(afterIndex).put(entry)));
-    }
+  private CompletableFuture<SubmitReply> sendEntry(
+      Peer leader, Submission submission, long afterIndex) {
+    boolean isLocal = leader.nodeId().equals(config.self().nodeId());
     // Copied because the leader stamps and keeps the bytes, and a retry must not change them.
-    return RequestDispatcher.submitLocally(voter, ByteBuffer.wrap(entry.clone()), afterIndex);
+    byte[] entry = isLocal ? submission.getEntry().clone() : submission.getEntry();
+    var request = new SubmitRequest(afterIndex, submission.getClaims(), ByteBuffer.wrap(entry));
+    if (isLocal) {
+      return RequestDispatcher.submitLocally(voter, request);
+    }
+    return connections
+        .getConnection(leader)
+        .call(
+            RpcMethod.SUBMIT,
+            SubmitReply::parseFrom,
+            new FrameBody(request.countBytes(), request::writeTo));
   }
 
   private static long countBytes(Submission submission) {

@@ -1,16 +1,20 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.cluster.ClusterClock;
 import com.cireda.ledger.log.format.EntryFormat;
+import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
 import com.cireda.ledger.log.rpc.Futures;
 import com.cireda.ledger.log.state.FencedMessage;
 import com.cireda.ledger.log.state.RecentSubmissions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +25,7 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of a submission: it stamps the time and appends the entry, unless an earlier
@@ -28,6 +33,10 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
  * commit, so an id that is neither applied nor pending here can be appended exactly once.
  */
 public final class Sequencer {
+  /** Replaces an entry whose claims conflict, so that its payload is not replicated. */
+  private static final LogEntry VOID_ENTRY =
+      new LogEntry(List.of(new Condition("", 1, 0)), List.of(), List.of(), null);
+
   private final RaftServer.Division division;
   private final RecentSubmissions recentSubmissions;
   private final ClusterClock clock;
@@ -37,6 +46,8 @@ public final class Sequencer {
   private final Map<Long, CompletableFuture<SubmitReply>> pendingReplies =
       new ConcurrentHashMap<>();
   private volatile long lastAppendNanos = System.nanoTime();
+  private @Nullable ClaimTable claimTable;
+  private long claimTableTerm;
 
   Sequencer(
       RaftServer.Division division,
@@ -53,13 +64,10 @@ public final class Sequencer {
     return createFailure(SubmitReply.Result.REFUSED, reason);
   }
 
-  /**
-   * Stamps an entry with its system time and appends it.
-   *
-   * @param entry an encoded entry, which this method modifies and keeps
-   * @param afterIndex an index that was committed before the first attempt was sent
-   */
-  public CompletableFuture<SubmitReply> submitEntry(ByteBuffer entry, long afterIndex) {
+  /** Stamps the entry of {@code request} with its system time, appends it and keeps its bytes. */
+  public CompletableFuture<SubmitReply> submitEntry(SubmitRequest request) {
+    ByteBuffer entry = request.entry();
+    long afterIndex = request.afterIndex();
     EntryFormat.checkVersion(entry);
     // Read first: if the term changes from here on, the append is refused.
     long term = division.getInfo().getCurrentTerm();
@@ -83,7 +91,8 @@ public final class Sequencer {
                       SubmitReply.Result.TOO_OLD,
                       "the leader no longer retains the entries after " + afterIndex));
           case RecentSubmissions.Search.Absent() ->
-              appendEntry(entry, term).thenApply(raftReply -> toReply(submissionId, raftReply));
+              appendWithClaims(request, term)
+                  .thenApply(raftReply -> toReply(submissionId, raftReply));
         };
     var _ =
         reply.whenComplete((value, failure) -> {
@@ -104,6 +113,36 @@ public final class Sequencer {
               ByteBuffer.wrap(EntryFormat.encode(LogEntry.EMPTY, RecentSubmissions.NO_ID)),
               division.getInfo().getCurrentTerm());
     }
+  }
+
+  private CompletableFuture<RaftClientReply> appendWithClaims(SubmitRequest request, long term) {
+    if (request.claims().countKeys() == 0) {
+      return appendEntry(request.entry(), term);
+    }
+    ClaimTable table = getClaimTable(term);
+    OptionalLong grant = table.tryGrant(request.claims());
+    if (grant.isEmpty()) {
+      long submissionId = EntryFormat.getSubmissionId(request.entry());
+      return appendEntry(ByteBuffer.wrap(EntryFormat.encode(VOID_ENTRY, submissionId)), term);
+    }
+    return appendEntry(request.entry(), term)
+        .whenComplete((reply, failure) ->
+            table.completeGrant(
+                grant.getAsLong(),
+                failure == null && reply.isSuccess() ? reply.getLogIndex() : getLastIndex()));
+  }
+
+  /** A caller from an ended term gets the newer table, and its append is refused. */
+  private synchronized ClaimTable getClaimTable(long term) {
+    if (claimTable == null || term > claimTableTerm) {
+      claimTable = new ClaimTable(ClaimTable.DEFAULT_BUCKET_COUNT, getLastIndex());
+      claimTableTerm = term;
+    }
+    return claimTable;
+  }
+
+  private long getLastIndex() {
+    return division.getRaftLog().getNextIndex() - 1;
   }
 
   private CompletableFuture<RaftClientReply> appendEntry(ByteBuffer entry, long term) {

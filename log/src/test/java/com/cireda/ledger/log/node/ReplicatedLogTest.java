@@ -9,6 +9,7 @@ import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogState;
@@ -105,6 +106,43 @@ class ReplicatedLogTest {
   }
 
   @Test
+  void aClaimVoidsOnlyEntriesThatMissedItEvenUnderAnotherLeader() throws Exception {
+    // A leader's first claim starts its table, and is void unless it has read the whole log.
+    submitClaim(0, 0, 0).join();
+    long readIndex = cluster.getLog(0).submitBarrier().join().index();
+    List<Receipt> receipts =
+        IntStream.range(0, 20).mapToObj(i -> submitClaim(i % 4, readIndex, i / 4)).toList().stream()
+            .map(CompletableFuture::join)
+            .toList();
+    assertThat(receipts).filteredOn(Receipt::admitted).hasSize(5);
+    long lastIndex = cluster.getLog(0).submitBarrier().join().index();
+    assertThat(submitClaim(NON_VOTER, lastIndex, 1).join().admitted()).isTrue();
+
+    handOverLeadership();
+    Receipt stale = submitClaim(NON_VOTER, lastIndex, 1).join();
+    assertThat(stale.admitted()).isFalse();
+    assertThat(submitClaim(NON_VOTER, stale.index(), 1).join().admitted()).isTrue();
+  }
+
+  private static CompletableFuture<Receipt> submitClaim(int node, long readIndex, long key) {
+    var claims = new Claims(readIndex, new long[] {key}, new long[] {-1});
+    return cluster
+        .getLog(node)
+        .submit(new LogEntry(List.of(), List.of(), List.of(), null, null, Duration.ZERO, claims));
+  }
+
+  private static void handOverLeadership() throws Exception {
+    ReplicatedLog leader = cluster.getLog(cluster.findLeader());
+    long term = leader.getStatus().term();
+    leader.handOverLeadership();
+    TestCluster.waitUntil(
+        "another node leads",
+        () ->
+            leader.getStatus().term() > term
+                && leader.getStatus().role() == LogStatus.Role.FOLLOWER);
+  }
+
+  @Test
   void exportReturnsTheStateAtThatIndex() throws Exception {
     LogEntry entry =
         new LogEntry(List.of(), List.of(new Update.ToEntryIndex("exported")), List.of(), null);
@@ -152,14 +190,7 @@ class ReplicatedLogTest {
     try (Workload workload = new Workload(cluster.getLog(0), cluster.getLog(NON_VOTER))) {
       for (int round = 0; round < 3; round++) {
         workload.waitForProgress();
-        ReplicatedLog leader = cluster.getLog(cluster.findLeader());
-        long term = leader.getStatus().term();
-        leader.handOverLeadership();
-        TestCluster.waitUntil(
-            "another node leads",
-            () ->
-                leader.getStatus().term() > term
-                    && leader.getStatus().role() == LogStatus.Role.FOLLOWER);
+        handOverLeadership();
       }
       workload.waitForProgress();
       assertThat(workload.stopAndGetReceipts()).isEqualTo(readTexts(cluster.getLog(1), firstIndex));

@@ -2,12 +2,13 @@ package com.cireda.ledger.log.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.format.proto.SubmitReply;
 import org.junit.jupiter.api.Test;
 
 class SubmissionTest {
-  private final Submission submission = new Submission(new byte[0], 0);
+  private final Submission submission = new Submission(new byte[0], Claims.NONE, 0);
 
   @Test
   void refusedAttemptsLeaveTheEntryNotCommitted() {

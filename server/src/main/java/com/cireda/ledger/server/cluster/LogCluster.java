@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.log.Claims;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.Receipt;
@@ -167,6 +168,7 @@ public final class LogCluster implements Cluster {
         slices,
         change == null ? null : ByteBuffer.wrap(change.toByteArray()),
         EntryControls.encodePlain(replicas.getTopology()),
-        Duration.of(proposal.getClockAdvanceMicros(), ChronoUnit.MICROS));
+        Duration.of(proposal.getClockAdvanceMicros(), ChronoUnit.MICROS),
+        new Claims(proposal.getReadIndex(), proposal.getExclusiveKeys(), proposal.getSharedKeys()));
   }
 }

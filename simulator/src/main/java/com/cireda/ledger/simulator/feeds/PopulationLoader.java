@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 public final class PopulationLoader {
   private static final int MEMBERS_PER_BLOCK = 1000;
   private static final int ROWS_PER_REQUEST = 2000;
-  private static final int ENROLMENT_CONCURRENCY = 4;
+  private static final int ENROLMENT_CONCURRENCY = 12;
   private static final int FACT_CONCURRENCY = 24;
 
   private final Population population;
@@ -60,10 +60,7 @@ public final class PopulationLoader {
 
   private void enrollBlock(int blockIndex) {
     List<Member> members = streamBlock(blockIndex).mapToObj(population::getMember).toList();
-    // Enrolments are serialized, so those on different gateways would void each other.
-    transport.execute(
-        Request.of("POST", "/v1/members", adminToken, Map.of("members", members))
-            .withAffinityKey("members"));
+    transport.execute(Request.of("POST", "/v1/members", adminToken, Map.of("members", members)));
     memberCount.add(members.size());
   }
 

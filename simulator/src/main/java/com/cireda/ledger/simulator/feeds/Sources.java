@@ -7,7 +7,6 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.population.Fact;
 import com.cireda.ledger.simulator.population.Population;
-import com.cireda.ledger.simulator.population.SourceKind;
 import com.ethlo.time.ITU;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.ByteArrayOutputStream;
@@ -16,25 +15,17 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /** The population's sources, registered with the cluster. Thread-safe. */
 public final class Sources {
   private static final int BYTES_PER_ROW = 256;
 
   private final Map<String, String> tokens = new ConcurrentHashMap<>();
-  private final Set<String> serializedSourceIds;
 
   /** Registers the sources; registering again changes nothing and returns the same tokens. */
   public Sources(Population population, AdminClient admin)
       throws IOException, InterruptedException {
-    serializedSourceIds =
-        population.getSources().stream()
-            .filter(source -> source.kind() != SourceKind.CLAIMS)
-            .map(source -> source.sourceId())
-            .collect(Collectors.toSet());
     TaskGroup.runForEach(
         population.getSources(),
         4,
@@ -64,9 +55,7 @@ public final class Sources {
 
   private Request createRequest(String sourceId, Object body) {
     String path = Request.formatPath("/v1/sources/%s/observations", sourceId);
-    Request request = Request.of("POST", path, tokens.get(sourceId), body);
-    // One gateway queues a serialized source's batches; on several they would void each other.
-    return serializedSourceIds.contains(sourceId) ? request.withAffinityKey(sourceId) : request;
+    return Request.of("POST", path, tokens.get(sourceId), body);
   }
 
   private static void writeRow(Fact row, JsonGenerator json) throws IOException {

@@ -1,0 +1,53 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Identifier;
+
+/**
+ * The keys through which concurrent entries that touch the same item void each other. They are
+ * hashes, so a collision costs only a retry. All nodes of a cluster must compute the same ones.
+ */
+final class ClaimKeys {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private ClaimKeys() {}
+
+  /** Exclusive for a change to the member, and shared for a visit that depends on its merges. */
+  static long hashMember(String memberId) {
+    return addText('m', memberId);
+  }
+
+  /** Claimed by the enrolment that first links the identifier. */
+  static long hashIdentifier(Identifier identifier) {
+    return addText(addText('i', identifier.getSourceId()), identifier.getPatientId());
+  }
+
+  /** Shared by batches that append to an unlinked holder, and exclusive for linking it. */
+  static long hashUnlinkedChart(String holder) {
+    return addText('u', holder);
+  }
+
+  static long hashRecord(String sourceId, String recordId) {
+    return addText(addText('r', sourceId), recordId);
+  }
+
+  static long hashVisit(String visitId) {
+    return addText('v', visitId);
+  }
+
+  static long hashChange(String changeId) {
+    return addText('c', changeId);
+  }
+
+  private static long addText(long seed, String text) {
+    long hash = mixBits(seed);
+    for (int index = 0; index < text.length(); index++) {
+      hash = mixBits(hash ^ text.charAt(index));
+    }
+    return mixBits(hash);
+  }
+
+  private static long mixBits(long value) {
+    long product = value * MULTIPLIER;
+    return product ^ (product >>> 29);
+  }
+}

@@ -1,0 +1,124 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Plans one request's enrolments, again after each void entry. */
+final class EnrolmentPlan {
+  /** After this many attempts, the partitions look for earlier facts instead of the gateway. */
+  private static final int MAX_CHART_READ_ATTEMPTS = 2;
+
+  /** A member as it will be, and the identifiers that it gains. */
+  private record Enrolment(Member member, List<Identifier> added) {}
+
+  private final List<Member> members;
+  private int attemptCount;
+
+  EnrolmentPlan(List<Member> members) {
+    this.members = members;
+  }
+
+  Proposal createProposal(Snapshot snapshot) {
+    var proposal = new Proposal();
+    List<Enrolment> enrolments = listEnrolments(snapshot, proposal);
+    List<Identifier> added = new ArrayList<>();
+    enrolments.forEach(enrolment -> added.addAll(enrolment.added()));
+    List<String> sourceIds = added.stream().map(Identifier::getSourceId).distinct().toList();
+    Predicate<String> mayHaveFacts;
+    if (++attemptCount <= MAX_CHART_READ_ATTEMPTS) {
+      mayHaveFacts = findHoldersWithFacts(snapshot, added, proposal)::contains;
+      sourceIds.forEach(
+          id -> proposal.requireUnchanged(Registers.formatUnlinkedFacts(id), snapshot.index()));
+    } else {
+      // This entry depends on no chart, so a feed of unlinked facts cannot livelock enrolment.
+      mayHaveFacts = _ -> true;
+      sourceIds.forEach(id -> proposal.markChanged(Registers.formatLinks(id)));
+    }
+    for (Enrolment enrolment : enrolments) {
+      var update = MemberUpdate.newBuilder().setMember(enrolment.member());
+      for (Identifier identifier : enrolment.added()) {
+        proposal.claimExclusive(ClaimKeys.hashIdentifier(identifier));
+        String holder = Keys.formatHolder(identifier);
+        if (mayHaveFacts.test(holder)) {
+          update.addImportsBuilder().setHolder(holder).addIdentifiers(identifier);
+        }
+      }
+      IdentityPlan.addUpdate(snapshot, update.build(), enrolment.added(), proposal);
+    }
+    return proposal;
+  }
+
+  /** Omits the members that the request leaves as they are. */
+  private List<Enrolment> listEnrolments(Snapshot snapshot, Proposal proposal) {
+    var enrolments = new ArrayList<Enrolment>(members.size());
+    Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
+    for (Member requested : members) {
+      proposal.claimExclusive(ClaimKeys.hashMember(requested.getMemberId()));
+      List<Identifier> added = listNewIdentifiers(snapshot, requested, owners);
+      Member existing = snapshot.findMember(requested.getMemberId());
+      if (existing != null && !added.isEmpty()) {
+        IdentityPlan.requireNotMerged(existing);
+      }
+      Member member =
+          (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
+              .setMemberId(requested.getMemberId())
+              .setDemographics(requested.getDemographics())
+              .addAllIdentifiers(added)
+              .build();
+      if (!member.equals(existing)) {
+        enrolments.add(new Enrolment(member, added));
+      }
+    }
+    return enrolments;
+  }
+
+  private static List<Identifier> listNewIdentifiers(
+      Snapshot snapshot, Member requested, Map<Identifier, String> owners) {
+    var added = new ArrayList<Identifier>();
+    for (Identifier identifier : requested.getIdentifiersList()) {
+      String owner = owners.putIfAbsent(identifier, requested.getMemberId());
+      if (owner == null) {
+        owner = snapshot.catalog().getDirectory().getLinkedMemberId(identifier, snapshot.asOf());
+      }
+      if (owner == null) {
+        added.add(identifier);
+      } else if (!owner.equals(requested.getMemberId())) {
+        throw new LedgerException(
+            Code.IDENTIFIER_TAKEN,
+            IdentityPlan.describeIdentifier(identifier) + " belongs to member '" + owner + "'");
+      }
+    }
+    return added;
+  }
+
+  /**
+   * An import makes its partition wait for the giving one, which for a batch means all partitions
+   * in lockstep. Most new identifiers have no facts yet, so one read here avoids that.
+   */
+  private static Set<String> findHoldersWithFacts(
+      Snapshot snapshot, List<Identifier> identifiers, Proposal proposal) {
+    List<String> holders = identifiers.stream().map(Keys::formatHolder).toList();
+    Iterator<List<Row>> charts =
+        snapshot.readRows(holders.stream().map(snapshot::planChartRead).toList()).iterator();
+    var found = new HashSet<String>();
+    for (String holder : holders) {
+      proposal.claimExclusive(ClaimKeys.hashUnlinkedChart(holder));
+      if (!charts.next().isEmpty()) {
+        found.add(holder);
+      }
+    }
+    return found;
+  }
+}
