@@ -63,6 +63,22 @@ class TransportTest {
     return stubs.startGateway((request, _) -> sendJson(request, 200, Map.of("ok", true)));
   }
 
+  @Test
+  void requestsWithOneAffinityKeyReachOneGateway() {
+    try (var transport =
+        new Transport(createOptions(startHealthyGateway(), startHealthyGateway()))) {
+      for (int count = 0; count < 4; count++) {
+        transport.execute(WRITE.withAffinityKey("lab-1"));
+      }
+      transport.awaitAttempts();
+    }
+
+    assertThat(attempts)
+        .hasSize(4)
+        .extracting(Attempt::gateway)
+        .containsOnly(attempts.getFirst().gateway());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void sendsTheTokenAndDecodesZstd(boolean connectionReuse) {

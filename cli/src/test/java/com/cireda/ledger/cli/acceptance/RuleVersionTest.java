@@ -59,6 +59,7 @@ class RuleVersionTest {
                 "application/yaml",
                 body,
                 true,
+                null,
                 null));
   }
 

@@ -57,7 +57,7 @@ final class Call {
     this.options = options;
     this.request = request;
     this.result = result;
-    targets = gateways.chooseOrder().stream().map(Target::new).toList();
+    targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
   }
 
   /** Starts the next attempt if one is due, and sets the timer for the next decision. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /** Spreads requests over the gateways and records which of them failed recently. */
 final class Gateways {
@@ -22,14 +23,20 @@ final class Gateways {
   }
 
   /** Returns gateway indexes in the order in which one request should try them. */
-  List<Integer> chooseOrder() {
+  List<Integer> chooseOrder(@Nullable String affinityKey) {
     List<Integer> order = new ArrayList<>();
     List<Integer> suspects = new ArrayList<>();
     long nowNanos = System.nanoTime();
-    for (int index = 0; index < suspectUntilNanos.length(); index++) {
+    int gatewayCount = suspectUntilNanos.length();
+    // Starts from the whole list, so that a suspect gateway moves only the keys that it had.
+    int firstIndex = affinityKey == null ? 0 : Math.floorMod(affinityKey.hashCode(), gatewayCount);
+    for (int offset = 0; offset < gatewayCount; offset++) {
+      int index = (firstIndex + offset) % gatewayCount;
       (suspectUntilNanos.get(index) - nowNanos > 0 ? suspects : order).add(index);
     }
-    Collections.rotate(order, nextIndex.getAndIncrement());
+    if (affinityKey == null) {
+      Collections.rotate(order, nextIndex.getAndIncrement());
+    }
     if (!order.isEmpty()) {
       // In a fixed order, one gateway would get all the requests of a failed one.
       Collections.shuffle(order.subList(1, order.size()), ThreadLocalRandom.current());

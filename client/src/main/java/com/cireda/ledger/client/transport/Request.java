@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param path the encoded path and query
  * @param idempotent false forbids resending after an unknown outcome
  * @param tag any value of the caller's, passed through to the listener
+ * @param affinityKey requests with equal keys try the same gateway first
  */
 @SuppressWarnings("ArrayRecordComponent") // Bodies are large and never compared.
 public record Request(
@@ -22,11 +23,12 @@ public record Request(
     String contentType,
     byte[] body,
     boolean idempotent,
-    @Nullable Object tag) {
+    @Nullable Object tag,
+    @Nullable String affinityKey) {
   private static final String JSON = "application/json";
 
   public static Request get(String path, @Nullable String token) {
-    return new Request("GET", path, token, JSON, new byte[0], true, null);
+    return new Request("GET", path, token, JSON, new byte[0], true, null, null);
   }
 
   /** {@code body} is sent unchanged if it is a byte array, otherwise encoded as JSON. */
@@ -38,15 +40,20 @@ public record Request(
         JSON,
         body instanceof byte[] bytes ? bytes : Json.encode(body),
         true,
+        null,
         null);
   }
 
   public Request withTag(Object tag) {
-    return new Request(method, path, token, contentType, body, idempotent, tag);
+    return new Request(method, path, token, contentType, body, idempotent, tag, affinityKey);
+  }
+
+  public Request withAffinityKey(String affinityKey) {
+    return new Request(method, path, token, contentType, body, idempotent, tag, affinityKey);
   }
 
   public Request withoutResend() {
-    return new Request(method, path, token, contentType, body, false, tag);
+    return new Request(method, path, token, contentType, body, false, tag, affinityKey);
   }
 
   /** Substitutes percent-encoded {@code values} for the {@code %s} in {@code template}. */
