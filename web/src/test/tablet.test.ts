@@ -73,7 +73,11 @@ test("a reinstalled device continues after the cluster's cursor", () => {
 test("a package verifies only unaltered, under a published key and for its device", async () => {
   const { publicKey, privateKey } = generateKeyPairSync("ed25519");
   const keys = [{ ...publicKey.export({ format: "jwk" }), kid: "k1" } as Schemas["Key"]];
-  const header = Buffer.from('{"alg":"EdDSA","b64":false,"kid":"k1"}').toString("base64url");
+  const encodeHeader = (crit: string[]) =>
+    Buffer.from(JSON.stringify({ alg: "EdDSA", b64: false, kid: "k1", crit })).toString(
+      "base64url",
+    );
+  const header = encodeHeader(["b64"]);
   const payload = '{"deviceId":"d-1","memberId":"é"}';
   const signature = sign(null, Buffer.from(`${header}.${payload}`), privateKey).toString(
     "base64url",
@@ -84,6 +88,10 @@ test("a package verifies only unaltered, under a published key and for its devic
   await assert.rejects(
     verifyPackage({ ...signed, payload: `${payload} ` }, keys, "d-1"),
     /signature/,
+  );
+  await assert.rejects(
+    verifyPackage({ ...signed, protected: encodeHeader(["b64", "unknown"]) }, keys, "d-1"),
+    /crit/,
   );
   await assert.rejects(verifyPackage(signed, [], "d-1"), /not a published key/);
   await assert.rejects(verifyPackage(signed, keys, "d-2"), /issued to device d-1/);

@@ -22,8 +22,9 @@ export async function verifyPackage(
   deviceId: string,
 ): Promise<MemberPackage> {
   const header = JSON.parse(new TextDecoder().decode(decodeBase64Url(signed.protected)));
-  if (header.alg !== "EdDSA" || header.b64 !== false) {
-    throw new Error("A package's protected header must have alg EdDSA and b64 false");
+  // RFC 7515 requires refusing a critical extension that the verifier does not implement.
+  if (header.alg !== "EdDSA" || header.b64 !== false || JSON.stringify(header.crit) !== '["b64"]') {
+    throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
   }
   const key = keys.find(({ kid }) => kid === header.kid);
   if (!key) {

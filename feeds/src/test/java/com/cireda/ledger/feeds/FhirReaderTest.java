@@ -228,7 +228,13 @@ class FhirReaderTest {
     Files.writeString(directory.resolve("1"), "{}\n");
     assertThat(ImportPlan.create(List.of(manifest), null, UTF_8).watermark())
         .isEqualTo("2026-03-05T00:00:00Z");
-    Files.writeString(manifest, complete.replace("[]", "[{\"url\": \"errors\"}]"));
-    assertThat(ImportPlan.create(List.of(manifest), null, UTF_8).watermark()).isNull();
+    for (String field : List.of("error", "outcome")) {
+      Files.writeString(
+          manifest,
+          complete
+              .replace("[]", "[{\"url\": \"errors\"}]")
+              .replace("\"error\"", '"' + field + '"'));
+      assertThat(ImportPlan.create(List.of(manifest), null, UTF_8).watermark()).as(field).isNull();
+    }
   }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class Hl7ReaderTest {
   private static Translated read(String... messages) throws IOException {
@@ -142,6 +143,24 @@ class Hl7ReaderTest {
     assertThat(result.observations())
         .extracting(Observation::qualifiers)
         .containsExactly(null, List.of("hemolyzed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"NTE|1||Repeated~Specimen hemolyzed", "SPM|1|||||||||||||||||||||||COOL~HEM"})
+  void findsHemolysisInALaterRepetition(String segment) throws IOException {
+    assertThat(read(createResult(9, "", "^6.2", "F") + segment).getSingleEffective().qualifiers())
+        .containsExactly("hemolyzed");
+  }
+
+  @Test
+  void aDeathWithoutADateTakesTheMessageTime() throws IOException {
+    String message =
+        createMessage("ADT^A31", 9, "PV1|1|N").replace("|F\r", "|F" + "|".repeat(22) + "Y\r");
+    assertThat(read(message).instructions())
+        .containsExactly(
+            new Instruction.Patient(
+                "p-1", "Jo Doe", "1950-01-02", "female", "2026-03-05T15:00:00Z"));
   }
 
   @Test

@@ -52,7 +52,9 @@ class MllpServerTest {
       assertThat(reader.getMessage())
           .endsWith("MSA|AR|id-unavailable|Not saved, resend: no quorum\r");
       assertThat(reader.getMessage()).endsWith("MSA|AE|id-Max|Quarantined: bad value \r");
-      assertThat(reader.getMessage()).contains("|ACK^^ACK|", "|2.5.1\rMSA|AE||");
+      assertThat(reader.getMessage())
+          .contains("|ACK^^ACK|", "|2.5.1\rMSA|AE||")
+          .endsWith("\rERR|||207^^HL70357|E|||Quarantined: bad value \r");
     }
   }
 }

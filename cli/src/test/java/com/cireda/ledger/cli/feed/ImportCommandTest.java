@@ -135,6 +135,19 @@ class ImportCommandTest {
   }
 
   @Test
+  void eitherSideOfAPatientLinkMergesOnce() throws IOException {
+    String patient =
+        """
+        {"resourceType": "Patient", "id": "%s", "link": [{"type": "%s", "other": {"reference": "Patient/%s"}}]}
+        """;
+    feed.importText("a.ndjson", RESULT.formatted("x") + patient.formatted("@new", "replaces", "@"))
+        .requireSuccess();
+    assertThat(feed.readFactField("@new", "code")).containsExactly("x");
+    assertThat(feed.importText("b.ndjson", patient.formatted("@", "replaced-by", "@new")).output())
+        .contains("0 identity changes, 0 quarantined");
+  }
+
+  @Test
   void enrolmentNeverLinksAnotherPersonWithTheSameId() throws IOException {
     feed.admin.enrollMembers(
         List.of(new Member(feed.sourceId, "Someone Else", "1940-01-01", "male", null, List.of())));

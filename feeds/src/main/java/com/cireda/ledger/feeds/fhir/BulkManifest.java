@@ -41,8 +41,9 @@ public record BulkManifest(
       throw new IOException("the manifest has no output array");
     }
     String incompleteReason = null;
-    if (!manifest.path("error").isEmpty()) {
-      incompleteReason = "the manifest lists error files";
+    // Later versions of the specification rename "error" to "outcome".
+    if (!manifest.path("error").isEmpty() || !manifest.path("outcome").isEmpty()) {
+      incompleteReason = "the manifest lists error or outcome files";
     } else if (!manifest.path("link").isEmpty()) {
       incompleteReason = "the manifest is one page of several";
     }

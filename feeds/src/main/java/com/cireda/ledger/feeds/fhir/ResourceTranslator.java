@@ -144,12 +144,14 @@ final class ResourceTranslator {
             patient.hasGender() ? patient.getGender().toCode() : "unknown",
             deceasedAt));
     for (Patient.PatientLinkComponent link : patient.getLink()) {
-      if (link.getType() == Patient.LinkType.REPLACEDBY) {
+      boolean survives = link.getType() == Patient.LinkType.REPLACES;
+      if (survives || link.getType() == Patient.LinkType.REPLACEDBY) {
+        String otherId = ResourceFacts.getPatientId(link.getOther());
         translation.addInstruction(
             new Instruction.IdentityEvent(
                 Instruction.IdentityEvent.Kind.MERGE,
-                ResourceFacts.getPatientId(link.getOther()),
-                patientId,
+                survives ? patientId : otherId,
+                survives ? otherId : patientId,
                 null,
                 0));
       }

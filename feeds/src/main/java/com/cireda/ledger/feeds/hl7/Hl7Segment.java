@@ -54,6 +54,12 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
     }
   }
 
+  /** Returns the first component of each repetition. */
+  Stream<String> streamRepetitions(int field) {
+    return IntStream.range(0, countRepetitions(field))
+        .mapToObj(repetition -> get(field, repetition, 1));
+  }
+
   /** Returns a table value in upper case. */
   String getCode(int field) {
     return get(field).toUpperCase(Locale.ROOT);

@@ -35,7 +35,7 @@ final class IdentitySegments {
     return KINDS.containsKey(event);
   }
 
-  static Instruction.Patient readPatient(Hl7Segment patient) {
+  static Instruction.Patient readPatient(Hl7Segment patient, MessageContext context) {
     // The birth date is a calendar date; converting its time of day to UTC could change it.
     String birthDate =
         patient
@@ -52,7 +52,10 @@ final class IdentitySegments {
         (patient.get(5, 2) + " " + patient.get(5)).strip(),
         birthDate,
         SEXES.getOrDefault(patient.getCode(8), "unknown"),
-        patient.findTime(29).orElse(null));
+        // PID-30 may state a death without its date, which then precedes the message.
+        patient
+            .findTime(29)
+            .orElseGet(() -> patient.getCode(30).equals("Y") ? context.getRecordedTime() : null));
   }
 
   /** Links pair two PID segments. Merges and changes pair each PID with the MRG that follows it. */
@@ -72,11 +75,11 @@ final class IdentitySegments {
         throw new InvalidRecordException(
             context.getEvent() + " needs pairs of a PID and a following " + otherName + " segment");
       }
-      Instruction.Patient patient = readPatient(pairs.get(index));
+      Instruction.Patient patient = readPatient(pairs.get(index), context);
       String otherId = pairs.get(index + 1).require(pairsPatients ? 3 : 1, "patient identifier");
       if (kind == Kind.LINK) {
         instructions.add(patient);
-        instructions.add(readPatient(pairs.get(index + 1)));
+        instructions.add(readPatient(pairs.get(index + 1), context));
       }
       instructions.add(
           new IdentityEvent(

@@ -79,7 +79,8 @@ final class MessageTranslator {
           "segment " + (index + 1),
           () -> {
             switch (segment.name()) {
-              case "PID" -> translation.addInstruction(IdentitySegments.readPatient(segment));
+              case "PID" ->
+                  translation.addInstruction(IdentitySegments.readPatient(segment, context));
               case "OBR" -> results.translateOrder(segment);
               case "OBX" -> results.translateResult(segment, following);
               case "RXD" -> DispenseSegments.translateDispense(segment, following, context);

@@ -28,6 +28,10 @@ import org.slf4j.LoggerFactory;
 public final class MllpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
   private static final int CONNECTION_COUNT_MAX = 64;
+
+  /** The length of MSA-3. */
+  private static final int TEXT_MESSAGE_LENGTH_MAX = 80;
+
   private static final DateTimeFormatter TIME =
       DateTimeFormatter.ofPattern("uuuuMMddHHmmssxx", Locale.ROOT).withZone(ZoneOffset.UTC);
 
@@ -121,6 +125,22 @@ public final class MllpServer implements AutoCloseable {
     String version = MessageContext.getFirstNonEmpty(fields[11], "2.5.1");
     // MSH-9 has a third component, the message structure, since version 2.3.1.
     String structure = version.compareTo("2.3.1") >= 0 ? component + "ACK" : "";
+    String safeText = text.replaceAll("[^\\w ,.:'()-]", " ").replace(separator, " ");
+    // Since version 2.5 the cause belongs in ERR; code 207 is an application error.
+    String error =
+        text.isEmpty() || version.compareTo("2.5") < 0
+            ? ""
+            : String.join(
+                    separator,
+                    "ERR",
+                    "",
+                    "",
+                    String.join(component, "207", "", "HL70357"),
+                    "E",
+                    "",
+                    "",
+                    safeText)
+                + "\r";
     String controlId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
     return String.join(
             separator,
@@ -142,8 +162,9 @@ public final class MllpServer implements AutoCloseable {
             "MSA",
             code,
             fields[9],
-            text.replaceAll("[^\\w ,.:'()-]", " ").replace(separator, " "))
-        + "\r";
+            safeText.substring(0, Math.min(safeText.length(), TEXT_MESSAGE_LENGTH_MAX)))
+        + "\r"
+        + error;
   }
 
   @Override

@@ -180,9 +180,12 @@ final class ResultSegments {
   private static boolean isHemolyzed(List<Hl7Segment> following) {
     return following.stream()
             .takeWhile(segment -> segment.name().equals("NTE"))
-            .anyMatch(note -> Qualifiers.mentionsHemolysis(note.get(3)))
+            .flatMap(note -> note.streamRepetitions(3))
+            .anyMatch(Qualifiers::mentionsHemolysis)
         || following.stream()
             .takeWhile(segment -> !Set.of("OBR", "ORC", "PID").contains(segment.name()))
-            .anyMatch(segment -> segment.name().equals("SPM") && segment.getCode(24).equals("HEM"));
+            .filter(segment -> segment.name().equals("SPM"))
+            .flatMap(specimen -> specimen.streamRepetitions(24))
+            .anyMatch("HEM"::equalsIgnoreCase);
   }
 }
