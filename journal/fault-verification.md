@@ -93,15 +93,6 @@ the 4-core run the load machine was saturated too (996 CPU-s in 159 s), so that 
 bound. In the 2-core run the single event loop got a third of a core and 3,800 connections were open,
 so requests queued before admission and were hedged. More event loops are the next thing to try.
 
-## Assumptions read against source
-
-| Assumption | Source | Result |
-|---|---|---|
-| The state machine's `flush` precedes each segment sync | Ratis 3.3.1 `SegmentedRaftLogWorker` | Holds |
-| Rolling a segment cannot acknowledge unsynced entries | The same | Holds. Closing swallows errors, but the worker syncs before any task that is not a write. |
-| A failed write or sync stops the log | The same | Holds. A failed truncation is only logged; the next write then fails its precondition. |
-| A checkpoint without a WAL is consistent across column families | RocksDB `GetLiveFiles`, of an older release than 11.8.1 | Holds with `atomic_flush`, which is set |
-
 ## Open
 
 - A replica that differs answers until it is outvoted, about 0.4 s.
