@@ -68,22 +68,23 @@ public final class Directory {
 
   /** Groups {@code facts} by holder, keeping their order. */
   public List<HolderFacts> routeFacts(List<Fact> facts, long asOf, Environment environment) {
-    LinkedHashMap<String, ChartBlock.Builder> groups = LinkedHashMap.newLinkedHashMap(facts.size());
+    links.prefetch(facts, Fact::getSourceId, Fact::getPatientId);
+    LinkedHashMap<String, List<Fact>> groups = LinkedHashMap.newLinkedHashMap(facts.size());
     Fact previous = null;
-    ChartBlock.Builder group = ChartBlock.newBuilder();
+    List<Fact> group = new ArrayList<>();
     for (Fact fact : facts) {
       if (previous == null
           || !fact.getPatientId().equals(previous.getPatientId())
           || !fact.getSourceId().equals(previous.getSourceId())) {
         String holder = getHolder(fact.getSourceId(), fact.getPatientId(), asOf);
-        group = groups.computeIfAbsent(holder, _ -> ChartBlock.newBuilder());
+        group = groups.computeIfAbsent(holder, _ -> new ArrayList<>(1));
       }
-      group.addFacts(fact);
+      group.add(fact);
       previous = fact;
     }
     var routed = new ArrayList<HolderFacts>(groups.size());
-    groups.forEach((holder, block) ->
-        routed.add(RoutedFacts.encodeHolderFacts(holder, block.build(), environment)));
+    groups.forEach((holder, holderFacts) ->
+        routed.add(RoutedFacts.encodeHolderFacts(holder, holderFacts, environment)));
     return routed;
   }
 
@@ -104,8 +105,8 @@ public final class Directory {
     for (Member member : change.getMembersList()) {
       members.put(member, systemTime, writer);
     }
-    for (Link link : change.getLinksList()) {
-      links.put(link, systemTime, writer);
+    if (change.getLinksCount() > 0) {
+      links.putAll(change.getLinksList(), systemTime, writer);
       linksChangedAt = systemTime;
     }
     if (change.hasIdentityChange()) {

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
+import java.util.function.Function;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -22,8 +24,41 @@ final class LinkIndex {
   private final Map<String, Stripe[]> stripesBySource = new ConcurrentHashMap<>();
   private final AtomicLong remainingBytes;
 
+  /** Keeps the compiler from removing the reads of {@link #prefetch}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
+
   LinkIndex(long maxBytes) {
     remainingBytes = new AtomicLong(maxBytes);
+  }
+
+  /**
+   * Loads the slots and entries of {@code items} into the processor's cache. A lookup waits for two
+   * dependent misses, whereas those of these loops overlap.
+   */
+  <T> void prefetch(
+      List<T> items, Function<T, String> getSourceId, Function<T, String> getPatientId) {
+    var stripes = new Stripe[items.size()];
+    long[] hashes = new long[items.size()];
+    int count = 0;
+    for (T item : items) {
+      Stripe[] sourceStripes = stripesBySource.get(getSourceId.apply(item));
+      if (sourceStripes != null) {
+        byte[] key = getPatientId.apply(item).getBytes(UTF_8);
+        hashes[count] = computeHash(key, 0, key.length);
+        stripes[count] = selectStripe(sourceStripes, hashes[count]);
+        count++;
+      }
+    }
+    int[] offsets = new int[count];
+    for (int index = 0; index < count; index++) {
+      offsets[index] = stripes[index].peekSlot(hashes[index]);
+    }
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += stripes[index].peekEntry(offsets[index]);
+    }
+    prefetchedSum = sum;
   }
 
   /** Returns null if the identifier is not indexed, or its latest link is after {@code asOf}. */
@@ -81,6 +116,7 @@ final class LinkIndex {
   /** Entries (system time, two lengths, patient id, member id) and an open-addressing table. */
   private final class Stripe {
     private static final int HEADER_BYTES = Long.BYTES + 2;
+    private static final int TYPICAL_ENTRY_BYTES = 28;
     private static final int MAX_ID_BYTES = 255;
     private static final long HIDDEN = Long.MAX_VALUE;
 
@@ -91,6 +127,19 @@ final class LinkIndex {
 
     /** Permanent: after a refused link, an older one of that identifier must be refused too. */
     private boolean full;
+
+    /** Takes no lock, so the result may be outdated. */
+    int peekSlot(long hash) {
+      int[] slots = offsets;
+      return slots[getFirstSlot(hash, slots.length)];
+    }
+
+    /** Reads both ends of a typical entry, without a lock. */
+    int peekEntry(int offset) {
+      byte[] bytes = entries.array();
+      int last = bytes.length - 1;
+      return bytes[Math.min(offset, last)] + bytes[Math.min(offset + TYPICAL_ENTRY_BYTES, last)];
+    }
 
     synchronized @Nullable String findMemberId(long hash, byte[] key, long asOf) {
       int offset = offsets[findSlot(hash, key)];
@@ -150,7 +199,7 @@ final class LinkIndex {
         if (offset != 0) {
           int slot =
               getFirstSlot(
-                  computeHash(entries.array(), offset + HEADER_BYTES, getKeyLength(offset)));
+                  computeHash(entries.array(), offset + HEADER_BYTES, getKeyLength(offset)), offsets.length);
           while (offsets[slot] != 0) {
             slot = (slot + 1) & (offsets.length - 1);
           }
@@ -160,15 +209,15 @@ final class LinkIndex {
     }
 
     private int findSlot(long hash, byte[] key) {
-      int slot = getFirstSlot(hash);
+      int slot = getFirstSlot(hash, offsets.length);
       while (offsets[slot] != 0 && !hasKey(offsets[slot], key)) {
         slot = (slot + 1) & (offsets.length - 1);
       }
       return slot;
     }
 
-    private int getFirstSlot(long hash) {
-      return (int) (((hash >>> 32) * offsets.length) >>> 32);
+    private static int getFirstSlot(long hash, int slotCount) {
+      return (int) (((hash >>> 32) * slotCount) >>> 32);
     }
 
     private int getKeyLength(int offset) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import java.util.function.Function;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -37,7 +38,19 @@ final class Links {
     return stored.get(Keys.encode(sourceId, patientId), asOf);
   }
 
-  void put(Link link, long systemTime, KeyValueWriter writer) {
+  /** Speeds up the lookups of {@code items} that follow. */
+  <T> void prefetch(
+      List<T> items, Function<T, String> getSourceId, Function<T, String> getPatientId) {
+    index.prefetch(items, getSourceId, getPatientId);
+  }
+
+  void putAll(List<Link> links, long systemTime, KeyValueWriter writer) {
+    prefetch(
+        links, link -> link.getIdentifier().getSourceId(), link -> link.getIdentifier().getPatientId());
+    links.forEach(link -> put(link, systemTime, writer));
+  }
+
+  private void put(Link link, long systemTime, KeyValueWriter writer) {
     Identifier identifier = link.getIdentifier();
     index.put(identifier.getSourceId(), identifier.getPatientId(), link.getMemberId(), systemTime);
     byte[] key = Keys.encode(identifier.getSourceId(), identifier.getPatientId());

@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.catalog;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.List;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
@@ -21,13 +24,36 @@ public final class RoutedFacts {
   /** {@code block} has no system time. The summary reflects the rules of {@code environment}. */
   public static HolderFacts encodeHolderFacts(
       String holder, ChartBlock block, Environment environment) {
-    var group = HolderFacts.newBuilder().setHolder(holder);
-    for (Fact fact : block.getFactsList()) {
+    return summarizeFacts(holder, block.getFactsList(), block.toByteString(), environment);
+  }
+
+  /** Encodes a block of only {@code facts}, without building it. */
+  static HolderFacts encodeHolderFacts(String holder, List<Fact> facts, Environment environment) {
+    int byteCount = 0;
+    for (Fact fact : facts) {
+      byteCount += CodedOutputStream.computeMessageSize(ChartBlock.FACTS_FIELD_NUMBER, fact);
+    }
+    byte[] block = new byte[byteCount];
+    var output = CodedOutputStream.newInstance(block);
+    try {
+      for (Fact fact : facts) {
+        output.writeMessage(ChartBlock.FACTS_FIELD_NUMBER, fact);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return summarizeFacts(holder, facts, UnsafeByteOperations.unsafeWrap(block), environment);
+  }
+
+  private static HolderFacts summarizeFacts(
+      String holder, List<Fact> facts, ByteString block, Environment environment) {
+    var group = HolderFacts.newBuilder().setHolder(holder).setBlock(block);
+    for (Fact fact : facts) {
       group.setRelevant(group.getRelevant() || environment.rules().isRelevant(fact));
       group.setHighestRevision(Math.max(group.getHighestRevision(), fact.getRevision()));
       group.setHasRevisionZero(group.getHasRevisionZero() || fact.getRevision() == 0);
     }
-    return group.setBlock(block.toByteString()).build();
+    return group.build();
   }
 
   /** Recomputes the summary of {@code group} for the rules of {@code environment}. */
