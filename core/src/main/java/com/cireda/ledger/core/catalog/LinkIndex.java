@@ -1,14 +1,14 @@
 package com.cireda.ledger.core.catalog;
 
-import java.util.function.Function;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +199,8 @@ final class LinkIndex {
         if (offset != 0) {
           int slot =
               getFirstSlot(
-                  computeHash(entries.array(), offset + HEADER_BYTES, getKeyLength(offset)), offsets.length);
+                  computeHash(entries.array(), offset + HEADER_BYTES, getKeyLength(offset)),
+                  offsets.length);
           while (offsets[slot] != 0) {
             slot = (slot + 1) & (offsets.length - 1);
           }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.catalog;
 
-import java.util.function.Function;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -11,6 +10,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The history of each identifier's member, with the latest links indexed in memory. */
@@ -46,7 +46,9 @@ final class Links {
 
   void putAll(List<Link> links, long systemTime, KeyValueWriter writer) {
     prefetch(
-        links, link -> link.getIdentifier().getSourceId(), link -> link.getIdentifier().getPatientId());
+        links,
+        link -> link.getIdentifier().getSourceId(),
+        link -> link.getIdentifier().getPatientId());
     links.forEach(link -> put(link, systemTime, writer));
   }
 

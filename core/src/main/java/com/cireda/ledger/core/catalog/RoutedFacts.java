@@ -1,18 +1,18 @@
 package com.cireda.ledger.core.catalog;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import java.util.List;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.storage.Messages;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 
 /**
  * Encodes a holder's facts once, with a summary from which a replica decides whether the holder is

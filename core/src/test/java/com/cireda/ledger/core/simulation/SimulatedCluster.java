@@ -41,7 +41,11 @@ final class SimulatedCluster {
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */
   Cluster connectGateway(LongConsumer onAdmitted) {
-    return new Connection(pickNode(), onAdmitted);
+    return connectGateway(onAdmitted, () -> {});
+  }
+
+  Cluster connectGateway(LongConsumer onAdmitted, Runnable beforeSubmit) {
+    return new Connection(pickNode(), onAdmitted, beforeSubmit);
   }
 
   Coverage getCoverage() {
@@ -121,8 +125,10 @@ final class SimulatedCluster {
   private final class Connection implements Cluster {
     private final SimulatedNode node;
     private final LongConsumer onAdmitted;
+    private final Runnable beforeSubmit;
 
-    Connection(SimulatedNode node, LongConsumer onAdmitted) {
+    Connection(SimulatedNode node, LongConsumer onAdmitted, Runnable beforeSubmit) {
+      this.beforeSubmit = beforeSubmit;
       this.node = node;
       this.onAdmitted = onAdmitted;
     }
@@ -134,6 +140,7 @@ final class SimulatedCluster {
 
     @Override
     public Commit submitProposal(Proposal proposal) {
+      beforeSubmit.run();
       beginCall();
       if (drawFault()) {
         delayedCommits.add(() -> appendEntry(proposal, onAdmitted));
