@@ -17,7 +17,8 @@ final class WorkerProcess {
           // Collector pauses would count as waits.
           "-XX:+UseZGC",
           // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
-          "-XX:SoftMaxHeapSize=" + Runtime.getRuntime().maxMemory() / 4,
+          // A heap that still grows in the timed part also adds page faults to the waits.
+          "-XX:SoftMaxHeapSize=" + Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30),
           "-XX:+PerfDisableSharedMem",
           // Tablets share no TLS sessions, so every sync performs a full handshake.
           "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",

@@ -22,12 +22,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One tablet with its own sequence numbers and packages. Not thread-safe.
  *
- * <p>A request is encoded before it falls due and a reply is decoded after its arrival was timed,
- * so a wait holds only network and server time.
+ * <p>A request is encoded before it falls due and a reply is decoded only when the next request is
+ * prepared, so a wait holds only network and server time.
  */
 public final class SimulatedDevice {
   /** The series of whole-sync waits. */
@@ -42,6 +43,7 @@ public final class SimulatedDevice {
   private final ActionGenerator actionGenerator;
   private final Map<String, PackageSummary> packagesByMemberId = new LinkedHashMap<>();
   private Request nextRequest;
+  private @Nullable Runnable replyProcessor;
 
   /** Counts a request's refusals and withholds its first final reply from the history. */
   private static final class SyncInterceptor implements RecordedTransport.Interceptor {
@@ -78,8 +80,14 @@ public final class SimulatedDevice {
     nextRequest = client.createSyncRequest(new SyncRequest(List.of(), List.of(), null));
   }
 
-  /** Queues new actions. Call it once between two syncs; the first sync only downloads. */
+  boolean hasUnreadReply() {
+    return replyProcessor != null;
+  }
+
+  /** Reads the last sync's reply and queues new actions. The first sync only downloads. */
   public void prepareSync(int actionCount) {
+    Objects.requireNonNull(replyProcessor, "no sync has run since the last call").run();
+    replyProcessor = null;
     List<SyncRequest.Held> held =
         packagesByMemberId.values().stream()
             .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
@@ -108,7 +116,8 @@ public final class SimulatedDevice {
     meter.addCount("sync.refused", Math.min(1, interceptor.refusalCount.get()));
     meter.addCount("sync.attempts", attempt.number());
     meter.addCount("sync.requestBytes", nextRequest.body().length);
-    processReply(attempt, random.nextDouble() < checkedShare, meter);
+    boolean recordsPackages = random.nextDouble() < checkedShare;
+    replyProcessor = () -> processReply(attempt, recordsPackages, meter);
     if (random.nextDouble() < faults.resendShare()) {
       transport.getTransport().execute(nextRequest);
     }

@@ -153,6 +153,11 @@ public final class TabletWorker implements Worker {
             .toArray();
     TaskGroup.runForEach(
         deviceIndexes, deviceIndexes.size(), index -> runDevice(index, offsets, phase, meter));
+    // Decoding a reply costs more than its sync's I/O, so it waits for the end of the timed part.
+    TaskGroup.runForEach(
+        devices.values().stream().filter(SimulatedDevice::hasUnreadReply).toList(),
+        Runtime.getRuntime().availableProcessors(),
+        device -> device.prepareSync(syncs.actionCount()));
   }
 
   /** Runs the device's syncs; the schedule assigns syncs to devices in round-robin order. */
@@ -179,7 +184,9 @@ public final class TabletWorker implements Worker {
         meter.addFailure("device %d stopped: %s".formatted(deviceIndex, e.getMessage()));
         return;
       }
-      device.prepareSync(syncs.actionCount());
+      if (index + plan.scenario().devices().count() < offsets.length) {
+        device.prepareSync(syncs.actionCount());
+      }
     }
   }
 
