@@ -1,73 +1,57 @@
 package com.cireda.ledger.store;
 
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.util.Arrays;
+import com.cireda.ledger.store.Write.Operation;
+import com.google.protobuf.CodedOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
 import org.rocksdb.WriteBatch;
 
 /**
  * Builds a write batch in RocksDB's serialized form, which is also the record format of its
  * write-ahead log and therefore stable. One JNI call per write cost a quarter of a fact's insert
- * (journal/ingestion.md).
+ * (journal/ingestion.md). Its integers are encoded like those of Protocol Buffers.
  */
 final class BatchEncoder {
   /** A sequence number, which RocksDB assigns, and the write count. */
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
-  private static final int INITIAL_BYTES = 4096;
-
-  /** A tag and three varints. */
-  private static final int MAX_FRAMING_BYTES = 16;
-
-  /** The tags are RocksDB's record types with a column family id. They also enter the digest. */
-  enum Operation {
-    DELETE(4),
-    PUT(5),
-    APPEND(6);
-
-    final byte tag;
-
-    Operation(int tag) {
-      this.tag = (byte) tag;
-    }
-  }
-
-  private final int hashedFamilyId;
-  private ByteBuffer bytes = ByteBuffer.allocate(INITIAL_BYTES).position(HEADER_BYTES);
-  private int writeCount;
-
-  BatchEncoder(int hashedFamilyId) {
-    this.hashedFamilyId = hashedFamilyId;
-  }
-
-  /** {@code value} is ignored for a deletion. */
-  void addWrite(Operation operation, byte[] key, byte[] value) {
-    int byteCount = MAX_FRAMING_BYTES + key.length + value.length;
-    if (bytes.remaining() < byteCount) {
-      bytes = ByteBuffer.allocate(2 * bytes.capacity() + byteCount).put(bytes.flip());
-    }
-    bytes.put(operation.tag);
-    putVarint(ColumnFamilies.isHashed(key) ? hashedFamilyId : 0);
-    putVarint(key.length);
-    bytes.put(key);
-    if (operation != Operation.DELETE) {
-      putVarint(value.length);
-      bytes.put(value);
-    }
-    writeCount++;
-  }
+  private BatchEncoder() {}
 
   /** The caller closes the batch. */
-  WriteBatch createBatch() {
-    bytes.order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, writeCount);
-    return new WriteBatch(Arrays.copyOf(bytes.array(), bytes.position()));
+  static WriteBatch encodeBatch(List<Write> writes, int factsFamilyId) {
+    int byteCount = HEADER_BYTES;
+    for (Write write : writes) {
+      byteCount +=
+          1
+              + CodedOutputStream.computeUInt32SizeNoTag(selectFamilyId(write, factsFamilyId))
+              + CodedOutputStream.computeByteArraySizeNoTag(write.key())
+              + (hasValue(write) ? CodedOutputStream.computeByteArraySizeNoTag(write.value()) : 0);
+    }
+    byte[] bytes = new byte[byteCount];
+    var output = CodedOutputStream.newInstance(bytes);
+    try {
+      output.writeFixed64NoTag(0);
+      output.writeFixed32NoTag(writes.size());
+      for (Write write : writes) {
+        output.writeRawByte(write.operation().tag);
+        output.writeUInt32NoTag(selectFamilyId(write, factsFamilyId));
+        output.writeByteArrayNoTag(write.key());
+        if (hasValue(write)) {
+          output.writeByteArrayNoTag(write.value());
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new WriteBatch(bytes);
   }
 
-  private void putVarint(int value) {
-    int remaining = value;
-    for (; remaining >= 0x80; remaining >>>= 7) {
-      bytes.put((byte) (remaining | 0x80));
-    }
-    bytes.put((byte) remaining);
+  private static int selectFamilyId(Write write, int factsFamilyId) {
+    return ColumnFamilies.isFactKey(write.key()) ? factsFamilyId : 0;
+  }
+
+  private static boolean hasValue(Write write) {
+    return write.operation() != Operation.DELETE;
   }
 }

@@ -5,22 +5,24 @@ import java.util.List;
 import org.rocksdb.ColumnFamilyHandle;
 
 /**
- * A store's two column families, which always flush together.
+ * A store's two column families, which always flush together. They compact separately, so a
+ * backfill does not rewrite the members' history, nor a storm their charts.
  *
- * @param ordered the default family, whose memtable is a skip list
- * @param hashed the tables that take a write per fact and are read by key. Its memtable is a hash
- *     table, so a scan has to sort the whole memtable (journal/storage-layout.md).
+ * @param facts the tables that take a write per fact
  */
-record ColumnFamilies(ColumnFamilyHandle ordered, ColumnFamilyHandle hashed) {
-  static boolean isHashed(byte[] encodedKey) {
+record ColumnFamilies(ColumnFamilyHandle other, ColumnFamilyHandle facts) {
+  /** Part of the storage format. */
+  static final String FACTS_NAME = "hashed";
+
+  static boolean isFactKey(byte[] encodedKey) {
     return encodedKey[0] == Table.CHARTS.getId() || encodedKey[0] == Table.RECORDS.getId();
   }
 
   ColumnFamilyHandle selectHandle(byte[] encodedKey) {
-    return isHashed(encodedKey) ? hashed : ordered;
+    return isFactKey(encodedKey) ? facts : other;
   }
 
   List<ColumnFamilyHandle> listHandles() {
-    return List.of(ordered, hashed);
+    return List.of(other, facts);
   }
 }

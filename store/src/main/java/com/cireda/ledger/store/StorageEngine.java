@@ -7,6 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -21,7 +25,6 @@ import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.NativeLibraryLoader;
@@ -48,11 +51,15 @@ public final class StorageEngine implements AutoCloseable {
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int WRITE_BUFFERS_PER_BUDGET = 128;
   private static final long MIN_WRITE_BUFFER_BYTES = 2 << 20;
-  private static final int BUFFER_BYTES_PER_BUCKET = 128;
+  private static final int HEAP_BYTES_PER_RING_BYTE = 16;
+  private static final int MIN_RING_BYTES = 16 << 10;
+  private static final int MAX_RING_BYTES = 4 << 20;
 
-  /** Longer than any key, so that the hash memtable's prefix is the whole key. */
-  private static final int HASHED_KEY_BYTES = 1024;
+  /** Keeps a ring, with its array header, within a whole number of the collector's regions. */
+  private static final int ARRAY_HEADER_BYTES = 64;
 
+  private final int ringBytes;
+  private final ExecutorService drainThreads;
   private final long memoryBudgetBytes;
   private final Cache blockCache;
   private final WriteBufferManager writeBufferManager;
@@ -63,10 +70,18 @@ public final class StorageEngine implements AutoCloseable {
   /**
    * Write buffers take up to half of {@code memoryBudgetBytes} and the block cache the rest.
    *
+   * @param maxStoreCount the open stores among which a share of the heap is divided
+   * @param backgroundThreads creates the threads that drain commits to RocksDB. The threads that
+   *     compact inherit their scheduling policy.
    * @param libraryDirectory receives the native library, of which a killed process would otherwise
    *     leave one copy per start in the temporary directory
    */
-  public StorageEngine(long memoryBudgetBytes, Path libraryDirectory) throws IOException {
+  public StorageEngine(
+      long memoryBudgetBytes,
+      int maxStoreCount,
+      ThreadFactory backgroundThreads,
+      Path libraryDirectory)
+      throws IOException {
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(libraryDirectory).toString());
     RocksDB.loadLibrary();
@@ -83,10 +98,16 @@ public final class StorageEngine implements AutoCloseable {
             .setZStdMaxTrainBytes(32 * DICTIONARY_BYTES)
             .setEnabled(true);
     int processorCount = Runtime.getRuntime().availableProcessors();
-    Env.getDefault()
-        .setBackgroundThreads(Math.clamp(processorCount / 2, 1, 4), Priority.HIGH)
-        .setBackgroundThreads(Math.clamp(processorCount / 2, 1, 8), Priority.LOW)
-        .lowerThreadPoolCPUPriority(Priority.LOW);
+    long heapShare = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RING_BYTE / maxStoreCount;
+    ringBytes =
+        Integer.highestOneBit(Math.clamp(heapShare, MIN_RING_BYTES, MAX_RING_BYTES))
+            - ARRAY_HEADER_BYTES;
+    int threadCount = Math.clamp(processorCount / 2, 1, 8);
+    drainThreads = Executors.newFixedThreadPool(threadCount, backgroundThreads);
+    Env.getDefault().setBackgroundThreads(Math.clamp(processorCount / 2, 1, 4), Priority.HIGH);
+    CompletableFuture.runAsync(
+            () -> Env.getDefault().setBackgroundThreads(threadCount, Priority.LOW), drainThreads)
+        .join();
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
@@ -109,26 +130,17 @@ public final class StorageEngine implements AutoCloseable {
         Math.max(MIN_WRITE_BUFFER_BYTES, memoryBudgetBytes / WRITE_BUFFERS_PER_BUDGET);
     // Partitions fill at the same rate, so equal buffers would all flush at the same moment.
     long bufferBytes = ThreadLocalRandom.current().nextLong(maxBufferBytes / 2, maxBufferBytes);
-    ColumnFamilyOptions ordered =
-        createFamilyOptions(bufferBytes)
-            .setMemtableWholeKeyFiltering(true)
-            .setMemtablePrefixBloomSizeRatio(0.02);
-    ColumnFamilyOptions hashed =
-        createFamilyOptions(bufferBytes)
-            .useCappedPrefixExtractor(HASHED_KEY_BYTES)
-            .setMemTableConfig(
-                new HashLinkedListMemTableConfig()
-                    .setBucketCount(bufferBytes / BUFFER_BYTES_PER_BUCKET)
-                    .setIfLogBucketDistWhenFlush(false));
-    List<AbstractNativeReference> resources = List.of(ordered, hashed, options);
+    ColumnFamilyOptions familyOptions = createFamilyOptions(bufferBytes);
+    List<AbstractNativeReference> resources = List.of(familyOptions, options);
     var handles = new ArrayList<ColumnFamilyHandle>();
     try {
       var descriptors =
           List.of(
-              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, ordered),
-              new ColumnFamilyDescriptor("hashed".getBytes(UTF_8), hashed));
+              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions),
+              new ColumnFamilyDescriptor(ColumnFamilies.FACTS_NAME.getBytes(UTF_8), familyOptions));
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
-      return new Store(database, new ColumnFamilies(handles.get(0), handles.get(1)), resources);
+      var families = new ColumnFamilies(handles.get(0), handles.get(1));
+      return new Store(new Database(database, families, resources), ringBytes, drainThreads);
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
       throw StoreException.from(e);
@@ -146,6 +158,8 @@ public final class StorageEngine implements AutoCloseable {
                 // Whole filters and indexes stay with their open files, outside the budget, for
                 // lookups that never search or load a partition (journal/ingestion.md).
                 .setCacheIndexAndFilterBlocks(false))
+        .setMemtableWholeKeyFiltering(true)
+        .setMemtablePrefixBloomSizeRatio(0.02)
         .setWriteBufferSize(bufferBytes)
         .setMaxWriteBufferNumber(4)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -178,6 +192,7 @@ public final class StorageEngine implements AutoCloseable {
 
   @Override
   public void close() {
+    drainThreads.close();
     compressionOptions.close();
     compactionOptions.close();
     bloomFilter.close();

@@ -2,13 +2,51 @@ package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Table;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** RocksDB keys: a table id followed by the core's key. Id 0 holds the store's own metadata. */
 final class StoreKeys {
   static final byte[] STATE = {0, 1};
   static final byte[] ATTACHMENT = {0, 2};
 
+  /** The tables whose keys start with an id, and that are scanned by that id. */
+  private static final long GROUPED_TABLE_BITS =
+      Stream.of(
+              Table.EVENTS,
+              Table.VERSIONS,
+              Table.WITHDRAWALS,
+              Table.DEVICE_SYNCS,
+              Table.INHERITED_ACTIONS,
+              Table.CLINICIAN_VISITS,
+              Table.MEMBER_VISITS)
+          .mapToLong(table -> 1L << table.getId())
+          .sum();
+
   private StoreKeys() {}
+
+  /** Hashes the key's group: its table and id in a grouped table, and otherwise the whole key. */
+  static int hashGroup(byte[] encoded) {
+    int length = Math.min(findIdEnd(encoded) + 1, encoded.length);
+    int hash = 0;
+    for (int index = 0; index < length; index++) {
+      hash = 257 * hash + encoded[index];
+    }
+    return hash;
+  }
+
+  /** Returns whether every key between the two bounds is in the group of {@code from}. */
+  static boolean isWithinOneGroup(byte[] from, byte[] to) {
+    return Arrays.mismatch(from, to) > findIdEnd(from);
+  }
+
+  /** Returns the index of the zero that ends a grouped key's id, or else the key's length. */
+  private static int findIdEnd(byte[] encoded) {
+    int index = (GROUPED_TABLE_BITS >>> encoded[0] & 1) == 0 ? encoded.length : 1;
+    while (index < encoded.length && encoded[index] != 0) {
+      index++;
+    }
+    return index;
+  }
 
   static byte[] encode(Table table, byte[] key) {
     byte[] encoded = new byte[key.length + 1];

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.store.StoreException.Reason;
 import java.io.IOException;
@@ -36,7 +37,8 @@ class StoreTest {
 
   @BeforeEach
   void createStore() throws IOException {
-    engine = new StorageEngine(64 << 20, directory);
+    // With so many stores, each has the smallest ring.
+    engine = new StorageEngine(64 << 20, Integer.MAX_VALUE, Thread::new, directory);
     store = engine.createStore(directory.resolve("store"));
   }
 
@@ -48,12 +50,13 @@ class StoreTest {
 
   @ParameterizedTest
   @EnumSource(names = {"RECORDS", "VERSIONS"})
-  void matchesSortedMapAcrossFlushesAndCompactions(Table table) {
+  void matchesSortedMapAcrossDrainsFlushesAndCompactions(Table table) {
     var random = new Random(1);
     var expected = new TreeMap<byte[], String>(Arrays::compareUnsigned);
-    for (int index = 1; index <= 2000; index++) {
-      byte[] key = Keys.encode(random.nextInt(60) - 30);
-      String value = "v" + index;
+    for (int index = 1; index <= 4000; index++) {
+      byte[] key = createKey(random);
+      // A few values exceed the ring.
+      String value = "v".repeat(random.nextInt(200) == 0 ? 20_000 : random.nextInt(50)) + index;
       var writes = new WriteSet();
       // The adjacent tables must never appear in a scan.
       writes.put(Table.CHARTS, key, key);
@@ -76,24 +79,29 @@ class StoreTest {
       store.commit(new Position(index, index), writes);
       if (index % 700 == 0) {
         store.compact();
-      } else if (index % 100 == 0) {
+      } else if (index % 300 == 0) {
         store.flush();
       }
 
       byte[] stored = store.get(table, key);
       assertThat(stored == null ? null : new String(stored, UTF_8)).isEqualTo(expected.get(key));
-      byte[] from = random.nextBoolean() ? Keys.FIRST : Keys.encode(-random.nextInt(40));
-      byte[] to = random.nextBoolean() ? Keys.LAST : Keys.encode(random.nextInt(40));
+      byte[][] bounds = {
+        random.nextInt(4) == 0 ? Keys.FIRST : createKey(random),
+        random.nextInt(4) == 0 ? Keys.LAST : createKey(random)
+      };
+      Arrays.sort(bounds, Arrays::compareUnsigned);
+      byte[] from = bounds[0];
+      byte[] to = bounds[1];
       boolean reverse = random.nextBoolean();
-      int limit = random.nextInt(70);
+      int limit = random.nextInt(random.nextBoolean() ? 4 : 70);
       var range = expected.subMap(from, true, to, false);
       assertThat(store.scan(table, from, to, limit, reverse))
-          .map(row -> Keys.decodeNumber(row.key()) + new String(row.value(), UTF_8))
+          .map(row -> Arrays.toString(row.key()) + new String(row.value(), UTF_8))
           .isEqualTo(
               (reverse ? range.reversed() : range)
                   .entrySet().stream()
                       .limit(limit)
-                      .map(entry -> Keys.decodeNumber(entry.getKey()) + entry.getValue())
+                      .map(entry -> Arrays.toString(entry.getKey()) + entry.getValue())
                       .toList());
     }
   }
@@ -221,6 +229,41 @@ class StoreTest {
       assertThat(readInteger("key" + (keyCount - 1))).isGreaterThanOrEqualTo(firstValue);
     } while (!writer.isDone());
     writer.join();
+  }
+
+  @Test
+  void readerSeesEachAppendOnceWhileTheRingDrains() {
+    int keyCount = 50;
+    var writer =
+        CompletableFuture.runAsync(() -> {
+          for (int index = 1; index <= 30_000; index++) {
+            var writes = new WriteSet();
+            writes.append(Table.CHARTS, Keys.encode(index % keyCount), Keys.encode(index));
+            store.commit(new Position(index, index), writes);
+          }
+        });
+    var random = new Random(3);
+    do {
+      long committedCount = store.getState().position().index() / keyCount;
+      byte[] key = Keys.encode(0);
+      byte[] value =
+          random.nextBoolean()
+              ? store.get(Table.CHARTS, key)
+              : store.scan(Table.CHARTS, key, Keys.getSuccessor(key), 1, false).stream()
+                  .map(Row::value)
+                  .findAny()
+                  .orElse(null);
+      var appended = ByteBuffer.wrap(value == null ? new byte[0] : value).asLongBuffer();
+      assertThat((long) appended.limit()).isGreaterThanOrEqualTo(committedCount);
+      for (int index = 0; index < appended.limit(); index++) {
+        assertThat((int) appended.get(index)).isEqualTo((index + 1) * keyCount);
+      }
+    } while (!writer.isDone());
+    writer.join();
+  }
+
+  private static byte[] createKey(Random random) {
+    return Keys.encode("m" + random.nextInt(3), random.nextInt(20) - 10);
   }
 
   @Test

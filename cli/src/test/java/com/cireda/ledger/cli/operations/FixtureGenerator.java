@@ -47,7 +47,7 @@ class FixtureGenerator {
 
   private static Set<Table> findEmptyTables(Path dataDirectory) throws IOException {
     Set<Table> emptyTables = EnumSet.allOf(Table.class);
-    try (var engine = new StorageEngine(64 << 20, dataDirectory.resolve("lib"))) {
+    try (var engine = new StorageEngine(64 << 20, 64, Thread::new, dataDirectory.resolve("lib"))) {
       var stores = new StoreDirectory(dataDirectory.resolve("stores"), engine);
       for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
         try (Store store = stores.openStore(storeId)) {

@@ -98,7 +98,7 @@ class OperationsTest {
   @Test
   void divergedReplicaIsRebuiltBeforeItAnswers(@TempDir Path libraryDirectory) throws Exception {
     cluster.stopNode("n1");
-    try (var engine = new StorageEngine(64 << 20, libraryDirectory);
+    try (var engine = new StorageEngine(64 << 20, 64, Thread::new, libraryDirectory);
         Store store = engine.openStore(getStorePath("n1", "partition-0"))) {
       var writes = new WriteSet();
       List<Row> charts = store.scan(Table.CHARTS, Keys.FIRST, Keys.LAST, 100, false);

@@ -6,13 +6,16 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.server.topology.Topology;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -34,12 +37,20 @@ public final class RecomputeDriver {
   /** The pause after each step at full pressure. It is finite, so recomputation never starves. */
   private static final Duration MAX_PAUSE = Duration.ofMillis(100);
 
+  /** The evaluations of one entry. After a full step, more members may be ready. */
+  private record Step(
+      Proposal proposal,
+      Set<PartitionReplica> targets,
+      Collection<RecomputeQueue.Candidate> candidates,
+      boolean isFull) {}
+
   private final String nodeId;
   private final Cluster cluster;
   private final LocalReplicas replicas;
   private final Reports reports;
   private final ClusterLoad load;
   private final RecomputeQueue queue = new RecomputeQueue();
+  private final IdleExecutor idleExecutor = new IdleExecutor("evaluate-");
 
   public RecomputeDriver(
       String nodeId, Cluster cluster, LocalReplicas replicas, Reports reports, ClusterLoad load) {
@@ -54,9 +65,15 @@ public final class RecomputeDriver {
   public void drainMembers() throws InterruptedException {
     while (replicas.isCaughtUp()) {
       Map<Integer, PartitionReplica> driven = findDrivenReplicas();
-      Catalog catalog = cluster.getCatalog();
-      queue.updatePartitions(List.copyOf(driven.values()), catalog);
-      if (!runStep(driven, catalog)) {
+      Step step = idleExecutor.runTask(() -> prepareStep(driven, cluster.getCatalog()));
+      if (!step.candidates().isEmpty()) {
+        long index = cluster.submitProposal(step.proposal()).position().index();
+        // One step at a time: a slow replica slows the steps down instead of queueing them.
+        PartitionReplica.awaitAll(
+            step.targets(), index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
+        step.candidates().forEach(queue::completeCandidate);
+      }
+      if (!step.isFull()) {
         return;
       }
       TimeUnit.NANOSECONDS.sleep((long) (load.getPressure() * MAX_PAUSE.toNanos()));
@@ -95,9 +112,8 @@ public final class RecomputeDriver {
     return driven;
   }
 
-  /** Returns whether more members may be ready. */
-  private boolean runStep(Map<Integer, PartitionReplica> driven, Catalog catalog)
-      throws InterruptedException {
+  private Step prepareStep(Map<Integer, PartitionReplica> driven, Catalog catalog) {
+    queue.updatePartitions(List.copyOf(driven.values()), catalog);
     var proposal = new Proposal();
     var targets = new HashSet<PartitionReplica>();
     var step = new HashMap<String, RecomputeQueue.Candidate>();
@@ -125,12 +141,6 @@ public final class RecomputeDriver {
               || byteCount >= STEP_BYTES
               || System.nanoTime() - deadlineNanos >= 0;
     }
-    if (!step.isEmpty()) {
-      long index = cluster.submitProposal(proposal).position().index();
-      // One step at a time: a slow replica slows the steps down instead of queueing them.
-      PartitionReplica.awaitAll(targets, index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
-      step.values().forEach(queue::completeCandidate);
-    }
-    return isFull;
+    return new Step(proposal, targets, step.values(), isFull);
   }
 }

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.scheduling.IdleThreads;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -50,7 +51,11 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public StorageEngine openEngine(NodeConfig config) throws IOException {
-    return new StorageEngine((long) config.memoryBudgetMiB() << 20, root.resolve("lib"));
+    return new StorageEngine(
+        (long) config.memoryBudgetMiB() << 20,
+        config.partitionCount(),
+        IdleThreads.createFactory("store-drain-"),
+        root.resolve("lib"));
   }
 
   /** Refuses a directory that has content. */

@@ -43,6 +43,9 @@ public final class PartitionReplica extends Replica {
   private final long initialIndex;
   private volatile SliceRouter router;
 
+  /** The head of the queue, for admission, which asks every replica at each request. */
+  private volatile @Nullable Task oldestTask;
+
   // Guarded by this. The head of the queue is removed only after it has been committed.
   private final ArrayDeque<Task> queue = new ArrayDeque<>();
   private final IndexWaiters waiters = new IndexWaiters();
@@ -129,8 +132,9 @@ public final class PartitionReplica extends Replica {
   }
 
   /** Returns how long the oldest unapplied slice has been queued. */
-  public synchronized long getLagNanos() {
-    return queue.isEmpty() ? 0 : System.nanoTime() - queue.element().enqueuedNanos();
+  public long getLagNanos() {
+    Task task = oldestTask;
+    return task == null ? 0 : System.nanoTime() - task.enqueuedNanos();
   }
 
   /** Whether it waits for a partition that is unavailable, which is no sign of load. */
@@ -162,7 +166,9 @@ public final class PartitionReplica extends Replica {
         wait(MAX_IMPORT_STALL.toMillis());
       }
     }
-    return !isStopped() && queue.add(task) && queue.size() == 1;
+    boolean startsRun = !isStopped() && queue.add(task) && queue.size() == 1;
+    oldestTask = queue.peek();
+    return startsRun;
   }
 
   private void applyQueuedSlices() {
@@ -231,6 +237,7 @@ public final class PartitionReplica extends Replica {
     commitWrites(position, writes);
     synchronized (this) {
       queue.remove();
+      oldestTask = queue.peek();
       waiters.releaseThrough(getUnappliedIndex() - 1);
       wakeRouter();
       return peekTask();

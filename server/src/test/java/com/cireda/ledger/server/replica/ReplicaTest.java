@@ -45,7 +45,7 @@ class ReplicaTest {
 
   @BeforeEach
   void openReplicas(@TempDir Path root) throws IOException {
-    engine = new StorageEngine(64 << 20, root);
+    engine = new StorageEngine(64 << 20, 64, Thread::new, root);
     var directory = new StoreDirectory(root, engine);
     var context =
         new ApplyContext(

@@ -1,0 +1,55 @@
+package com.cireda.ledger.server.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class IdleExecutorTest {
+  private final AtomicLong nanos = new AtomicLong();
+  private final IdleExecutor executor =
+      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get);
+
+  @Test
+  void runsTasksOnTheCallerForAsLongAsOneWasStarved() {
+    long starvedNanos = 2 * IdleExecutor.MAX_TASK_DURATION.toNanos();
+    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
+    executor.runTask(() -> nanos.addAndGet(starvedNanos));
+
+    nanos.addAndGet(starvedNanos - 1);
+    assertThat(executor.runTask(Thread::currentThread)).isSameAs(Thread.currentThread());
+    nanos.incrementAndGet();
+    assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
+  }
+
+  @Test
+  void throwsTheFailureOfTheTask() {
+    assertThatIllegalStateException()
+        .isThrownBy(() ->
+            executor.runTask(() -> {
+              throw new IllegalStateException("failed");
+            }))
+        .withMessage("failed");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void threadsHaveTheIdlePolicy() {
+    assertThat(new IdleExecutor("idle-").runTask(IdleExecutorTest::readPolicy)).isEqualTo("5");
+  }
+
+  private static String readPolicy() {
+    try {
+      return Files.readString(Path.of("/proc/thread-self/stat")).split(" ", -1)[40];
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package com.cireda.ledger.store;
+
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/**
+ * An open RocksDB database. Thread-safe; every operation throws {@link StoreException} on failure.
+ */
+final class Database implements AutoCloseable {
+  @FunctionalInterface
+  private interface NativeCall<T extends @Nullable Object> {
+    T call() throws RocksDBException;
+  }
+
+  private final RocksDB database;
+  private final ColumnFamilies families;
+  private final List<AbstractNativeReference> options;
+  private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
+
+  private final CompactRangeOptions compactOptions = new CompactRangeOptions();
+
+  /** Held for reading by every native call, because one on a closed database crashes the JVM. */
+  private final StampedLock closeLock = new StampedLock();
+
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private volatile @Nullable StoreException failure;
+
+  Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
+    this.families = families;
+    this.database = database;
+    this.options = options;
+  }
+
+  /** Returns a number that each batch raises at the moment that it becomes visible. */
+  long getSequence() {
+    return runNativeCall(database::getLatestSequenceNumber);
+  }
+
+  byte @Nullable [] get(byte[] key) {
+    return runNativeCall(() -> database.get(families.selectHandle(key), key));
+  }
+
+  /** Returns, as puts, at most {@code limit} rows of one table with {@code from <= key < to}. */
+  List<Write> scan(byte[] from, byte[] to, long limit, boolean reverse) {
+    return runNativeCall(() -> {
+      try (var lower = new Slice(from);
+          var upper = new Slice(to);
+          var bounds = new ReadOptions();
+          RocksIterator iterator =
+              database.newIterator(
+                  families.selectHandle(from),
+                  bounds.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
+        if (reverse) {
+          iterator.seekToLast();
+        } else {
+          iterator.seek(from);
+        }
+        return readRows(iterator, limit, reverse);
+      }
+    });
+  }
+
+  private static List<Write> readRows(RocksIterator iterator, long limit, boolean reverse)
+      throws RocksDBException {
+    var rows = new ArrayList<Write>();
+    while (iterator.isValid()) {
+      rows.add(new Write(Write.Operation.PUT, iterator.key(), iterator.value()));
+      if (rows.size() == limit) {
+        return rows;
+      }
+      if (reverse) {
+        iterator.prev();
+      } else {
+        iterator.next();
+      }
+    }
+    // An iterator also becomes invalid on a read error.
+    iterator.status();
+    return rows;
+  }
+
+  /** Writes atomically. Writes in key order are the cheapest. */
+  void writeBatch(List<Write> writes) {
+    runNativeCall(() -> {
+      try (WriteBatch batch = BatchEncoder.encodeBatch(writes, families.facts().getID())) {
+        database.write(writeOptions, batch);
+      }
+      return null;
+    });
+  }
+
+  void flush() {
+    runNativeCall(() -> {
+      try (var flushOptions = new FlushOptions()) {
+        database.flush(
+            flushOptions.setWaitForFlush(true).setAllowWriteStall(true), families.listHandles());
+      }
+      return null;
+    });
+  }
+
+  @Nullable StoreException getFailure() {
+    return failure;
+  }
+
+  /** Rewrites the store as one sorted run, which joins appended values and drops deleted ones. */
+  void compact() {
+    runNativeCall(() -> {
+      for (ColumnFamilyHandle family : families.listHandles()) {
+        database.compactRange(family, null, null, compactOptions);
+      }
+      return null;
+    });
+  }
+
+  void createCheckpoint(Path directory) {
+    runNativeCall(() -> {
+      try (Checkpoint checkpoint = Checkpoint.create(database)) {
+        checkpoint.createCheckpoint(directory.toAbsolutePath().toString());
+      }
+      return null;
+    });
+  }
+
+  void verifyChecksums() {
+    runNativeCall(() -> {
+      database.verifyChecksum();
+      return null;
+    });
+  }
+
+  long getStoredBytes() {
+    return runNativeCall(() -> database.getAggregatedLongProperty("rocksdb.live-sst-files-size"));
+  }
+
+  long estimateBytes(Table table) {
+    return runNativeCall(() -> {
+      byte[] firstKey = StoreKeys.encode(table, Keys.FIRST);
+      try (var from = new Slice(firstKey);
+          var to = new Slice(new byte[] {(byte) (table.getId() + 1)})) {
+        return database
+            .getApproximateSizes(
+                families.selectHandle(firstKey),
+                List.of(new Range(from, to)),
+                SizeApproximationFlag.INCLUDE_FILES)[0];
+      }
+    });
+  }
+
+  double getCompactionDebt() {
+    int fileCount =
+        Math.max(countLevel0Files(families.other()), countLevel0Files(families.facts()));
+    int tolerated = 2 * StorageEngine.COMPACTION_RUN_COUNT;
+    return Math.clamp(
+        (fileCount - tolerated) / (StorageEngine.SLOWDOWN_RUN_COUNT / 2.0 - tolerated), 0, 1);
+  }
+
+  private int countLevel0Files(ColumnFamilyHandle family) {
+    return runNativeCall(
+        () -> Integer.parseInt(database.getProperty(family, "rocksdb.num-files-at-level0")));
+  }
+
+  void checkOpen() {
+    if (closed.get()) {
+      throw new StoreException(StoreException.Reason.CLOSED, "store is closed", null);
+    }
+  }
+
+  private <T extends @Nullable Object> T runNativeCall(NativeCall<T> call) {
+    long stamp = closeLock.readLock();
+    try {
+      checkOpen();
+      return call.call();
+    } catch (RocksDBException e) {
+      StoreException translated = StoreException.from(e);
+      failure = translated;
+      throw translated;
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  /** Waits for running operations. */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true)) {
+      return;
+    }
+    compactOptions.setCanceled(true);
+    long stamp = closeLock.writeLock();
+    try {
+      database.close();
+      compactOptions.close();
+      writeOptions.close();
+      options.forEach(AbstractNativeReference::close);
+    } finally {
+      closeLock.unlockWrite(stamp);
+    }
+  }
+}
