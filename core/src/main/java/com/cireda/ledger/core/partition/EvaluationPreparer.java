@@ -7,10 +7,12 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates members outside apply, on one replica, so that every replica can write the result
@@ -31,11 +33,33 @@ public final class EvaluationPreparer {
 
   /** The replica must have committed every entry up to {@code appliedTime}, and may be past it. */
   public Recomputation prepareRecomputation(Catalog catalog, long appliedTime, String memberId) {
-    Recomputation unprepared = Recomputation.newBuilder().setMemberId(memberId).build();
     MemberStore.Head head = store.getHead(memberId);
+    Recomputation.Builder memo = head == null ? null : createMemo(catalog, appliedTime, head);
+    return (memo == null ? Recomputation.newBuilder() : memo).setMemberId(memberId).build();
+  }
+
+  /**
+   * As {@link #prepareRecomputation}, but returns null without a read unless the member is pending.
+   * It takes the profile from the catalog, whose cache the member's package needs as well.
+   */
+  public @Nullable Recomputation prepareSyncMemo(
+      Catalog catalog, long appliedTime, String memberId) {
+    Member member =
+        pending.contains(memberId) ? catalog.getDirectory().getMember(memberId, appliedTime) : null;
+    if (member == null) {
+      return null;
+    }
+    var head = new MemberStore.Head(member, store.getLatestEvent(memberId).getState());
+    Recomputation.Builder memo = createMemo(catalog, appliedTime, head);
+    return memo == null ? null : memo.build();
+  }
+
+  private Recomputation.@Nullable Builder createMemo(
+      Catalog catalog, long appliedTime, MemberStore.Head head) {
+    String memberId = head.member().getMemberId();
     // A later evaluation may be cached before its versions are committed.
-    if (head == null || head.state().getEvaluation().getSystemTime() > appliedTime) {
-      return unprepared;
+    if (head.state().getEvaluation().getSystemTime() > appliedTime) {
+      return null;
     }
     Evaluation previous = head.state().getEvaluation();
     Environment environment = catalog.getEnvironments().get(appliedTime);
@@ -43,7 +67,7 @@ public final class EvaluationPreparer {
     Freshness freshness = Freshness.of(environment, identifiers, appliedTime);
     Set<Cause> causes = Triggers.listWithoutFacts(previous, environment, freshness);
     if (causes.isEmpty() && !pending.contains(memberId)) {
-      return unprepared;
+      return null;
     }
     Timeline timeline = store.getTimeline(memberId);
     List<Fact> facts = timeline.listEffective(environment.rules()::isRelevant);
@@ -51,7 +75,7 @@ public final class EvaluationPreparer {
       causes.add(Cause.FACTS);
     }
     var prepared =
-        unprepared.toBuilder()
+        Recomputation.newBuilder()
             .setPreparedAt(appliedTime)
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setBehindKinds(freshness.behindKindBits());
@@ -68,9 +92,9 @@ public final class EvaluationPreparer {
       var reviews = new ReviewCollector(store, environment.rules());
       reviews.addAfterRetractions(head, prepared.getResult().getState(), timeline);
       if (!reviews.isEmpty() || prepared.getResult().getSerializedSize() > MAX_RESULT_BYTES) {
-        return unprepared;
+        return null;
       }
     }
-    return prepared.setValidUntil(validUntil).build();
+    return prepared.setValidUntil(validUntil);
   }
 }

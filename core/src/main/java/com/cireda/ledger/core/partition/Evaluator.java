@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Recomputation;
@@ -16,7 +17,9 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Brings members' recommendations up to date. */
 final class Evaluator {
@@ -39,16 +42,9 @@ final class Evaluator {
   /** Applies the memo of {@code recomputation} if it is current, and otherwise evaluates. */
   void applyRecomputation(Recomputation recomputation, ApplyContext context) {
     String memberId = recomputation.getMemberId();
-    Freshness freshness =
-        Freshness.of(
-            context.environment(), recomputation.getIdentifiersList(), context.systemTime());
-    if (changeTimes.isUnchangedSince(memberId, recomputation.getPreparedAt())
-        && context.systemTime() < recomputation.getValidUntil()
-        && context.environment().rulesActivatedAt() == recomputation.getRulesActivatedAt()
-        && freshness.behindKindBits() == recomputation.getBehindKinds()) {
-      pending.remove(memberId, context.writer());
-      if (recomputation.hasResult()) {
-        MemberState state = writeResult(memberId, recomputation.getResult(), freshness, context);
+    if (isCurrent(memberId, recomputation, context)) {
+      MemberState state = writeMemo(memberId, recomputation, context);
+      if (state != null) {
         store.putState(memberId, state, context);
       }
       return;
@@ -62,8 +58,37 @@ final class Evaluator {
     }
   }
 
+  /** Returns the state of an enrolled member after bringing it up to date for {@code sync}. */
+  MemberState refreshState(MemberSync sync, MemberState state, ApplyContext context) {
+    String memberId = sync.getMemberId();
+    if (sync.hasMemo() && isCurrent(memberId, sync.getMemo(), context)) {
+      return Objects.requireNonNullElse(writeMemo(memberId, sync.getMemo(), context), state);
+    }
+    return refreshMember(Objects.requireNonNull(store.getHead(memberId)), context).state();
+  }
+
+  private boolean isCurrent(String memberId, Recomputation memo, ApplyContext context) {
+    return changeTimes.isUnchangedSince(memberId, memo.getPreparedAt())
+        && context.systemTime() < memo.getValidUntil()
+        && context.environment().rulesActivatedAt() == memo.getRulesActivatedAt()
+        && computeFreshness(memo, context).behindKindBits() == memo.getBehindKinds();
+  }
+
+  /** Returns the member's new state, or null if its last evaluation still holds. */
+  private @Nullable MemberState writeMemo(
+      String memberId, Recomputation memo, ApplyContext context) {
+    pending.remove(memberId, context.writer());
+    return memo.hasResult()
+        ? writeResult(memberId, memo.getResult(), computeFreshness(memo, context), context)
+        : null;
+  }
+
+  private static Freshness computeFreshness(Recomputation memo, ApplyContext context) {
+    return Freshness.of(context.environment(), memo.getIdentifiersList(), context.systemTime());
+  }
+
   /** Evaluates the member if it is out of date; otherwise returns {@code head} itself. */
-  MemberStore.Head refreshMember(MemberStore.Head head, ApplyContext context) {
+  private MemberStore.Head refreshMember(MemberStore.Head head, ApplyContext context) {
     String memberId = head.member().getMemberId();
     Evaluation evaluation = head.state().getEvaluation();
     Set<Cause> causes =

@@ -18,7 +18,10 @@ public final class MemberIdSet {
   private byte[] data = new byte[1];
 
   private int usedByteCount = 1;
-  private int[] offsets = new int[MIN_SLOT_COUNT];
+
+  /** An id's hash in the high half, so that a probe rarely reads {@link #data}, and its offset. */
+  private long[] slots = new long[MIN_SLOT_COUNT];
+
   private int usedSlotCount;
   private int size;
 
@@ -27,16 +30,16 @@ public final class MemberIdSet {
   }
 
   public synchronized boolean contains(String memberId) {
-    return size > 0 && offsets[findSlot(Keys.encode(memberId))] != EMPTY;
+    return size > 0 && slots[findSlot(Keys.encode(memberId))] != EMPTY;
   }
 
   /** Returns whether {@code memberId} was absent. */
   public synchronized boolean add(String memberId) {
     byte[] key = Keys.encode(memberId);
-    if (offsets[findSlot(key)] != EMPTY) {
+    if (slots[findSlot(key)] != EMPTY) {
       return false;
     }
-    if (2 * usedSlotCount >= offsets.length) {
+    if (2 * usedSlotCount >= slots.length) {
       rehash();
     }
     insertKey(key);
@@ -47,12 +50,12 @@ public final class MemberIdSet {
   /** Returns whether {@code memberId} was present. */
   public synchronized boolean remove(String memberId) {
     int slot = findSlot(Keys.encode(memberId));
-    if (offsets[slot] == EMPTY) {
+    if (slots[slot] == EMPTY) {
       return false;
     }
-    offsets[slot] = REMOVED;
+    slots[slot] = REMOVED;
     size--;
-    if (offsets.length > MIN_SLOT_COUNT && size < offsets.length / 64) {
+    if (slots.length > MIN_SLOT_COUNT && size < slots.length / 64) {
       rehash();
     }
     return true;
@@ -65,7 +68,8 @@ public final class MemberIdSet {
 
   private synchronized List<byte[]> listKeys() {
     var keys = new ArrayList<byte[]>(size);
-    for (int offset : offsets) {
+    for (long slot : slots) {
+      int offset = (int) slot;
       if (offset > 0) {
         int end = offset;
         while (data[end] != 0) {
@@ -80,8 +84,8 @@ public final class MemberIdSet {
   /** Drops removed ids and restores a load factor of one quarter. */
   private void rehash() {
     List<byte[]> keys = listKeys();
-    offsets = new int[Math.max(MIN_SLOT_COUNT, 4 * size)];
-    data = new byte[offsets.length];
+    slots = new long[Math.max(MIN_SLOT_COUNT, 4 * size)];
+    data = new byte[slots.length];
     usedByteCount = 1;
     usedSlotCount = 0;
     keys.forEach(this::insertKey);
@@ -91,7 +95,7 @@ public final class MemberIdSet {
     if (usedByteCount + key.length > data.length) {
       data = Arrays.copyOf(data, 2 * (usedByteCount + key.length));
     }
-    offsets[findSlot(key)] = usedByteCount;
+    slots[findSlot(key)] = (long) Arrays.hashCode(key) << 32 | usedByteCount;
     System.arraycopy(key, 0, data, usedByteCount, key.length);
     usedByteCount += key.length;
     usedSlotCount++;
@@ -99,9 +103,11 @@ public final class MemberIdSet {
 
   /** Returns the slot of {@code key}, or the empty slot that ends its probe sequence. */
   private int findSlot(byte[] key) {
-    int slot = Keys.getSlot(Arrays.hashCode(key), offsets.length);
-    while (offsets[slot] != EMPTY && !hasKey(offsets[slot], key)) {
-      slot = slot + 1 == offsets.length ? 0 : slot + 1;
+    int hash = Arrays.hashCode(key);
+    int slot = Keys.getSlot(hash, slots.length);
+    while (slots[slot] != EMPTY
+        && !((int) (slots[slot] >> 32) == hash && hasKey((int) slots[slot], key))) {
+      slot = slot + 1 == slots.length ? 0 : slot + 1;
     }
     return slot;
   }

@@ -15,6 +15,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.Timeline;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,8 @@ final class MemberStore {
   private final KeyValueReader reader;
 
   /**
-   * Events by member and time, and by member the key of its latest event. Only syncs add entries,
-   * so background work evicts none.
+   * Events without their actions: by member the latest one, and by member and time those whose
+   * package a device may still cite. Only syncs add members, so background work evicts none.
    */
   private final ByteCache events;
 
@@ -45,11 +46,10 @@ final class MemberStore {
         : new Head(Messages.parse(Member.parser(), profile), getLatestEvent(memberId).getState());
   }
 
-  /** Returns an event without a state when {@code memberId} is not enrolled. */
+  /** The result may lack its actions, and has no state when {@code memberId} is not enrolled. */
   MemberEvent getLatestEvent(String memberId) {
     byte[] key = Keys.encode(memberId);
-    byte[] latestKey = events.get(key, false);
-    byte[] event = latestKey == null ? null : events.get(latestKey, false);
+    byte[] event = events.get(key, false);
     if (event == null) {
       List<Row> rows = reader.scan(Table.EVENTS, key, Keys.getPrefixEnd(key), 1, true);
       event = rows.isEmpty() ? new byte[0] : rows.getFirst().value();
@@ -59,31 +59,44 @@ final class MemberStore {
 
   /** Records a state that no sync produced. */
   void putState(String memberId, MemberState state, ApplyContext context) {
-    var event = MemberEvent.newBuilder().setSystemTime(context.systemTime()).setState(state);
-    putEvent(memberId, event.build(), context.writer());
-  }
-
-  void putEvent(String memberId, MemberEvent event, KeyValueWriter writer) {
-    byte[] key = Keys.encode(memberId);
-    byte[] value = event.toByteArray();
-    byte[] eventKey = Keys.append(key, event.getSystemTime());
-    writer.put(Table.EVENTS, eventKey, value);
-    if (!event.getDeviceId().isEmpty() || events.get(key, false) != null) {
-      events.put(key, eventKey);
-      events.put(eventKey, value);
+    MemberEvent event =
+        MemberEvent.newBuilder().setSystemTime(context.systemTime()).setState(state).build();
+    byte[] cached = events.get(Keys.encode(memberId), false);
+    if (cached == null) {
+      writeEvent(memberId, event, context.writer());
+    } else {
+      putEvent(memberId, Messages.parse(MemberEvent.parser(), cached), event, context.writer());
     }
   }
 
+  /** Records and caches {@code event}, which follows {@code latest}. */
+  void putEvent(String memberId, MemberEvent latest, MemberEvent event, KeyValueWriter writer) {
+    boolean replacesPackage =
+        event.hasIssuedPackage() && event.getDeviceId().equals(latest.getDeviceId());
+    if (latest.hasIssuedPackage() && !replacesPackage) {
+      events.put(Keys.encode(memberId, latest.getSystemTime()), omitActions(latest).toByteArray());
+    }
+    byte[] value = writeEvent(memberId, event, writer);
+    // The actions and verdicts have the highest field numbers, so they are serialized last.
+    events.put(Keys.encode(memberId), Arrays.copyOf(value, omitActions(event).getSerializedSize()));
+  }
+
+  private static byte[] writeEvent(String memberId, MemberEvent event, KeyValueWriter writer) {
+    byte[] value = event.toByteArray();
+    writer.put(Table.EVENTS, Keys.encode(memberId, event.getSystemTime()), value);
+    return value;
+  }
+
+  private static MemberEvent omitActions(MemberEvent event) {
+    return event.hasActions() ? event.toBuilder().clearActions().clearVerdicts().build() : event;
+  }
+
+  /** The result may lack its actions. */
   @Nullable MemberEvent getEvent(String memberId, long systemTime) {
     byte[] key = Keys.encode(memberId, systemTime);
-    byte[] event = events.get(key, true);
-    if (event == null) {
-      event = reader.get(Table.EVENTS, key);
-      if (event != null) {
-        events.put(key, event);
-      }
-    }
-    return Messages.parseNullable(MemberEvent.parser(), event);
+    byte[] cached = events.get(key, true);
+    return Messages.parseNullable(
+        MemberEvent.parser(), cached != null ? cached : reader.get(Table.EVENTS, key));
   }
 
   List<MemberEvent> listEventsFrom(String memberId, long systemTime) {

@@ -32,7 +32,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The deterministic state machine of one partition. One thread at a time applies slices, each after
@@ -183,8 +182,7 @@ public final class Partition {
     MemberState state = latest.getState();
     // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
     if (latest.hasState() && mayBeOutdated(memberId, state.getEvaluation(), context)) {
-      state =
-          evaluator.refreshMember(Objects.requireNonNull(store.getHead(memberId)), context).state();
+      state = evaluator.refreshState(sync, state, context);
     }
     var event = MemberEvent.newBuilder().setSystemTime(systemTime).setDeviceId(deviceId);
     if (sync.hasActions()) {
@@ -201,7 +199,7 @@ public final class Partition {
         event.setIssuedPackage(requested.toBuilder().setPackageId(packageId));
       }
     }
-    store.putEvent(memberId, event.build(), context.writer());
+    store.putEvent(memberId, latest, event.build(), context.writer());
   }
 
   /** Tests what it can without the member's profile, which only a source of linked scope needs. */

@@ -2,9 +2,11 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one gateway sees it. Calls block, are thread-safe and have bounded waits; they
@@ -22,6 +24,12 @@ public interface Cluster {
    * commit, and {@code OUTCOME_UNKNOWN} if it may have.
    */
   Commit submitProposal(Proposal proposal);
+
+  /**
+   * Evaluates a member that a replica on this node knows to be pending, so that the replicas need
+   * not each do so in apply. Otherwise returns null at once.
+   */
+  @Nullable Recomputation prepareSyncMemo(String memberId);
 
   /** Returns a position at or after every entry that was committed before this call. */
   Position commitBarrier();

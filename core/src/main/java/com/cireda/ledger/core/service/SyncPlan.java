@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.storage.Keys;
@@ -64,11 +65,16 @@ final class SyncPlan {
     }
     Catalog catalog = snapshot.catalog();
     proposal.editSlice(catalog.getPartition(device.id())).setDeviceSync(record);
-    members.forEach((memberId, member) ->
-        proposal
-            .editSlice(catalog.getPartition(memberId))
-            .setDeviceId(device.id())
-            .addMemberSyncs(member));
+    members.forEach((memberId, member) -> {
+      Recomputation memo = snapshot.cluster().prepareSyncMemo(memberId);
+      if (memo != null) {
+        member.setMemo(memo);
+      }
+      proposal
+          .editSlice(catalog.getPartition(memberId))
+          .setDeviceId(device.id())
+          .addMemberSyncs(member);
+    });
     memberIds = List.copyOf(members.keySet());
     return proposal;
   }

@@ -18,11 +18,17 @@ public final class ByteCache {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final int NO_VALUE = -1;
 
+  /** A large array takes whole regions of the heap, which typically have at most this size. */
+  private static final int REGION_BYTES = 4 << 20;
+
+  private static final int ARRAY_HEADER_BYTES = 64;
+
   private final Stripe[] stripes;
 
   public ByteCache(long maxBytes, int stripeCount) {
+    int share = Math.clamp(maxBytes / stripeCount / 2, FIRST_GENERATION_BYTES, 1 << 30);
     int maxGenerationBytes =
-        Math.clamp(maxBytes / stripeCount / 2, FIRST_GENERATION_BYTES, 1 << 30);
+        share < REGION_BYTES ? share : share / REGION_BYTES * REGION_BYTES - ARRAY_HEADER_BYTES;
     stripes = new Stripe[stripeCount];
     Arrays.setAll(stripes, _ -> new Stripe(maxGenerationBytes));
   }

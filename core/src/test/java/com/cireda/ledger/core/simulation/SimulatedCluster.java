@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -152,6 +153,16 @@ final class SimulatedCluster {
         throw new LedgerException(Code.OUTCOME_UNKNOWN, "injected: the reply is lost");
       }
       return commit;
+    }
+
+    @Override
+    public Recomputation prepareSyncMemo(String memberId) {
+      SimulatedNode.Replica replica = node.getReplica(getCatalog().getPartition(memberId));
+      if (random.nextBoolean()) {
+        replica.advanceTo(log.getLastPosition().index());
+      }
+      return replica.prepareSyncMemo(
+          memberId, Math.max(0, replica.getAppliedIndex() - random.nextInt(2)));
     }
 
     @Override

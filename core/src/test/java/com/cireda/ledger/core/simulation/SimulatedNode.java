@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.DueMemberScanner;
@@ -133,6 +134,11 @@ final class SimulatedNode {
       return partition.getEvaluationPreparer().prepareRecomputation(catalog, appliedTime, memberId);
     }
 
+    Recomputation prepareSyncMemo(String memberId, long index) {
+      long appliedTime = log.getEntry(index).position().systemTime();
+      return partition.getEvaluationPreparer().prepareSyncMemo(catalog, appliedTime, memberId);
+    }
+
     long getAppliedIndex() {
       return appliedIndex;
     }
@@ -157,6 +163,9 @@ final class SimulatedNode {
               .recordSituation(
                   store.getReadCount() == readCount ? "memo applied" : "memo rejected");
         }
+        if (slice.getMemberSyncsList().stream().anyMatch(sync -> sync.getMemo().hasResult())) {
+          cluster.getCoverage().recordSituation("sync with a memo");
+        }
       }
     }
 
@@ -165,6 +174,7 @@ final class SimulatedNode {
       for (Recomputation recomputation : slice.getRecomputationsList()) {
         stripped.addRecomputationsBuilder().setMemberId(recomputation.getMemberId());
       }
+      stripped.getMemberSyncsBuilderList().forEach(MemberSync.Builder::clearMemo);
       return stripped.build();
     }
 

@@ -49,6 +49,7 @@ class SimulationTest {
             "stale recommendation",
             "fresh recommendation",
             "memo applied",
+            "sync with a memo",
             "memo rejected",
             "recall",
             "traced action");

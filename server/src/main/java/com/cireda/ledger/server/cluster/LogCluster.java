@@ -3,6 +3,7 @@ package com.cireda.ledger.server.cluster;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -19,7 +20,9 @@ import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.log.Update;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.store.StoreException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -27,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** The core's port, implemented on the replicated log and the replicas. */
 public final class LogCluster implements Cluster {
@@ -76,6 +80,24 @@ public final class LogCluster implements Cluster {
       throw new LedgerException(Code.OUTCOME_UNKNOWN, String.valueOf(e.getMessage()));
     }
     return commit;
+  }
+
+  @Override
+  public @Nullable Recomputation prepareSyncMemo(String memberId) {
+    Catalog catalog = getCatalog();
+    PartitionReplica replica = replicas.findPartition(catalog.getPartition(memberId));
+    if (replica == null || !replica.isServing()) {
+      return null;
+    }
+    try {
+      return replica
+          .getPartition()
+          .getEvaluationPreparer()
+          .prepareSyncMemo(catalog, replica.getProgress().systemTime(), memberId);
+    } catch (StoreException _) {
+      // The store has recorded the failure for the supervisor, and the sync needs no memo.
+      return null;
+    }
   }
 
   @Override
