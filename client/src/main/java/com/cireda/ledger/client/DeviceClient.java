@@ -22,9 +22,13 @@ public final class DeviceClient {
     return deviceId;
   }
 
-  /** Returns the HTTP request, for callers that send it through {@link Transport#send}. */
+  /**
+   * Returns the HTTP request, for callers that send it through {@link Transport#send}. It prefers
+   * the gateway of the device's last sync, which has cached the content of its packages.
+   */
   public Request createSyncRequest(SyncRequest body) {
-    return Request.of("POST", Request.formatPath("/v1/devices/%s/sync", deviceId), token, body);
+    return Request.of("POST", Request.formatPath("/v1/devices/%s/sync", deviceId), token, body)
+        .withAffinityKey(deviceId);
   }
 
   /** Returns a reply of status 200 or 202, whose body is a {@link SyncReply}. */
