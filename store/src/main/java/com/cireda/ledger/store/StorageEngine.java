@@ -50,6 +50,8 @@ public final class StorageEngine implements AutoCloseable {
   private static final int BLOCK_BYTES = 4 << 10;
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int WRITE_BUFFERS_PER_BUDGET = 128;
+  private static final int CATALOG_BUFFERS_PER_BUDGET = 12;
+  private static final int CATALOG_JOB_COUNT = 4;
   private static final long MIN_WRITE_BUFFER_BYTES = 2 << 20;
   private static final int HEAP_BYTES_PER_RING_BYTE = 16;
   private static final int MIN_RING_BYTES = 16 << 10;
@@ -117,17 +119,26 @@ public final class StorageEngine implements AutoCloseable {
         createDatabaseOptions()
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
-            .setErrorIfExists(true));
+            .setErrorIfExists(true),
+        WRITE_BUFFERS_PER_BUDGET);
   }
 
   /** Opens an existing store or checkpoint. */
   public Store openStore(Path directory) {
-    return openStore(directory, createDatabaseOptions());
+    return openStore(directory, createDatabaseOptions(), WRITE_BUFFERS_PER_BUDGET);
   }
 
-  private Store openStore(Path directory, DBOptions options) {
-    long maxBufferBytes =
-        Math.max(MIN_WRITE_BUFFER_BYTES, memoryBudgetBytes / WRITE_BUFFERS_PER_BUDGET);
+  /**
+   * Opens a store that receives the writes of all partitions' members. With a partition's buffer
+   * and one compaction at a time, enrolment stalls it (journal/ingestion.md).
+   */
+  public Store openCatalogStore(Path directory) {
+    DBOptions options = createDatabaseOptions().setMaxBackgroundJobs(CATALOG_JOB_COUNT);
+    return openStore(directory, options, CATALOG_BUFFERS_PER_BUDGET);
+  }
+
+  private Store openStore(Path directory, DBOptions options, int buffersPerBudget) {
+    long maxBufferBytes = Math.max(MIN_WRITE_BUFFER_BYTES, memoryBudgetBytes / buffersPerBudget);
     // Partitions fill at the same rate, so equal buffers would all flush at the same moment.
     long bufferBytes = ThreadLocalRandom.current().nextLong(maxBufferBytes / 2, maxBufferBytes);
     ColumnFamilyOptions familyOptions = createFamilyOptions(bufferBytes);

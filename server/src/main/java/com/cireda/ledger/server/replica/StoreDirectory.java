@@ -36,7 +36,8 @@ public final class StoreDirectory {
   }
 
   public Store openStore(int storeId) {
-    return engine.openStore(getPath(storeId));
+    Path path = getPath(storeId);
+    return storeId == Replica.CATALOG_ID ? engine.openCatalogStore(path) : engine.openStore(path);
   }
 
   Store openOrCreate(int storeId) throws IOException {
