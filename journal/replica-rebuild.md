@@ -51,10 +51,37 @@ Exiting the process on a full disk was rejected: it would also take away the nod
 ## Digests
 
 Busy replicas are never at the same index when they report. Logged digest markers would cost a write per
-partition per marker. Instead each replica keeps its last digest of every second of system time, which is
+partition per marker. Instead each replica keeps its last digest of every interval of system time, which is
 the same commit everywhere. The digest covers writes, so it finds nondeterminism and faulty memory;
-RocksDB's checksums find damaged files, but only those that are read. Detection comes after the fact: in
-the test, a diverged replica was stopped 0.4 s after its node started, and served again 0.2 s later.
+RocksDB's checksums find damaged files, but only those that are read.
+
+At first a replica answered until it was outvoted, 0.4 s after its node started in the test. Reading the
+code showed that this understated it:
+
+| Gap | Change |
+|---|---|
+| A reopened store answered before any comparison, also while it replayed. | It waits for one peer's agreement at or after the end of its replay. A majority is not needed: two stores with the same wrong history are a shared bug. |
+| With the third replica down, two that differed both answered for ever. | Both stop. This gives up availability for that partition. |
+| The interval was 1 s, so under load detection took up to 1.5 s. | 0.1 s, and the audit runs with the reports. |
+| A replica that lagged by more than an interval never had the indexes that its peers reported, so it was never outvoted. | `DigestVotes` keeps their digests until it gets there. |
+
+Two exceptions keep it live. While no replica of a partition serves, one that is replaying answers reads,
+because a merge's replay in another partition needs its rows; without that, a restart of all nodes would
+deadlock. And the only usable copy serves unconfirmed, since its empty peers copy only from one that serves.
+
+Rejected: reading each sync's events from two replicas, which closes the remaining window for a round trip
+and twice the reads per sync; and RocksDB's per-key memory protection, which would leave the Java caches
+unprotected anyway.
+
+### The report of 22 partitions and the catalog
+
+After an upgrade between two unreleased commits, one node had reported that these stores differed. Commit
+cd3d1c6 changed the operation tags that enter the digest, from 1, 2, 3 to 5, 6, 4, without a new engine
+version. A node that replays under the new build what its peers
+applied under the old one gets another digest for the same rows, in every store that had unflushed
+commits. To reproduce it, we wrote to three nodes of cd3d1c6's parent, killed one, stopped the others and
+started all at cd3d1c6. The killed node logged 27 stores as outvoted, the catalog among them, and the
+others none. Which two commits the original report involved is not recorded.
 
 ## Truncation
 

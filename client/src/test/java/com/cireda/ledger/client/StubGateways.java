@@ -1,10 +1,12 @@
 package com.cireda.ledger.client;
 
 import com.cireda.ledger.client.api.Json;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.NetClient;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.math.BigInteger;
 import java.net.URI;
@@ -65,6 +67,25 @@ final class StubGateways implements AutoCloseable {
                 new HttpServerOptions().setSsl(true).setKeyCertOptions(keyAndCertificate))
             .requestHandler(request ->
                 request.body().onSuccess(body -> handler.accept(request, body.getBytes())))
+            .listen(0, "127.0.0.1")
+            .await()
+            .actualPort();
+    return URI.create("https://127.0.0.1:" + port);
+  }
+
+  /** Returns a port that accepts connections, and connects them to {@code target} on release. */
+  URI startStalledProxy(URI target, Future<Void> release) {
+    NetClient client = vertx.createNetClient();
+    int port =
+        vertx
+            .createNetServer()
+            .connectHandler(socket -> {
+              socket.pause();
+              release
+                  .compose(_ -> client.connect(target.getPort(), target.getHost()))
+                  .onSuccess(
+                      upstream -> Future.all(socket.pipeTo(upstream), upstream.pipeTo(socket)));
+            })
             .listen(0, "127.0.0.1")
             .await()
             .actualPort();

@@ -12,6 +12,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.github.luben.zstd.Zstd;
+import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.InetAddress;
@@ -152,6 +153,41 @@ class TransportTest {
     assertThat(attempts).hasSize(2);
     assertThat(attempts.get(1).startNanos() - attempts.get(0).endNanos())
         .isGreaterThanOrEqualTo(1_000_000_000L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void attemptThatConnectsAfterItsHedgeDoesNotSendTheRequest(boolean connectionReuse) {
+    Promise<Void> release = Promise.promise();
+    URI stalled = stubs.startStalledProxy(startHealthyGateway(), release.future());
+    var options =
+        createOptions(stalled, startHealthyGateway())
+            .withConnections(connectionReuse, 1)
+            .withFailover(Duration.ofMillis(20), Duration.ZERO);
+    try (var transport = new Transport(options)) {
+      // Each gateway is the first choice of one request.
+      transport.execute(WRITE);
+      transport.execute(WRITE);
+      release.complete();
+      transport.awaitAttempts();
+    }
+    assertThat(attempts)
+        .filteredOn(attempt -> attempt.gateway().equals(stalled))
+        .isNotEmpty()
+        .noneMatch(Attempt::sent);
+  }
+
+  @Test
+  void onlyTheFirstAttemptPrefersFailFast() {
+    BiConsumer<HttpServerRequest, byte[]> handler =
+        (request, _) ->
+            sendJson(
+                request, "fail-fast".equals(request.getHeader("Prefer")) ? 503 : 200, Map.of());
+    try (var transport =
+        new Transport(createOptions(stubs.startGateway(handler), stubs.startGateway(handler)))) {
+      transport.execute(WRITE);
+    }
+    assertThat(attempts).extracting(attempt -> attempt.reply().status()).containsExactly(503, 200);
   }
 
   @Test

@@ -19,12 +19,24 @@ final class Call {
   private static final long BACKOFF_MIN_MILLIS = 50;
   private static final long BACKOFF_MAX_MILLIS = 10_000;
 
+  /**
+   * The unit of {@code Retry-After}. More would delay a client beyond the turn that it was given.
+   */
+  private static final long JITTER_MAX_MILLIS = 1000;
+
+  /** After a 429 a slow reply means load, which a hedge would add to, more often than a failure. */
+  private static final int HEDGE_DELAY_FACTOR_IN_OVERLOAD = 4;
+
   /** This request's state at one gateway. */
   private static final class Target {
     final int index;
     boolean inFlight;
+    boolean sent;
     int failureCount;
     long notBeforeMillis;
+
+    /** Whether the attempt in flight may no longer send the request once it has connected. */
+    boolean superseded;
 
     Target(int index) {
       this.index = index;
@@ -40,6 +52,7 @@ final class Call {
   private final List<Target> targets;
   private final long startNanos = System.nanoTime();
   private int attemptCount;
+  private long hedgeDelayMillis;
   private long hedgeAtMillis;
   private long timerId = -1;
   private @Nullable Attempt lastFailure;
@@ -57,6 +70,7 @@ final class Call {
     this.options = options;
     this.request = request;
     this.result = result;
+    hedgeDelayMillis = options.hedgeDelay().toMillis();
     targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
   }
 
@@ -80,7 +94,7 @@ final class Call {
     if (next.isPresent() && (inFlightCount == 0 || request.idempotent())) {
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
-        hedgeAtMillis = nowMillis + (options.hedgeDelay().toMillis() << inFlightCount);
+        hedgeAtMillis = nowMillis + (hedgeDelayMillis << inFlightCount);
         startAttempt(next.get());
         scheduleAttempts();
         return;
@@ -92,9 +106,29 @@ final class Call {
 
   private void startAttempt(Target target) {
     target.inFlight = true;
+    target.superseded = false;
+    target.sent = false;
+    boolean prefersFailFast = attemptCount == 0 && targets.size() > 1;
     connector
-        .sendAttempt(request, ++attemptCount, options.gateways().get(target.index))
+        .sendAttempt(
+            request,
+            ++attemptCount,
+            options.gateways().get(target.index),
+            prefersFailFast,
+            () -> claimSend(target))
         .onSuccess(attempt -> finishAttempt(target, attempt));
+  }
+
+  /** Of the attempts that are connecting at the same time, only the first to connect may send. */
+  private boolean claimSend(Target target) {
+    if (target.superseded || result.isDone()) {
+      return false;
+    }
+    targets.stream()
+        .filter(other -> other.index != target.index)
+        .forEach(other -> other.superseded = true);
+    target.sent = true;
+    return true;
   }
 
   private void finishAttempt(Target target, Attempt attempt) {
@@ -110,7 +144,7 @@ final class Call {
           .filter(other -> other.inFlight)
           .forEach(other -> gateways.markSuspect(other.index));
       result.complete(reply);
-    } else {
+    } else if (target.sent || !target.superseded) {
       lastFailure = attempt;
       if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
         failRequest("the outcome is unknown and the request is not idempotent");
@@ -124,14 +158,18 @@ final class Call {
   private void backOff(Target target, @Nullable Reply reply) {
     long backoffMillis =
         Math.min(BACKOFF_MAX_MILLIS, BACKOFF_MIN_MILLIS << Math.min(target.failureCount++, 16));
-    long delayMillis = Math.max(backoffMillis, reply == null ? 0 : reply.retryAfter().toMillis());
+    boolean isOverloaded = reply != null && reply.status() == 429;
+    long retryAfterMillis = reply == null ? 0 : reply.retryAfter().toMillis();
+    long delayMillis =
+        isOverloaded && retryAfterMillis > 0
+            ? retryAfterMillis
+            : Math.max(backoffMillis, retryAfterMillis);
     // Jitter only lengthens the delay, so Retry-After is a lower bound.
-    long notBeforeMillis =
-        getElapsedMillis()
-            + 1
-            + delayMillis
-            + ThreadLocalRandom.current().nextLong(delayMillis / 2);
-    if (reply != null && reply.status() == 429) {
+    long jitterMillis =
+        ThreadLocalRandom.current().nextLong(Math.min(delayMillis / 2, JITTER_MAX_MILLIS));
+    long notBeforeMillis = getElapsedMillis() + 1 + delayMillis + jitterMillis;
+    if (isOverloaded) {
+      hedgeDelayMillis = HEDGE_DELAY_FACTOR_IN_OVERLOAD * options.hedgeDelay().toMillis();
       targets.forEach(
           other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
       target.notBeforeMillis++; // Another gateway goes first.

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Performs single HTTP exchanges. Its methods run on an event loop. */
@@ -44,10 +45,13 @@ final class Connector {
   /**
    * Reports the attempt to the listener and then succeeds, within {@code attemptTimeout}; a failure
    * is part of the attempt.
+   *
+   * @param maySend asked once the connection is open; false ends the attempt without sending
    */
-  Future<Attempt> sendAttempt(Request request, int number, URI gateway) {
+  Future<Attempt> sendAttempt(
+      Request request, int number, URI gateway, boolean prefersFailFast, BooleanSupplier maySend) {
     Future<Attempt> attempt =
-        startExchange(request, number, gateway)
+        startExchange(request, number, gateway, prefersFailFast, maySend)
             .andThen(result -> options.listener().accept(result.result()));
     inFlight.add(attempt);
     return attempt.onComplete(_ -> inFlight.remove(attempt));
@@ -58,24 +62,28 @@ final class Connector {
     inFlight.forEach(attempt -> attempt.await());
   }
 
-  private Future<Attempt> startExchange(Request request, int number, URI gateway) {
+  private Future<Attempt> startExchange(
+      Request request, int number, URI gateway, boolean prefersFailFast, BooleanSupplier maySend) {
     long startNanos = System.nanoTime();
     Promise<Reply> outcome = Promise.promise();
     Future<Reply> bounded =
         outcome.future().timeout(options.attemptTimeout().toMillis(), TimeUnit.MILLISECONDS);
-    Future<HttpClientRequest> opened = openRequest(request, gateway, bounded);
-    opened
-        .compose(httpRequest -> {
-          // Failures reach the attempt through the response; without a handler Vert.x logs them.
-          httpRequest.exceptionHandler(_ -> {});
-          if (bounded.isComplete()) {
-            httpRequest.reset();
-            return Future.<Reply>failedFuture("connected after attemptTimeout");
-          }
-          bounded.onFailure(_ -> httpRequest.reset());
-          return sendRequest(request, httpRequest);
-        })
-        .onComplete(outcome);
+    Future<HttpClientRequest> opened =
+        openRequest(request, gateway, bounded)
+            .compose(httpRequest -> {
+              // Failures reach the attempt through the response; without a handler Vert.x logs
+              // them.
+              httpRequest.exceptionHandler(_ -> {});
+              if (bounded.isComplete() || !maySend.getAsBoolean()) {
+                httpRequest.reset();
+                return Future.failedFuture(
+                    "connected after attemptTimeout or after another attempt");
+              }
+              bounded.onFailure(_ -> httpRequest.reset());
+              return Future.succeededFuture(
+                  prefersFailFast ? httpRequest.putHeader("Prefer", "fail-fast") : httpRequest);
+            });
+    opened.compose(httpRequest -> sendRequest(request, httpRequest)).onComplete(outcome);
     return bounded.transform(result ->
         Future.succeededFuture(
             new Attempt(

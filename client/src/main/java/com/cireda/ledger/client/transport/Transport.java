@@ -73,7 +73,10 @@ public final class Transport implements AutoCloseable {
   public CompletableFuture<Attempt> sendOnce(Request request, URI gateway) {
     var result = new CompletableFuture<Attempt>();
     chooseEventLoop()
-        .runOnContext(_ -> connector.sendAttempt(request, 1, gateway).onSuccess(result::complete));
+        .runOnContext(_ ->
+            connector
+                .sendAttempt(request, 1, gateway, false, () -> true)
+                .onSuccess(result::complete));
     return result;
   }
 

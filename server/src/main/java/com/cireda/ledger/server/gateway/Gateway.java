@@ -83,6 +83,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
+    public boolean isLogAdvancing() {
+      return runtime.isLogAdvancing();
+    }
+
+    @Override
     public boolean hasApplyBacklog() {
       return runtime.getLocalApplyLag().compareTo(MAX_IDLE_APPLY_LAG) > 0;
     }

@@ -27,6 +27,9 @@ final class NodeHealth {
   /** A gateway whose catalog is further behind would only make its clients wait. */
   private static final Duration MAX_DISPATCH_LAG = Duration.ofSeconds(2);
 
+  /** Three intervals of both the idle tick and the reports. */
+  private static final Duration CUT_OFF_SILENCE = Duration.ofMillis(300);
+
   private final String nodeId;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
@@ -65,7 +68,23 @@ final class NodeHealth {
             && dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
             && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
+            && !isCutOff()
             && isMember();
+  }
+
+  /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */
+  private boolean isCutOff() {
+    if (replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE)) {
+      return false;
+    }
+    var voters = log.getStatus().voters();
+    long heardCount =
+        voters.stream()
+            .filter(voter ->
+                voter.nodeId().equals(nodeId)
+                    || reports.hasReportedWithin(voter.nodeId(), CUT_OFF_SILENCE))
+            .count();
+    return heardCount <= voters.size() / 2;
   }
 
   NodeStatus getStatus(List<String> localProblems, LongSupplier pendingRecomputeCount) {
@@ -103,7 +122,7 @@ final class NodeHealth {
       problems.add(
           topology.version() == 0 ? "the first topology" : "this node to be added to the cluster");
     }
-    if (!replicas.isReceivingEntries()) {
+    if (!replicas.isReceivingEntries() || isCutOff()) {
       problems.add("entries from the log");
     }
     if (started && !ready && problems.isEmpty()) {

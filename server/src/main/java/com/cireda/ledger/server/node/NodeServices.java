@@ -50,6 +50,8 @@ final class NodeServices implements NodeRuntime {
   /** Several idle ticks, and less than the time that a sync may be queued. */
   private static final Duration MAX_TICK_GAP = Duration.ofMillis(400);
 
+  private static final Duration USUAL_TICK_GAP = Duration.ofMillis(150);
+
   private static final int CACHED_BUNDLE_COUNT = 8;
 
   private final NodeConfig config;
@@ -197,6 +199,11 @@ final class NodeServices implements NodeRuntime {
   public boolean isImpaired() {
     return !replicas.hasReceivedEntryWithin(MAX_TICK_GAP)
         || load.isStraggler(reports.getLast(config.node().id()));
+  }
+
+  @Override
+  public boolean isLogAdvancing() {
+    return replicas.hasReceivedEntryWithin(USUAL_TICK_GAP);
   }
 
   @Override

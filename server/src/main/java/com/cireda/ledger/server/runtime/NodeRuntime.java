@@ -26,6 +26,9 @@ public interface NodeRuntime {
    */
   boolean isImpaired();
 
+  /** Whether an entry has arrived within little more than one idle tick. Does not block. */
+  boolean isLogAdvancing();
+
   /** Returns the current load. Does not block. */
   LoadSignals getLoad();
 

@@ -21,6 +21,8 @@ public final class Admission {
 
   static final Duration MAX_BACKFILL_DEFERRAL = Duration.ofMillis(200);
 
+  static final Duration BACKFILL_DEFERRAL_IN_OVERLOAD = Duration.ofSeconds(1);
+
   /** Long enough for a batch that was just acknowledged to reach the apply queues. */
   static final Duration MIN_BACKFILL_DEFERRAL = Duration.ofMillis(2);
 
@@ -37,6 +39,11 @@ public final class Admission {
       return false;
     }
 
+    /** Returns whether an entry has reached this node just now. */
+    default boolean isLogAdvancing() {
+      return true;
+    }
+
     /** Returns whether this node is cut off or behind the others, whatever the cluster's load. */
     default boolean isNodeImpaired() {
       return false;
@@ -49,6 +56,7 @@ public final class Admission {
   private final Map<Lane, LaneState> lanes = new EnumMap<>(Lane.class);
   private final Function<Lane, Executor> executors;
   private final Backpressure backpressure;
+  private final SyncShedder syncShedder;
   private final LongSupplier nanoClock;
   private long syncActiveUntilNanos;
   private long backfillFinishedNanos;
@@ -59,8 +67,12 @@ public final class Admission {
       Backpressure backpressure,
       LongSupplier nanoClock) {
     for (Lane lane : Lane.values()) {
-      lanes.put(lane, new LaneState(lane, limits.apply(lane), backpressure::isNodeImpaired));
+      lanes.put(
+          lane,
+          new LaneState(
+              lane, limits.apply(lane), backpressure::isNodeImpaired, nanoClock.getAsLong()));
     }
+    syncShedder = new SyncShedder(getState(Lane.SYNC), backpressure);
     this.executors = executors;
     this.backpressure = backpressure;
     this.nanoClock = nanoClock;
@@ -75,7 +87,11 @@ public final class Admission {
    */
   public synchronized Ticket openTicket(
       Lane lane, Object client, long declaredBytes, Ticket.Task task) {
-    return getState(lane).openTicket(client, task, declaredBytes, nanoClock.getAsLong());
+    long now = nanoClock.getAsLong();
+    if (lane == Lane.SYNC) {
+      syncShedder.checkArrival(task.prefersFailFast(), now);
+    }
+    return getState(lane).openTicket(client, task, declaredBytes, now);
   }
 
   /** Reserves memory for a request body, or throws a 503 problem. */
@@ -121,7 +137,7 @@ public final class Admission {
 
   public synchronized Occupancy getOccupancy(Lane lane) {
     LaneState state = getState(lane);
-    return new Occupancy(state.runningCount, state.queue.size(), state.totalBytes);
+    return new Occupancy(state.getRunningCount(), state.queue.size(), state.totalBytes);
   }
 
   private void dispatchTickets() {
@@ -133,7 +149,7 @@ public final class Admission {
       int maxRunning =
           isYielding ? state.limits.maxRunningWhenYielding() : state.limits.maxRunning();
       while (state.queue.size() > 0
-          && state.runningCount < maxRunning
+          && state.getRunningCount() < maxRunning
           && !(state.lane == Lane.BACKFILL && isYielding && defersBackfill(now))
           && backpressure.allowsStart(state.lane, state.runningBytes)) {
         Ticket ticket = state.queue.removeNext();
@@ -154,6 +170,9 @@ public final class Admission {
    */
   private boolean defersBackfill(long now) {
     long idleNanos = now - backfillFinishedNanos;
+    if (getState(Lane.SYNC).isOverloaded(now)) {
+      return idleNanos < BACKFILL_DEFERRAL_IN_OVERLOAD.toNanos();
+    }
     return idleNanos < MIN_BACKFILL_DEFERRAL.toNanos()
         || (idleNanos < MAX_BACKFILL_DEFERRAL.toNanos() && backpressure.hasApplyBacklog());
   }

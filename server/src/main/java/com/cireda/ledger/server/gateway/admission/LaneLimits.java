@@ -29,9 +29,9 @@ public record LaneLimits(
     Duration timeout = Duration.ofSeconds(5);
     return switch (lane) {
       case STATUS -> new LaneLimits(16, 16, 1024, 512, 16 * MIB, timeout);
-      // A sync that waited longer would be hedged by its tablet, which doubles the work.
+      // Long enough for the burst after an election, which a refusal would delay by a second more.
       case SYNC ->
-          new LaneLimits(16 * coreCount, 1, 64 * coreCount, 16, 2 * bytes, Duration.ofMillis(500));
+          new LaneLimits(16 * coreCount, 1, 64 * coreCount, 16, 2 * bytes, Duration.ofSeconds(1));
       case IDENTITY -> new LaneLimits(16, 4, 512, 256, bytes, timeout);
       case INTERACTIVE -> new LaneLimits(16 * coreCount, 4, 1024, 512, bytes, timeout);
       case LIVE_FEED -> new LaneLimits(8 * coreCount, 2, 1024, 256, bytes, timeout);

@@ -19,13 +19,13 @@ final class LaneState {
 
   static final Duration TRANSFER_TIMEOUT = Duration.ofMinutes(2);
 
-  /** With the clients' jitter, service is back to normal within 10 s of an overload's end. */
-  private static final long MAX_RETRY_AFTER_SECONDS = 5;
+  /** How long a lane counts as overloaded after a refusal for load. */
+  static final Duration OVERLOAD_DURATION = Duration.ofSeconds(1);
 
   final Lane lane;
   final LaneLimits limits;
   final FairQueue queue = new FairQueue();
-  int runningCount;
+
   long runningBytes;
   long totalBytes;
 
@@ -33,19 +33,43 @@ final class LaneState {
   private final SequencedSet<Ticket> transfersByAge = new LinkedHashSet<>();
   private final Map<Object, Usage> usageByClient = new HashMap<>();
 
-  private long firstRefusalNanos;
-  private long lastRefusalNanos;
-  private boolean hasRefused;
+  private final SequencedSet<Ticket> runningByAge = new LinkedHashSet<>();
+  private final RetrySchedule retries;
+  private long finishedCount;
+  private long overloadedUntilNanos;
 
   private static final class Usage {
     int ticketCount;
     long bytes;
   }
 
-  LaneState(Lane lane, LaneLimits limits, BooleanSupplier isNodeImpaired) {
+  LaneState(Lane lane, LaneLimits limits, BooleanSupplier isNodeImpaired, long now) {
     this.isNodeImpaired = isNodeImpaired;
     this.lane = lane;
     this.limits = limits;
+    retries = new RetrySchedule(limits.maxQueued(), now);
+    overloadedUntilNanos = now;
+  }
+
+  int getRunningCount() {
+    return runningByAge.size();
+  }
+
+  long getFinishedCount() {
+    return finishedCount;
+  }
+
+  long countRunningLongerThan(Duration age, long now) {
+    return runningByAge.stream().takeWhile(ticket -> isOlder(ticket, age, now)).count();
+  }
+
+  boolean hasQueuedLongerThan(Duration age, long now) {
+    Ticket oldest = queue.getOldest();
+    return oldest != null && isOlder(oldest, age, now);
+  }
+
+  boolean isOverloaded(long now) {
+    return overloadedUntilNanos - now > 0 || retries.hasBacklog(now);
   }
 
   Ticket openTicket(Object client, Ticket.Task task, long declaredBytes, long now) {
@@ -104,7 +128,9 @@ final class LaneState {
       case UPLOADING, DOWNLOADING -> transfersByAge.remove(ticket);
       case QUEUED -> queue.remove(ticket);
       case RUNNING -> {
-        runningCount--;
+        runningByAge.remove(ticket);
+        finishedCount++;
+        retries.recordServed(now);
         runningBytes -= ticket.bytes;
       }
       case RELEASED -> {
@@ -117,7 +143,7 @@ final class LaneState {
       case UPLOADING, DOWNLOADING -> transfersByAge.add(ticket);
       case QUEUED -> queue.add(ticket);
       case RUNNING -> {
-        runningCount++;
+        runningByAge.add(ticket);
         runningBytes += ticket.bytes;
       }
       case RELEASED -> {
@@ -144,22 +170,15 @@ final class LaneState {
 
   /**
    * A refusal still costs a TLS handshake, so it is a 429, which keeps the client from the other
-   * nodes too, and its delay grows for as long as refusals continue. An impaired node's queue says
-   * nothing about the others, so its refusal is a 503.
+   * nodes too, until its turn. An impaired node's queue says nothing about the others, so its
+   * refusal is a 503.
    */
-  private ProblemException refuseForLoad(String detail, long now) {
+  ProblemException refuseForLoad(String detail, long now) {
     if (isNodeImpaired.getAsBoolean()) {
       return Problem.OVERLOADED.toException(detail + ", and the node is behind the cluster");
     }
-    if (!hasRefused || now - lastRefusalNanos > Duration.ofSeconds(2).toNanos()) {
-      firstRefusalNanos = now;
-    }
-    hasRefused = true;
-    lastRefusalNanos = now;
-    long overloadSeconds = Duration.ofNanos(now - firstRefusalNanos).toSeconds();
-    return Problem.QUEUE_FULL
-        .toException(detail)
-        .withRetryAfter(Math.min(1 + overloadSeconds, MAX_RETRY_AFTER_SECONDS));
+    overloadedUntilNanos = now + OVERLOAD_DURATION.toNanos();
+    return Problem.QUEUE_FULL.toException(detail).withRetryAfter(retries.reserveDelaySeconds(now));
   }
 
   private void checkMemory(long byteCount, Predicate<Ticket> isEvictable, long now) {

@@ -9,6 +9,11 @@ public final class Ticket {
     /** Executes the request on a worker thread. */
     void run();
 
+    /** Whether the client would rather try another node than wait at a busy one. */
+    default boolean prefersFailFast() {
+      return false;
+    }
+
     /**
      * Ends a request whose ticket was revoked while uploading, queued or downloading, never while
      * executing. Called under the admission lock, so it must only schedule work.

@@ -93,6 +93,11 @@ final class Exchange implements Ticket.Task {
   }
 
   @Override
+  public boolean prefersFailFast() {
+    return request.headers().contains("Prefer", "fail-fast", true);
+  }
+
+  @Override
   public void run() {
     hasStarted = true;
     ReplyEncoder.Encoded reply = executeHandler();

@@ -49,8 +49,9 @@ public final class HttpsServer implements AutoCloseable {
   /** Returns once the port accepts connections. */
   public HttpsServer(Binding binding, List<Route> routes, ExchangeContext node) throws IOException {
     HttpServerOptions options = createOptions(binding);
-    // Event loops do only TLS and socket I/O, about a fifth of a sync's CPU time.
-    int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    // One per core: the kernel shares busy cores by thread, and with fewer loops connections queue
+    // for their handshake, where admission cannot see them (journal/admission.md).
+    int eventLoopCount = Math.clamp(Runtime.getRuntime().availableProcessors(), 1, 8);
     vertx =
         Vertx.vertx(
             new VertxOptions()

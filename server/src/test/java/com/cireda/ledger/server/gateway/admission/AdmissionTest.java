@@ -22,6 +22,8 @@ class AdmissionTest {
   private boolean hasCredits = true;
   private boolean hasApplyBacklog;
   private boolean isNodeImpaired;
+  private boolean isLogAdvancing = true;
+  private boolean prefersFailFast;
   private final Admission admission =
       new Admission(
           _ -> LIMITS,
@@ -35,6 +37,11 @@ class AdmissionTest {
             @Override
             public boolean hasApplyBacklog() {
               return hasApplyBacklog;
+            }
+
+            @Override
+            public boolean isLogAdvancing() {
+              return isLogAdvancing;
             }
 
             @Override
@@ -57,6 +64,11 @@ class AdmissionTest {
     @Override
     public void run() {
       started.add(this);
+    }
+
+    @Override
+    public boolean prefersFailFast() {
+      return prefersFailFast;
     }
 
     @Override
@@ -90,6 +102,34 @@ class AdmissionTest {
 
     isNodeImpaired = true;
     assertRefused(503, () -> submitRequest(Lane.BACKFILL, "late"));
+  }
+
+  @Test
+  void busyNodeSendsOnlyFailFastSyncsElsewhereAndOnlyWhileTheLogAdvances() {
+    prefersFailFast = true;
+    submitRequest(Lane.SYNC, "first");
+    submitRequest(Lane.SYNC, "second");
+    assertRefused(503, () -> submitRequest(Lane.SYNC, "third"));
+
+    isLogAdvancing = false;
+    submitRequest(Lane.SYNC, "during-election");
+    isLogAdvancing = true;
+    prefersFailFast = false;
+    submitRequest(Lane.SYNC, "retry");
+    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(2);
+  }
+
+  @Test
+  void overloadKeepsTheSyncQueueShortUntilTheRefusalsEnd() {
+    IntStream.range(0, 10).forEach(index -> submitRequest(Lane.SYNC, "device-" + index));
+    assertRefused(429, () -> submitRequest(Lane.SYNC, "late"));
+    started.getFirst().complete();
+    advanceClock(SyncShedder.MAX_QUEUE_DELAY_IN_OVERLOAD);
+    assertRefused(429, () -> submitRequest(Lane.SYNC, "late"));
+
+    advanceClock(LaneState.OVERLOAD_DURATION);
+    submitRequest(Lane.SYNC, "late");
+    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(8);
   }
 
   @Test

@@ -1,0 +1,44 @@
+package com.cireda.ledger.server.gateway.admission;
+
+import com.cireda.ledger.server.gateway.problem.Problem;
+import java.time.Duration;
+
+/**
+ * Refuses a sync before its queue is full, when waiting here would be the slower way to an answer
+ * (journal/admission.md). Not thread-safe.
+ */
+record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
+  /** Under overload a longer queue adds no throughput, and tablets would hedge their requests. */
+  static final Duration MAX_QUEUE_DELAY_IN_OVERLOAD = Duration.ofMillis(100);
+
+  static final Duration SLOW_SYNC_AGE = Duration.ofMillis(200);
+
+  /** More than one, because a single sync may be slow for its size. */
+  static final int MAX_SLOW_SYNC_COUNT = 3;
+
+  /** A new process interprets its code and has empty caches, so its share grows with its work. */
+  static final int INITIAL_CONCURRENCY = 2;
+
+  static final int SYNCS_PER_CONCURRENCY_STEP = 32;
+
+  /** Throws a 429 or 503 problem unless a sync that arrives now should be admitted. */
+  void checkArrival(boolean prefersFailFast, long now) {
+    if (lane.isOverloaded(now)) {
+      // First attempts give way to the clients that have already waited.
+      if (lane.hasQueuedLongerThan(MAX_QUEUE_DELAY_IN_OVERLOAD, now)
+          || (prefersFailFast && lane.queue.size() > 0)) {
+        throw lane.refuseForLoad("The node is working off a backlog of syncs", now);
+      }
+    } else if (prefersFailFast && isBusy(now) && backpressure.isLogAdvancing()) {
+      // While the log stands still, as in an election, the other nodes are no faster.
+      throw Problem.OVERLOADED.toException("This node is busy, and the request prefers fail-fast");
+    }
+  }
+
+  private boolean isBusy(long now) {
+    return lane.queue.size() > 0
+        || lane.getRunningCount()
+            >= INITIAL_CONCURRENCY + lane.getFinishedCount() / SYNCS_PER_CONCURRENCY_STEP
+        || lane.countRunningLongerThan(SLOW_SYNC_AGE, now) > MAX_SLOW_SYNC_COUNT;
+  }
+}
