@@ -138,7 +138,8 @@ public final class ClusterProcesses implements AutoCloseable {
     List<String> arguments =
         new ArrayList<>(List.of("cluster", name, "--dir", directory.toString()));
     arguments.addAll(options);
-    runCommand(launcher.createBuilder(List.of(), arguments));
+    // The command is too short to gain from the optimizing compiler.
+    runCommand(launcher.createBuilder(List.of("-XX:TieredStopAtLevel=1"), arguments));
   }
 
   private static void runCommand(ProcessBuilder builder) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import com.cireda.ledger.simulator.cluster.Launcher;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,11 +15,6 @@ import java.util.Objects;
 final class WorkerProcess {
   private static final List<String> JVM_OPTIONS =
       List.of(
-          // Collector pauses would count as waits.
-          "-XX:+UseZGC",
-          // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
-          // A heap that still grows in the timed part also adds page faults to the waits.
-          "-XX:SoftMaxHeapSize=" + Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30),
           "-XX:+PerfDisableSharedMem",
           // Tablets share no TLS sessions, so every sync performs a full handshake.
           "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",
@@ -27,12 +23,32 @@ final class WorkerProcess {
           "-Xlog:disable",
           "-Xlog:all=warning:stderr");
 
+  /**
+   * With fewer CPUs, concurrent collection and optimizing compilation delay more than they save.
+   */
+  private static final int MIN_LOW_LATENCY_CPU_COUNT = 4;
+
+  private static final List<String> LOW_CPU_OPTIONS =
+      List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+  private static final List<String> LOW_LATENCY_OPTIONS =
+      List.of(
+          // Collector pauses would count as waits.
+          "-XX:+UseZGC",
+          // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
+          // A heap that still grows in the timed part also adds page faults to the waits.
+          "-XX:SoftMaxHeapSize=" + Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30));
+
   private final WorkerMain.Task task;
   private final Process process;
 
   WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerMain.Task task) throws IOException {
     this.task = task;
-    ProcessBuilder builder = launcher.createBuilder(JVM_OPTIONS, List.of("simulate-worker"));
+    List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+    jvmOptions.addAll(
+        Runtime.getRuntime().availableProcessors() < MIN_LOW_LATENCY_CPU_COUNT
+            ? LOW_CPU_OPTIONS
+            : LOW_LATENCY_OPTIONS);
+    ProcessBuilder builder = launcher.createBuilder(jvmOptions, List.of("simulate-worker"));
     if (cpus.loadCpus() != null) {
       builder.command().addAll(0, List.of("taskset", "--cpu-list", cpus.loadCpus()));
     }
