@@ -34,6 +34,8 @@ Full size, on an otherwise idle 32-CPU AMD EPYC VM with one disk, commit `dd2ff8
 
 **Settings** (`postgresql.conf`; their separate effects were not measured): all data fits in 10 GB of shared buffers; `max_wal_size` and `checkpoint_timeout` are sized to keep checkpoints out of the measurements; the load's WAL segments are recycled on all three nodes beforehand; LZ4 WAL compression; no JIT, autovacuum or data checksums; prepared statements with generic plans; one round trip per sync.
 
+**Fitting the comparison into an hour.** At first each of the ledger's three scenarios loaded its own cluster: nine loads of 4 minutes. Now the ledger loads once, and each run restores a copy (2.8 GB, table files as hard links) and measures the three scenarios on it in the peer's order, after the peer's warm-up of a fifth of a backfill. The peer is still loaded for each run. Keeping it between runs would let its tables grow by 13M rows a run while the ledger starts afresh, and restoring it would copy 46 GB, most of it the recycled WAL segments that it needs. Both sides therefore use one population, and the seed varies only the traffic.
+
 ## Wrong guesses
 
 - We expected the busiest member's row locks to limit capacity. In sampled wait events (`packed`, 12 connections, a twentieth of the size, busy machine), sessions were on a CPU or runnable 26% of the time, in WAL locks and flushes 31%, waiting for a standby 16%, in buffer locks 12%, and on row locks only 7%.

@@ -12,9 +12,9 @@ record Figure(String name, String scenario, String reportPointer) {
           new Figure("backfillRowsPerSecond", "backfill", "/backfill/readableRowsPerSecond"),
           new Figure("bytesPerFact", "backfill", "/backfill/bytesPerFact"));
 
-  double computeMedian(List<? extends JsonNode> runs) {
+  double computeMedian(JsonNode runs) {
     double[] values =
-        runs.stream().mapToDouble(run -> run.required(name).asDouble()).sorted().toArray();
+        runs.valueStream().mapToDouble(run -> run.required(name).asDouble()).sorted().toArray();
     return (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
   }
 }

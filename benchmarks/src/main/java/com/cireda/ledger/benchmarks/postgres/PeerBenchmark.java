@@ -24,14 +24,23 @@ import picocli.CommandLine.Option;
  * is a process of its own, so that it can be pinned to the CPUs that the servers do not use.
  */
 public final class PeerBenchmark implements Callable<Integer> {
+  /** The warm-up inserts the rows of a backfill divided by this. */
+  public static final int WARMUP_ROW_DIVISOR = 5;
+
   @Option(names = "--report", required = true)
   private Path reportFile;
+
+  @Option(names = "--population-seed", required = true)
+  private long populationSeed;
 
   @Option(names = "--seed", required = true)
   private long seed;
 
   @Option(names = "--base-port", required = true)
   private int basePort;
+
+  @Option(names = "--first-cpu", required = true)
+  private int firstCpu;
 
   @Option(names = "--cpus-per-node", required = true)
   private int cpusPerNode;
@@ -64,18 +73,18 @@ public final class PeerBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Scenario scenario = Scenarios.loadScenario("storm", scenarioOverrides);
-    var population = new Population(scenario.population().toSpec(seed, Instant.now()));
+    var population = new Population(scenario.population().toSpec(populationSeed, Instant.now()));
     var encoder = new FactEncoder(population);
-    var cluster = new PostgresCluster(basePort);
+    var cluster = new PostgresCluster(basePort, firstCpu, cpusPerNode);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> destroyCluster(cluster)));
-    cluster.start(cpusPerNode, serverSettings);
+    cluster.start(serverSettings);
     var database = new PeerDatabase(cluster, schemaName);
     database.loadPopulation(population, encoder, scenario.devices().count());
     // The indexes were just built, so this is the peer's smallest size.
     double bytesPerFact = (double) database.measureFactBytes() / database.countFacts();
 
-    var load = new PeerLoad(cluster, scenario, population, encoder);
-    load.warmUp();
+    var load = new PeerLoad(cluster, scenario, population, encoder, seed);
+    load.warmUp(WARMUP_ROW_DIVISOR);
     List<PeerLoad.StormResult> storms = new ArrayList<>();
     for (int writerCount : stormWriterCounts) {
       database.waitForStandbys();

@@ -32,24 +32,31 @@ final class PeerLoad {
   private final Scenario.Feed feed;
   private final Population population;
   private final FactEncoder encoder;
+  private final long seed;
   private final SyncClient syncClient;
   private int streamCount;
 
-  PeerLoad(PostgresCluster cluster, Scenario scenario, Population population, FactEncoder encoder) {
+  PeerLoad(
+      PostgresCluster cluster,
+      Scenario scenario,
+      Population population,
+      FactEncoder encoder,
+      long seed) {
     this.cluster = cluster;
     this.scenario = scenario;
     this.population = population;
     this.encoder = encoder;
+    this.seed = seed;
     feed = Objects.requireNonNull(scenario.feeds().get("backfill"));
-    syncClient = new SyncClient(scenario, population.getSpec());
+    syncClient = new SyncClient(scenario, population.getSpec(), seed);
   }
 
   /** Touches the pages that the measurements write, so that they need no full-page images. */
-  void warmUp() throws IOException, InterruptedException, SQLException {
+  void warmUp(int rowDivisor) throws IOException, InterruptedException, SQLException {
     try (var pool = new ConnectionPool(cluster, WARMUP_CONNECTION_COUNT)) {
       runSyncs(pool, scenario.devices().count(), WARMUP_CONNECTION_COUNT);
     }
-    insertBatches(generateBatches(feed.rowCount() / 5), WARMUP_CONNECTION_COUNT);
+    insertBatches(generateBatches(feed.rowCount() / rowDivisor), WARMUP_CONNECTION_COUNT);
   }
 
   /** Open loop: each wait counts from the time at which the sync fell due. */
@@ -62,7 +69,7 @@ final class PeerLoad {
             syncs.arrival(),
             syncs.perSecond(),
             syncs.seconds(),
-            Seeds.createRandom(population.getSpec().seed(), "arrivals", streamCount));
+            Seeds.createRandom(seed, "arrivals", streamCount));
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     DoubleAdder rowsPerSecond = new DoubleAdder();
     try (var pool = new ConnectionPool(cluster, connectionCount);

@@ -29,8 +29,13 @@ final class PostgresCluster {
   private final String password = UUID.randomUUID().toString();
   private final Path directory;
   private final int basePort;
+  private final int firstCpu;
+  private final int cpusPerNode;
 
-  PostgresCluster(int basePort) throws IOException {
+  /** A {@code cpusPerNode} of 0 disables pinning. */
+  PostgresCluster(int basePort, int firstCpu, int cpusPerNode) throws IOException {
+    this.firstCpu = firstCpu;
+    this.cpusPerNode = cpusPerNode;
     this.basePort = basePort;
     directory = Files.createTempDirectory("cireda-postgres");
   }
@@ -38,11 +43,9 @@ final class PostgresCluster {
   /**
    * Creates and starts the nodes.
    *
-   * @param cpusPerNode 0 disables pinning
    * @param settings values that override {@code postgresql.conf}
    */
-  synchronized void start(int cpusPerNode, Map<String, String> settings)
-      throws IOException, InterruptedException {
+  synchronized void start(Map<String, String> settings) throws IOException, InterruptedException {
     Path passwordFile = Files.writeString(directory.resolve("password"), password);
     if (IS_ROOT) {
       var users = directory.getFileSystem().getUserPrincipalLookupService();
@@ -61,7 +64,7 @@ final class PostgresCluster {
     StringBuilder configuration = new StringBuilder(readResource("postgresql.conf"));
     settings.forEach((name, value) -> configuration.append("%s = '%s'\n".formatted(name, value)));
     Files.writeString(getDataDirectory(0).resolve("postgresql.conf"), configuration, APPEND);
-    startNode(0, cpusPerNode);
+    startNode(0);
     for (int index = 1; index < NODE_COUNT; index++) {
       runTool(
           List.of(),
@@ -74,7 +77,7 @@ final class PostgresCluster {
           "--write-recovery-conf",
           "--create-slot",
           "--slot=standby" + index);
-      startNode(index, cpusPerNode);
+      startNode(index);
     }
   }
 
@@ -106,8 +109,9 @@ final class PostgresCluster {
     }
   }
 
-  private void startNode(int index, int cpusPerNode) throws IOException, InterruptedException {
-    String cpus = index * cpusPerNode + "-" + ((index + 1) * cpusPerNode - 1);
+  private void startNode(int index) throws IOException, InterruptedException {
+    int first = firstCpu + index * cpusPerNode;
+    String cpus = first + "-" + (first + cpusPerNode - 1);
     Path logFile = directory.resolve(index + ".log");
     try {
       runTool(

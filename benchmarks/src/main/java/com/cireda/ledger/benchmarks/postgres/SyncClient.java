@@ -28,13 +28,12 @@ final class SyncClient {
   private final List<Device> devices;
   private final AtomicInteger syncCount = new AtomicInteger();
 
-  SyncClient(Scenario scenario, PopulationSpec population) {
+  SyncClient(Scenario scenario, PopulationSpec population, long seed) {
     this.scenario = scenario;
     roster = new Roster(population, scenario.devices());
     devices =
         IntStream.range(0, scenario.devices().count())
-            .mapToObj(
-                index -> new Device(index, Seeds.createRandom(population.seed(), "peer", index)))
+            .mapToObj(index -> new Device(index, Seeds.createRandom(seed, "peer", index)))
             .toList();
   }
 

@@ -70,7 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
               SEED,
               directory,
               basePort,
-              0,
+              null,
               null,
               EnumSet.allOf(SimulationOptions.Step.class),
               new Slice(0, 1),

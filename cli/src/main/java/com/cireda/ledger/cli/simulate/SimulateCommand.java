@@ -77,8 +77,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--first-cpu",
       paramLabel = "CPU",
-      description = "First CPU of the pinned nodes (default: 0).")
-  private int firstCpu;
+      description = "First CPU of the pinned nodes (default: the first available one).")
+  private @Nullable Integer firstCpu;
 
   @Option(
       names = "--load-cpus",

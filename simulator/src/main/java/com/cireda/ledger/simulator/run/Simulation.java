@@ -76,8 +76,7 @@ public final class Simulation {
   private Optional<Report> runSteps() throws IOException, InterruptedException {
     boolean exists = Files.exists(clusterDirectory.resolve("cluster.json"));
     int localNodeCount = exists ? processes.findProcesses().size() : scenario.cluster().nodeCount();
-    var cpus =
-        CpuLayout.compute(options, localNodeCount, Runtime.getRuntime().availableProcessors());
+    var cpus = CpuLayout.compute(options, localNodeCount);
     if (!exists) {
       startCluster(cpus);
     }
@@ -101,7 +100,7 @@ public final class Simulation {
     arguments.add("--nodes=" + scenario.cluster().nodeCount());
     arguments.add("--base-port=" + basePort);
     arguments.add("--cpus-per-node=" + cpus.cpusPerNode());
-    arguments.add("--first-cpu=" + options.firstCpu());
+    arguments.add("--first-cpu=" + cpus.firstCpu());
     if (scenario.hasPartition()) {
       processes.startBehindProxy(arguments);
     } else {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterDirectory null for a temporary cluster
  * @param basePort null for any free range
- * @param firstCpu the first CPU of the nodes, if the simulator starts and pins them
+ * @param firstCpu the first CPU of the pinned nodes; null for the first that this process may use
  * @param loadCpus the workers' CPUs as a taskset list; null for those after the nodes' CPUs
  * @param shard this machine's part of the load
  * @param startAt the start of the timed part; null for as soon as the workers are ready
@@ -22,7 +22,7 @@ public record SimulationOptions(
     long seed,
     @Nullable Path clusterDirectory,
     @Nullable Integer basePort,
-    int firstCpu,
+    @Nullable Integer firstCpu,
     @Nullable String loadCpus,
     Set<Step> steps,
     Slice shard,

@@ -29,6 +29,15 @@ public final class TemporaryCluster implements AutoCloseable {
     return directory;
   }
 
+  /** Does nothing if the directory holds no cluster. */
+  public void stopNodes() throws IOException, InterruptedException {
+    if (Files.exists(directory.resolve("definition.json"))) {
+      try (var processes = new ClusterProcesses(launcher, directory)) {
+        processes.stopNodes(List.of());
+      }
+    }
+  }
+
   /** Without this call, the directory is kept for diagnosis. */
   public synchronized void deleteOnClose() {
     deletesDirectory = true;
@@ -40,8 +49,8 @@ public final class TemporaryCluster implements AutoCloseable {
       return;
     }
     closed = true;
-    try (var processes = new ClusterProcesses(launcher, directory)) {
-      processes.stopNodes(List.of());
+    try {
+      stopNodes();
       if (deletesDirectory) {
         PathUtils.deleteDirectory(directory);
       } else {
