@@ -39,7 +39,7 @@ From the Javadoc in the source archive of `rocksdbjni`. The C++ source of this r
 | A verifier refuses an unknown `crit` | RFC 7515 §4.1.11, quoted | The Java verifier did. **The web tablet did not; fixed.** |
 | The signing input is the encoded header, a period and the raw payload; `b64` is protected and critical | RFC 7797, quoted | Holds. The `jose` library verifies a package against the published keys. |
 | Keys are `OKP` with `crv` and `x` | RFC 8037 §2, quoted | Holds |
-| An unencoded payload may hold any text | RFC 7797 §5.3, quoted | It excludes unassigned code points, which a source's text may contain. Left: `jose` and both of our verifiers compare bytes. |
+| An unencoded payload may hold any text | RFC 7797 §5.3, quoted | **It excludes unassigned code points, and `jose` refused a package with one in a member's name; fixed** by writing them as JSON escapes. |
 
 ## FHIR R4
 

@@ -36,6 +36,7 @@ public final class JsonWriter {
 
   public static void writeDocument(OutputBuffer output, Fields fields) throws IOException {
     try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+      generator.setCharacterEscapes(UnassignedCharacterEscapes.INSTANCE);
       generator.writeStartObject();
       fields.writeTo(new JsonWriter(generator, output));
       generator.writeEndObject();

@@ -50,6 +50,13 @@ class ObservationJsonTest {
   }
 
   @Test
+  void escapesCodePointsThatASignedPayloadMustNotHold() throws IOException {
+    OutputBuffer output = new OutputBuffer(64);
+    JsonWriter.writeDocument(output, json -> json.put("a", "é" + (char) 0x378 + "😀"));
+    assertThat(output.toString(UTF_8)).isEqualTo("{\"a\":\"é\\u0378\\ud83d\\ude00\"}");
+  }
+
+  @Test
   void acceptsMinimalRetraction() throws IOException {
     JsonNode row =
         MAPPER.readTree(
