@@ -20,7 +20,15 @@ public record ClusterFile(String caFile, String adminToken, List<Node> nodes) {
       throw new IOException(
           file + " does not exist; create it with: cireda cluster start --dir " + clusterDirectory);
     }
-    return Json.MAPPER.readValue(file.toFile(), ClusterFile.class);
+    ClusterFile stored = Json.MAPPER.readValue(file.toFile(), ClusterFile.class);
+    // caFile is absolute, so it names no file in a directory that was copied to another machine.
+    Path caFile = Path.of(stored.caFile);
+    return Files.exists(caFile)
+        ? stored
+        : new ClusterFile(
+            clusterDirectory.resolve(caFile.getFileName()).toAbsolutePath().toString(),
+            stored.adminToken,
+            stored.nodes);
   }
 
   /** Returns default options for this cluster's gateways, in the order of {@code nodes}. */

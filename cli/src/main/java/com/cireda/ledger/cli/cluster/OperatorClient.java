@@ -71,7 +71,11 @@ final class OperatorClient implements AutoCloseable {
     Instant nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
     Status status = readStatus();
     for (; !condition.test(status); status = readStatus()) {
-      String summary = "waiting for: " + String.join(", ", status.waitingFor());
+      String summary =
+          "waiting for: "
+              + (status.waitingFor().isEmpty()
+                  ? "replicas or votes to move"
+                  : String.join(", ", status.waitingFor()));
       if (Instant.now().isAfter(deadline)) {
         throw new IOException("timeout; the change continues in the cluster, " + summary);
       }
