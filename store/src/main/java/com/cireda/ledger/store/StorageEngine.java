@@ -107,8 +107,11 @@ public final class StorageEngine implements AutoCloseable {
     int threadCount = Math.clamp(processorCount / 2, 1, 8);
     drainThreads = Executors.newFixedThreadPool(threadCount, backgroundThreads);
     Env.getDefault().setBackgroundThreads(Math.clamp(processorCount / 2, 1, 4), Priority.HIGH);
+    // RocksDB would add any missing threads for the catalog's jobs with the opener's policy.
+    int compactionThreadCount = Math.max(threadCount, CATALOG_JOB_COUNT - 1);
     CompletableFuture.runAsync(
-            () -> Env.getDefault().setBackgroundThreads(threadCount, Priority.LOW), drainThreads)
+            () -> Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW),
+            drainThreads)
         .join();
   }
 

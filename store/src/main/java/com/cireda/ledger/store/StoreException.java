@@ -27,13 +27,16 @@ public final class StoreException extends RuntimeException {
 
   static StoreException from(RocksDBException cause) {
     Status status = cause.getStatus();
-    // RocksDB reports a directory without its CURRENT file as an invalid argument.
+    String message = String.valueOf(cause.getMessage());
+    // RocksDB reports a missing CURRENT file or column family as an invalid argument. Any other
+    // one, such as a rejected option, would make every replica discard intact data.
     boolean corrupt =
         status != null
             && (status.getCode() == Status.Code.Corruption
-                || status.getCode() == Status.Code.InvalidArgument);
-    return new StoreException(
-        corrupt ? Reason.CORRUPT : Reason.IO_ERROR, String.valueOf(cause.getMessage()), cause);
+                || (status.getCode() == Status.Code.InvalidArgument
+                    && (message.contains("does not exist")
+                        || message.contains("Column family not found"))));
+    return new StoreException(corrupt ? Reason.CORRUPT : Reason.IO_ERROR, message, cause);
   }
 
   public Reason getReason() {
