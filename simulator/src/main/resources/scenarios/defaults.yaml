@@ -57,6 +57,7 @@ feeds:
     batchRowCount: 1000
     concurrency: 32           # Requests in flight per load machine.
     workerCount: 1            # Processes per load machine.
+    warmupSeconds: 0          # Further rows, at most 8,000 a second, while the devices prepare.
     mix:
       kinds: [claims]
       visitedShare: 0.2
@@ -71,6 +72,7 @@ feeds:
     batchRowCount: 200
     concurrency: 32
     workerCount: 1
+    warmupSeconds: 0
     mix:
       kinds: [lab, pharmacy, clinic, claims]
       visitedShare: 0.2

@@ -18,6 +18,7 @@ import com.cireda.ledger.simulator.population.RowStream;
 import com.cireda.ledger.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,7 @@ public final class FeedWorker implements Worker {
 
   private static final int REFLECTION_SAMPLE_COUNT = 100;
   private static final int WARMUP_BATCH_COUNT = 50;
+  private static final int MAX_WARMUP_ROWS_PER_SECOND = 8000;
 
   /** About 600 MB of JSON over all of a feed's workers. */
   private static final int MAX_ENCODED_ROW_COUNT = 3_000_000;
@@ -72,11 +74,31 @@ public final class FeedWorker implements Worker {
     if (feed.rowCount() > 0 && !plan.scenario().search().enabled()) {
       encodeLeadingBatches();
     }
+    sendWarmupRows();
+  }
+
+  /**
+   * Feeds never stop in production. Without rows beside the tablets' warm-up, the timed part would
+   * be the first time that a sync meets a pending member, and the nodes would compile it all again.
+   */
+  private void sendWarmupRows() throws IOException, InterruptedException {
+    double rowsPerSecond =
+        feed.rowCount() > 0
+            ? MAX_WARMUP_ROWS_PER_SECOND
+            : Math.min(feed.rowsPerSecond(), MAX_WARMUP_ROWS_PER_SECOND);
+    double intervalSeconds = feed.batchRowCount() / rowsPerSecond;
+    RowStream stream = createStream("w");
+    var meter = new Meter(Instant.now());
+    for (int index : slice.listIndexes((int) (feed.warmupSeconds() / intervalSeconds))) {
+      EncodedBatch batch = encodeBatch(stream, index, feed.batchRowCount());
+      sendRows(batch, index * intervalSeconds, meter);
+      batch.changedMemberIndex().ifPresent(this::isPending);
+    }
   }
 
   /** Encoding a row costs about as much as saving it, so it would limit a backfill's rate. */
   private void encodeLeadingBatches() throws IOException, InterruptedException {
-    RowStream stream = createStream(0);
+    RowStream stream = createStream("0");
     int batchCount =
         (int) (Math.min(feed.rowCount(), MAX_ENCODED_ROW_COUNT) / feed.batchRowCount());
     TaskGroup.runForEach(
@@ -85,9 +107,9 @@ public final class FeedWorker implements Worker {
         index -> encodedBatches.put(index, encodeBatch(stream, index, feed.batchRowCount())));
   }
 
-  private RowStream createStream(int phaseIndex) {
+  private RowStream createStream(String phaseName) {
     int feedIndex = List.copyOf(plan.scenario().feeds().keySet()).indexOf(feedName);
-    String streamName = "%d.%d.%d".formatted(plan.runNumber(), phaseIndex, feedIndex);
+    String streamName = "%d.%s.%d".formatted(plan.runNumber(), phaseName, feedIndex);
     return new RowStream(population, streamName, feed.mix(), feed.batchRowCount());
   }
 
@@ -111,7 +133,7 @@ public final class FeedWorker implements Worker {
     long rowCount =
         (phase.probe() ? 0 : feed.rowCount()) + Math.round(feed.rowsPerSecond() * phase.seconds());
     int batchCount = Math.toIntExact(Math.ceilDiv(rowCount, feed.batchRowCount()));
-    RowStream stream = createStream(phase.index());
+    RowStream stream = createStream(Integer.toString(phase.index()));
     int samplingInterval = Math.ceilDiv(batchCount, REFLECTION_SAMPLE_COUNT);
     int concurrency = Math.ceilDiv(feed.concurrency(), feed.workerCount());
     try (var pollers = new TaskGroup()) {
@@ -168,17 +190,24 @@ public final class FeedWorker implements Worker {
   /** Polls at a tenth of the time since the acknowledgement, which bounds both error and load. */
   private void awaitReflection(int memberIndex, long dueNanos, Meter meter)
       throws InterruptedException {
-    String path = "/v1/members/" + Population.formatMemberId(memberIndex) + "/recommendations";
+
     double savedSeconds = meter.getElapsedSeconds();
-    while (admin.get(path).findValuesAsText("reason").contains("pendingRecompute")) {
+    while (isPending(memberIndex)) {
       double pendingSeconds = meter.getElapsedSeconds() - savedSeconds;
       if (pendingSeconds > RecordedTransport.REQUEST_TIMEOUT.toSeconds()) {
-        meter.addFailure("%s is pendingRecompute after %.0f s".formatted(path, pendingSeconds));
+        meter.addFailure(
+            "%s is pendingRecompute after %.0f s"
+                .formatted(Population.formatMemberId(memberIndex), pendingSeconds));
         return;
       }
       meter.sleepFor(Math.max(MIN_POLL_SECONDS, pendingSeconds / 10));
     }
     meter.addSample(feedName + ".reflected", dueNanos, System.nanoTime());
+  }
+
+  private boolean isPending(int memberIndex) {
+    String path = "/v1/members/" + Population.formatMemberId(memberIndex) + "/recommendations";
+    return admin.get(path).findValuesAsText("reason").contains("pendingRecompute");
   }
 
   @Override

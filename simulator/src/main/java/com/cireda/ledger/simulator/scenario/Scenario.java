@@ -150,6 +150,7 @@ public record Scenario(
       int batchRowCount,
       int concurrency,
       int workerCount,
+      double warmupSeconds,
       RowMix mix) {
 
     public Feed {
