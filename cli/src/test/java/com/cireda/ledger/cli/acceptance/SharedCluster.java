@@ -8,10 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Three node processes with the simulated clock, started once for all test classes. */
 public final class SharedCluster implements AutoCloseable {
+  /** The order of a class that does not use this cluster, whose idle nodes would slow it down. */
+  public static final int BEFORE_START = Order.DEFAULT - 1;
+
   private final Path directory;
   private final ClusterProcesses processes;
 

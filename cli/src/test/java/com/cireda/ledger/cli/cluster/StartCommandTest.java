@@ -4,6 +4,7 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import java.io.IOException;
@@ -12,9 +13,11 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Order(SharedCluster.BEFORE_START)
 class StartCommandTest {
   @TempDir private Path directory;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -15,12 +16,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs {@code cireda demo} as a process, and the browser tests of the web module against it. */
 @EnabledIf(value = "isEnabled", disabledReason = "slow on fewer than 4 CPUs; pass -DrunDemo")
+@Order(SharedCluster.BEFORE_START)
 class DemoTest {
   @TempDir static Path directory;
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Opens the data of every release. A failure means that this build cannot be deployed over that
  * release: fix the code, and never regenerate a released fixture.
  */
+@Order(SharedCluster.BEFORE_START)
 class CompatibilityTest {
   private static final String FIXTURES = "com.cireda.ledger.cli.operations.Fixture#listAll";
 

@@ -4,6 +4,7 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
@@ -22,10 +23,12 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every test starts and ends with the healthy nodes n1 to n3. */
+@Order(SharedCluster.BEFORE_START)
 class OperationsTest {
   private static EmbeddedCluster cluster;
   private static FactWriter writer;

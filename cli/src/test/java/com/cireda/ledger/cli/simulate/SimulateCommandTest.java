@@ -3,15 +3,18 @@ package com.cireda.ledger.cli.simulate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.api.Json;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs scenarios on real node and worker processes. */
+@Order(SharedCluster.BEFORE_START)
 class SimulateCommandTest {
   @TempDir Path directory;
 
