@@ -32,8 +32,9 @@ class DelimitedReaderTest {
 
   @TempDir Path directory;
 
-  private static Translated read(String text) throws IOException {
-    return Translated.read(new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC), text);
+  private static Translated translateText(String text) throws IOException {
+    return Translated.translateText(
+        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC), text);
   }
 
   static Stream<String> listEquivalentFiles() {
@@ -59,8 +60,8 @@ class DelimitedReaderTest {
   @ParameterizedTest
   @MethodSource("listEquivalentFiles")
   void readsOtherSpellingsLikeTheCleanFile(String text) throws IOException {
-    assertThat(read(text).getEffective())
-        .isEqualTo(read(CLEAN).getEffective())
+    assertThat(translateText(text).getEffective())
+        .isEqualTo(translateText(CLEAN).getEffective())
         .extracting(
             Observation::patientId, Observation::code, Observation::value, Observation::validFrom)
         .containsExactly(
@@ -86,18 +87,18 @@ class DelimitedReaderTest {
           """)
   void refusesAnAmbiguousCellWithItsLine(String clean, String damaged, String expectedError)
       throws IOException {
-    Translated result = read(CLEAN.replaceFirst(clean, damaged));
+    Translated result = translateText(CLEAN.replaceFirst(clean, damaged));
     assertThat(result.errors()).singleElement().asString().startsWith(expectedError);
     assertThat(result.observations()).hasSize(1);
   }
 
   @Test
   void refusesAFileThatCannotBeSplitIntoRows() {
-    assertThatThrownBy(() -> read(CLEAN.replace("validFrom", "when")))
+    assertThatThrownBy(() -> translateText(CLEAN.replace("validFrom", "when")))
         .hasMessageContaining("closest to layout observations, but has no column validFrom");
-    assertThatThrownBy(() -> read(CLEAN.replace("display", "code")))
+    assertThatThrownBy(() -> translateText(CLEAN.replace("display", "code")))
         .hasMessageContaining("two columns named code");
-    assertThatThrownBy(() -> read(CLEAN.replace("Potassium", "\"Potassium")))
+    assertThatThrownBy(() -> translateText(CLEAN.replace("Potassium", "\"Potassium")))
         .hasMessageContaining("quot");
   }
 
@@ -107,10 +108,10 @@ class DelimitedReaderTest {
     String adjustment = "UPDATE|b|c|1|01-Mar-2026|20-Feb-2026|20-Feb-2026|I5022|0|||83036\n";
     String cancellation = "DELETE|b|c|1|08-Mar-2026|||||||\n";
     for (String rows : List.of(original + adjustment, adjustment + original)) {
-      assertThat(read(CARRIER_HEADER + rows).getEffective())
+      assertThat(translateText(CARRIER_HEADER + rows).getEffective())
           .extracting(Observation::code)
           .containsExactly("I5022", "83036");
-      assertThat(read(CARRIER_HEADER + cancellation + rows).getEffective()).isEmpty();
+      assertThat(translateText(CARRIER_HEADER + cancellation + rows).getEffective()).isEmpty();
     }
   }
 
@@ -131,7 +132,7 @@ class DelimitedReaderTest {
                   - {type: medicationDispense, system: RxNorm, code: $Drug, validFrom: $Filled, daysSupply: $Days}
             """);
     Translated result =
-        Translated.read(
+        Translated.translateText(
             new DelimitedReader(Mapping.read(file), null, ZoneOffset.UTC),
             """
             Member;Rx;Fill;Transaction;Processed;Drug;Filled;Days
@@ -164,7 +165,7 @@ class DelimitedReaderTest {
                   - {type: lab, system: LOINC, code: 33914-3, value: $eGFR, validFrom: $Date}
             """);
     Translated result =
-        Translated.read(
+        Translated.translateText(
             new DelimitedReader(Mapping.read(file), "dd.MM.yyyy", ZoneOffset.UTC),
             "Member;Draw;Date;K;eGFR\nm;1;05.03.2026;4,2;\n");
     assertThat(result.getSingleEffective())

@@ -31,15 +31,15 @@ class FhirReaderTest {
 
   @TempDir Path directory;
 
-  private static Translated read(String text, boolean lineDelimited) throws IOException {
+  private static Translated translateText(String text, boolean lineDelimited) throws IOException {
     String json = text.replace('\'', '"');
     var reader = new FhirReader(new References(), lineDelimited, false);
     reader.indexReferences(new BufferedReader(new StringReader(json)));
-    return Translated.read(reader, json);
+    return Translated.translateText(reader, json);
   }
 
   private static Translated readLines(String... lines) throws IOException {
-    return read(String.join("\n", lines), true);
+    return translateText(String.join("\n", lines), true);
   }
 
   private static String createResource(String type, String fields) {
@@ -53,7 +53,7 @@ class FhirReaderTest {
   @Test
   void resolvesForwardReferencesIntoAReplayableRecord() throws IOException {
     Translated bundle =
-        read(
+        translateText(
             """
             {'entry': [
               {'fullUrl': 'urn:uuid:1', 'resource': {'resourceType': 'MedicationDispense', 'status': 'completed', 'subject': {'reference': 'urn:uuid:2'},
@@ -77,7 +77,7 @@ class FhirReaderTest {
         .containsExactly(
             new Instruction.Patient("p", "Jo Doe", "1950-01-02", "female", null),
             new Instruction.Unsupported("Goal"));
-    assertThat(read(bundle.contents().getFirst(), false).observations())
+    assertThat(translateText(bundle.contents().getFirst(), false).observations())
         .isEqualTo(bundle.observations());
   }
 
@@ -185,8 +185,8 @@ class FhirReaderTest {
             error -> assertThat(error).startsWith("4: ").contains("no UTC offset"),
             error -> assertThat(error).startsWith("5: ").contains("urn:uuid:9"),
             error -> assertThat(error).startsWith("6: ").contains("not in FHIR R4"));
-    assertThatThrownBy(
-            () -> read("{'resourceType': 'Bundle', 'entry': [\n{'resource': " + valid, false))
+    assertThatThrownBy(() ->
+            translateText("{'resourceType': 'Bundle', 'entry': [\n{'resource': " + valid, false))
         .hasMessageStartingWith("line 2: not FHIR JSON");
   }
 

@@ -19,8 +19,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class Hl7ReaderTest {
-  private static Translated read(String... messages) throws IOException {
-    return Translated.read(new Hl7Reader(ZoneId.of("America/Chicago")), String.join("", messages));
+  private static Translated translateMessages(String... messages) throws IOException {
+    return Translated.translateText(
+        new Hl7Reader(ZoneId.of("America/Chicago")), String.join("", messages));
   }
 
   private static String createMessage(String type, int hour, String segments) {
@@ -70,7 +71,7 @@ class Hl7ReaderTest {
   @ParameterizedTest
   @MethodSource("listEquivalentFiles")
   void readsAResultInTheSourcesTimeZone(String text) throws IOException {
-    assertThat(read(text).getSingleEffective())
+    assertThat(translateMessages(text).getSingleEffective())
         .extracting(
             Observation::patientId,
             Observation::system,
@@ -104,7 +105,7 @@ class Hl7ReaderTest {
       BigDecimal expected)
       throws IOException {
     assertThat(
-            read(
+            translateMessages(
                     createResult(10, Objects.toString(firstTime, ""), "^1", firstStatus),
                     createResult(11, Objects.toString(secondTime, ""), "^2", secondStatus))
                 .getSingleEffective()
@@ -115,7 +116,7 @@ class Hl7ReaderTest {
   @Test
   void statusUKeepsThePreliminaryValue() throws IOException {
     assertThat(
-            read(createResult(9, "", "^6.2", "P"), createResult(10, "", "", "U"))
+            translateMessages(createResult(9, "", "^6.2", "P"), createResult(10, "", "", "U"))
                 .getSingleEffective()
                 .value())
         .hasToString("6.2");
@@ -123,16 +124,16 @@ class Hl7ReaderTest {
 
   @Test
   void keepsRangesAndInequalitiesAsText() throws IOException {
-    assertThat(read(createResult(9, "", "<>^5", "F")).getSingleEffective().value())
+    assertThat(translateMessages(createResult(9, "", "<>^5", "F")).getSingleEffective().value())
         .isEqualTo("<>5");
-    assertThat(read(createResult(9, "", "^3^-^5", "F")).getSingleEffective().value())
+    assertThat(translateMessages(createResult(9, "", "^3^-^5", "F")).getSingleEffective().value())
         .isEqualTo("3-5");
   }
 
   @Test
   void loadsTheOtherResultsOfAMessageWithABadOne() throws IOException {
     Translated result =
-        read(
+        translateMessages(
             createResult(9, "", "^6.2", "F"),
             createResult(9, "", "^6.2", "F")
                 + "NTE|1||Specimen hemolyzed\rOBX|2|NM|2951-2^^LN||140||||||F|||03/05/2026\r");
@@ -149,7 +150,10 @@ class Hl7ReaderTest {
   @ValueSource(
       strings = {"NTE|1||Repeated~Specimen hemolyzed", "SPM|1|||||||||||||||||||||||COOL~HEM"})
   void findsHemolysisInALaterRepetition(String segment) throws IOException {
-    assertThat(read(createResult(9, "", "^6.2", "F") + segment).getSingleEffective().qualifiers())
+    assertThat(
+            translateMessages(createResult(9, "", "^6.2", "F") + segment)
+                .getSingleEffective()
+                .qualifiers())
         .containsExactly("hemolyzed");
   }
 
@@ -157,7 +161,7 @@ class Hl7ReaderTest {
   void aDeathWithoutADateTakesTheMessageTime() throws IOException {
     String message =
         createMessage("ADT^A31", 9, "PV1|1|N").replace("|F\r", "|F" + "|".repeat(22) + "Y\r");
-    assertThat(read(message).instructions())
+    assertThat(translateMessages(message).instructions())
         .containsExactly(
             new Instruction.Patient(
                 "p-1", "Jo Doe", "1950-01-02", "female", "2026-03-05T15:00:00Z"));
@@ -167,14 +171,14 @@ class Hl7ReaderTest {
   void anUpdateKeepsADischargeAndACancellationRemovesIt() throws IOException {
     String discharged =
         createVisit("A01", 1, "") + createVisit("A03", 2, "20260304") + createVisit("A08", 3, "");
-    assertThat(read(discharged).getEffective())
+    assertThat(translateMessages(discharged).getEffective())
         .extracting(Observation::code, Observation::validFrom, Observation::validTo)
         .containsExactlyInAnyOrder(
             tuple("IMP", "2026-03-01", "2026-03-04"), tuple("7984", "2026-03-05T07:00:00Z", null));
-    assertThat(read(discharged, createVisit("A13", 4, "20260304")).getEffective())
+    assertThat(translateMessages(discharged, createVisit("A13", 4, "20260304")).getEffective())
         .hasSize(2)
         .allMatch(fact -> fact.validTo() == null);
-    assertThat(read(discharged, createVisit("A11", 4, "")).getSingleEffective().type())
+    assertThat(translateMessages(discharged, createVisit("A11", 4, "")).getSingleEffective().type())
         .isEqualTo("allergy");
   }
 
@@ -182,7 +186,7 @@ class Hl7ReaderTest {
   void aCancelledDispenseIsRetractedAndARefillIsNot() throws IOException {
     String template = "ORC|%s\rTQ1|1|||||30^d\rRXD|1|0093-1048-01^Metformin^NDC|%s|60|||rx-1";
     Translated result =
-        read(
+        translateMessages(
             createMessage("RDS^O13", 2, template.formatted("OC", "20260201")),
             createMessage("RDS^O13", 1, template.formatted("RE", "20260201")),
             createMessage("RDS^O13", 1, template.formatted("RE", "20260301")));
@@ -193,17 +197,17 @@ class Hl7ReaderTest {
 
   @Test
   void countsOtherTypesButRefusesUnhandledIdentityChanges() throws IOException {
-    assertThat(read(createMessage("SIU^S12", 1, "SCH|1")).instructions())
+    assertThat(translateMessages(createMessage("SIU^S12", 1, "SCH|1")).instructions())
         .containsExactly(new Instruction.Unsupported("SIU^S12"));
-    assertThat(read(createMessage("ADT^A43", 1, "MRG|p-2")).errors())
+    assertThat(translateMessages(createMessage("ADT^A43", 1, "MRG|p-2")).errors())
         .singleElement()
         .asString()
         .contains("steward");
-    assertThat(read(createMessage("ADT^A40", 1, "PV1|1")).errors())
+    assertThat(translateMessages(createMessage("ADT^A40", 1, "PV1|1")).errors())
         .singleElement()
         .asString()
         .contains("MRG");
-    assertThatThrownBy(() -> read("Results\r", createResult(9, "", "^1", "F")))
+    assertThatThrownBy(() -> translateMessages("Results\r", createResult(9, "", "^1", "F")))
         .hasMessageContaining("line 1: not HL7 v2");
   }
 }

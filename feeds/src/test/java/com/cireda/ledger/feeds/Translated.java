@@ -17,7 +17,7 @@ record Translated(
     List<Instruction> instructions,
     List<String> errors,
     List<String> contents) {
-  static Translated read(FeedReader reader, String text) throws IOException {
+  static Translated translateText(FeedReader reader, String text) throws IOException {
     var result =
         new Translated(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     reader.readRecords(

@@ -64,7 +64,7 @@ final class DateParser {
 
   /** Returns an RFC 3339 time or a partial date, or null if the cell has no date. */
   @Nullable String findTime(Header.Cell cell, List<String> row) {
-    String text = cell.read(row);
+    String text = cell.readValue(row);
     if (text.isEmpty()) {
       return null;
     }

@@ -84,11 +84,11 @@ final class FactBinding {
 
   /** In a file with a column per test, the code is a constant and a blank value means no result. */
   boolean isPresent(List<String> row) {
-    return !(code.index() < 0 && value.index() >= 0 ? value : code).read(row).isEmpty();
+    return !(code.index() < 0 && value.index() >= 0 ? value : code).readValue(row).isEmpty();
   }
 
   Observation readFact(List<String> row, String patientId, String recordId, long revision) {
-    String factType = TYPES.get(type.read(row).toLowerCase(Locale.ROOT));
+    String factType = TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
     if (factType == null) {
       throw createError(type, row, "one of " + new TreeSet<>(TYPES.values()));
     }
@@ -101,39 +101,39 @@ final class FactBinding {
             .startObservation(factType, patientId, recordId, revision)
             .validFrom(start)
             .validTo(dates.findTime(validTo, row));
-    if (!value.read(row).isEmpty()) {
-      readValue(row).applyTo(fact, unit.read(row));
+    if (!value.readValue(row).isEmpty()) {
+      readValue(row).applyTo(fact, unit.readValue(row));
     }
-    if (!daysSupply.read(row).isEmpty()) {
-      Matcher days = DAYS.matcher(daysSupply.read(row));
+    if (!daysSupply.readValue(row).isEmpty()) {
+      Matcher days = DAYS.matcher(daysSupply.readValue(row));
       if (!days.matches()) {
         throw createError(daysSupply, row, "a whole number of days");
       }
       fact.daysSupply(Integer.parseInt(days.group(1)));
     }
     fact.negated(
-        switch (negated.read(row).toLowerCase(Locale.ROOT)) {
+        switch (negated.readValue(row).toLowerCase(Locale.ROOT)) {
           case "true", "yes", "y", "1" -> true;
           case "false", "no", "n", "0", "" -> false;
           default -> throw createError(negated, row, "true or false");
         });
-    if (!qualifiers.read(row).isEmpty()) {
+    if (!qualifiers.readValue(row).isEmpty()) {
       Pattern.compile("[\\s,;]+")
-          .splitAsStream(qualifiers.read(row).toLowerCase(Locale.ROOT))
+          .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))
           .forEach(fact::qualifier);
     }
     return fact.build();
   }
 
   private ResultValue readValue(List<String> row) {
-    String text = value.read(row);
+    String text = value.readValue(row);
     if (mapping.decimalComma() && text.matches("[<>=\\s+-]*[\\d.,]+")) {
       if (text.contains(".")) {
         throw createError(value, row, "a decimal comma and no digit grouping");
       }
       text = text.replace(',', '.');
     }
-    ResultValue result = ResultValue.parse(comparator.read(row) + text);
+    ResultValue result = ResultValue.parse(comparator.readValue(row) + text);
     // "4.2 mmol/L" or "7%" as text would be stored, but never compared.
     if (result.value() instanceof String
         && text.matches("[^\\p{L}\\d]{0,3}\\d[\\d.,]*\\s*[^\\d\\s:/+-].*")) {
@@ -145,10 +145,10 @@ final class FactBinding {
   private Coding readCoding(List<String> row) {
     String systemName =
         mapping.systems() == null
-            ? system.read(row)
-            : mapping.systems().getOrDefault(system.read(row), system.read(row));
+            ? system.readValue(row)
+            : mapping.systems().getOrDefault(system.readValue(row), system.readValue(row));
     Coding coding =
-        Coding.of(systemName, RowTranslator.readIdentifier(code, row), display.read(row));
+        Coding.of(systemName, RowTranslator.readIdentifier(code, row), display.readValue(row));
     if (coding.system().equals(Coding.NDC) && !Coding.isCanonicalNdc(coding.code())) {
       throw createError(
           code,
@@ -165,6 +165,6 @@ final class FactBinding {
 
   static InvalidRecordException createError(Cell cell, List<String> row, String expected) {
     return new InvalidRecordException(
-        "%s is '%s'; expected %s".formatted(cell.name(), cell.read(row), expected));
+        "%s is '%s'; expected %s".formatted(cell.name(), cell.readValue(row), expected));
   }
 }

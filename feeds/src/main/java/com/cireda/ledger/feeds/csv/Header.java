@@ -14,7 +14,7 @@ final class Header {
   record Cell(String name, int index, String constant) {
     static final Cell ABSENT = new Cell("", -1, "");
 
-    String read(List<String> row) {
+    String readValue(List<String> row) {
       return index < 0 ? constant : row.get(index).strip();
     }
   }

@@ -116,7 +116,7 @@ final class RowTranslator {
     if (patient != null) {
       String name =
           patient.name().stream()
-              .map(cell -> cell.read(row))
+              .map(cell -> cell.readValue(row))
               .filter(part -> !part.isEmpty())
               .collect(Collectors.joining(" "));
       String birthTime = dates.findTime(patient.birthDate(), row);
@@ -127,7 +127,7 @@ final class RowTranslator {
               birthTime == null || Times.isPartialDate(birthTime)
                   ? birthTime
                   : LocalDate.ofInstant(Instant.parse(birthTime), zone).toString(),
-              SEXES.getOrDefault(patient.sex().read(row).toLowerCase(Locale.ROOT), "unknown"),
+              SEXES.getOrDefault(patient.sex().readValue(row).toLowerCase(Locale.ROOT), "unknown"),
               dates.findTime(patient.deceasedAt(), row)));
     }
     if (!recordIdParts.isEmpty()) {
@@ -162,7 +162,7 @@ final class RowTranslator {
                 ? version.recordId()
                 : version.recordId()
                     + "/"
-                    + (fact.perLine && multiLine ? lineId.read(row) + "/" : "")
+                    + (fact.perLine && multiLine ? lineId.readValue(row) + "/" : "")
                     + fact.slot;
         observations.add(
             present
@@ -191,7 +191,7 @@ final class RowTranslator {
   private RowAction readAction(List<String> row) {
     RowAction strongest = RowAction.ORIGINAL;
     for (ActionColumn column : actionColumns) {
-      RowAction action = column.actionsByValue().get(column.cell().read(row));
+      RowAction action = column.actionsByValue().get(column.cell().readValue(row));
       if (action == null) {
         throw FactBinding.createError(
             column.cell(), row, "one of " + column.actionsByValue().keySet());
@@ -204,7 +204,7 @@ final class RowTranslator {
   private long readRevision(List<String> row, RowAction action) {
     if (revision.index() >= 0) {
       try {
-        return Long.parseUnsignedLong(revision.read(row));
+        return Long.parseUnsignedLong(revision.readValue(row));
       } catch (NumberFormatException e) {
         throw FactBinding.createError(revision, row, "a whole number");
       }
@@ -232,13 +232,13 @@ final class RowTranslator {
 
   /** Refuses "123.0", which an export through floating point makes of the identifier "123". */
   static void requireNoDecimalPoint(Cell cell, List<String> row) {
-    if (cell.read(row).endsWith(".0") && cell.read(row).matches("-?\\d+\\.0")) {
+    if (cell.readValue(row).endsWith(".0") && cell.readValue(row).matches("-?\\d+\\.0")) {
       throw FactBinding.createError(cell, row, "an identifier without a decimal point");
     }
   }
 
   static String readIdentifier(Cell cell, List<String> row) {
-    String identifier = cell.read(row);
+    String identifier = cell.readValue(row);
     if (!identifier.isEmpty()
         && identifier.charAt(0) <= '9'
         && SPREADSHEET_NUMBER.matcher(identifier).matches()) {

@@ -45,17 +45,18 @@ final class ResourceTranslator {
       Arrays.stream(ResourceType.values()).map(Enum::name).collect(Collectors.toSet());
   private static final Map<String, BiConsumer<String, Translation>> TRANSLATORS =
       Map.ofEntries(
-          bind(Patient.class, ResourceTranslator::translatePatient),
-          bind(org.hl7.fhir.r4.model.Observation.class, ClinicalResources::translateObservation),
-          bind(Condition.class, ClinicalResources::translateCondition),
-          bind(AllergyIntolerance.class, ClinicalResources::translateAllergy),
-          bind(Encounter.class, ClinicalResources::translateEncounter),
-          bind(Procedure.class, ClinicalResources::translateProcedure),
-          bind(MedicationRequest.class, MedicationResources::translateRequest),
-          bind(MedicationDispense.class, MedicationResources::translateDispense),
-          bind(MedicationStatement.class, MedicationResources::translateStatement),
-          bind(Claim.class, ClaimResources::translateClaim),
-          bind(ExplanationOfBenefit.class, ClaimResources::translateClaim));
+          bindTranslator(Patient.class, ResourceTranslator::translatePatient),
+          bindTranslator(
+              org.hl7.fhir.r4.model.Observation.class, ClinicalResources::translateObservation),
+          bindTranslator(Condition.class, ClinicalResources::translateCondition),
+          bindTranslator(AllergyIntolerance.class, ClinicalResources::translateAllergy),
+          bindTranslator(Encounter.class, ClinicalResources::translateEncounter),
+          bindTranslator(Procedure.class, ClinicalResources::translateProcedure),
+          bindTranslator(MedicationRequest.class, MedicationResources::translateRequest),
+          bindTranslator(MedicationDispense.class, MedicationResources::translateDispense),
+          bindTranslator(MedicationStatement.class, MedicationResources::translateStatement),
+          bindTranslator(Claim.class, ClaimResources::translateClaim),
+          bindTranslator(ExplanationOfBenefit.class, ClaimResources::translateClaim));
 
   private final boolean claimsSource;
 
@@ -158,8 +159,9 @@ final class ResourceTranslator {
     }
   }
 
-  private static <T extends Resource> Map.Entry<String, BiConsumer<String, Translation>> bind(
-      Class<T> type, BiConsumer<T, Translation> translator) {
+  private static <T extends Resource>
+      Map.Entry<String, BiConsumer<String, Translation>> bindTranslator(
+          Class<T> type, BiConsumer<T, Translation> translator) {
     return Map.entry(
         type.getSimpleName(),
         (json, translation) -> {

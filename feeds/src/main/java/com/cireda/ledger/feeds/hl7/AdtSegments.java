@@ -23,7 +23,8 @@ final class AdtSegments {
           translateListItem(
               segment, context, "condition", getVisitId(context), 5, segment.getCode(21));
       case "PR1" ->
-          translateListItem(segment, context, "procedure", segment.get(5), 5, segment.getCode(20));
+          translateListItem(
+              segment, context, "procedure", segment.getText(5), 5, segment.getCode(20));
       case "IAM" ->
           translateListItem(
               segment,
@@ -77,7 +78,7 @@ final class AdtSegments {
         };
     long revision =
         context.toRevision(dischargedAt != null || event.equals("A13") ? 1 : 0, recordedAt, rank);
-    String patientClass = visit.require(2, "patient class").toUpperCase(Locale.ROOT);
+    String patientClass = visit.requireText(2, "patient class").toUpperCase(Locale.ROOT);
     Coding coding =
         ENCOUNTER_CLASSES.containsKey(patientClass)
             ? Coding.of(Coding.ACT_CODE, ENCOUNTER_CLASSES.get(patientClass), null)
@@ -125,8 +126,8 @@ final class AdtSegments {
     Hl7Segment visit = context.getSegment("PV1");
     // An account number or an admit time is unique only within the patient.
     String fallback =
-        MessageContext.getFirstNonEmpty(context.getSegment("PID").get(18), visit.get(44));
+        MessageContext.getFirstNonEmpty(context.getSegment("PID").getText(18), visit.getText(44));
     return MessageContext.getFirstNonEmpty(
-        visit.get(19), fallback.isEmpty() ? "" : context.getPatientId() + "/" + fallback);
+        visit.getText(19), fallback.isEmpty() ? "" : context.getPatientId() + "/" + fallback);
   }
 }

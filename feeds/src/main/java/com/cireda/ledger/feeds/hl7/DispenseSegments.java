@@ -27,10 +27,10 @@ final class DispenseSegments {
         String.join(
             "/",
             "RXD",
-            dispense.require(7, "prescription number"),
-            dispense.get(1),
+            dispense.requireText(7, "prescription number"),
+            dispense.getText(1),
             drug.code(),
-            dispense.get(3).substring(0, Math.min(8, dispense.get(3).length())));
+            dispense.getText(3).substring(0, Math.min(8, dispense.getText(3).length())));
     String revisedAt = order.findTime(9).orElseGet(context::getRecordedTime);
     if (Set.of("CA", "OC", "CR").contains(order.getCode(1)) || order.getCode(5).equals("CA")) {
       context.translation.addObservation(
@@ -63,13 +63,15 @@ final class DispenseSegments {
    * RXD has no days' supply: it is the amount over the daily dose, or else the order's duration.
    */
   private static @Nullable Integer findDaysSupply(Hl7Segment dispense, Hl7Segment timing) {
-    double amount = parseQuantity(dispense.get(4));
-    double dailyDose = parseQuantity(dispense.get(12));
-    if (amount > 0 && dailyDose > 0 && dispense.get(12, 2).equalsIgnoreCase(dispense.get(5))) {
+    double amount = parseQuantity(dispense.getText(4));
+    double dailyDose = parseQuantity(dispense.getText(12));
+    if (amount > 0
+        && dailyDose > 0
+        && dispense.getText(12, 2).equalsIgnoreCase(dispense.getText(5))) {
       return (int) Math.ceil(amount / dailyDose);
     }
-    double duration = parseQuantity(timing.get(6));
-    return duration > 0 && timing.get(6, 2).matches("(?i)d|days?")
+    double duration = parseQuantity(timing.getText(6));
+    return duration > 0 && timing.getText(6, 2).matches("(?i)d|days?")
         ? Integer.valueOf((int) Math.ceil(duration))
         : null;
   }

@@ -25,15 +25,15 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
       Pattern.compile(
           "(\\d{4})(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\.\\d{1,6})?([+-]\\d{4})?");
 
-  String get(int field) {
-    return get(field, 0, 1);
+  String getText(int field) {
+    return getText(field, 0, 1);
   }
 
-  String get(int field, int component) {
-    return get(field, 0, component);
+  String getText(int field, int component) {
+    return getText(field, 0, component);
   }
 
-  String get(int field, int repetition, int component) {
+  String getText(int field, int repetition, int component) {
     if (segment == null || repetition >= countRepetitions(field)) {
       return "";
     }
@@ -57,16 +57,16 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
   /** Returns the first component of each repetition. */
   Stream<String> streamRepetitions(int field) {
     return IntStream.range(0, countRepetitions(field))
-        .mapToObj(repetition -> get(field, repetition, 1));
+        .mapToObj(repetition -> getText(field, repetition, 1));
   }
 
   /** Returns a table value in upper case. */
   String getCode(int field) {
-    return get(field).toUpperCase(Locale.ROOT);
+    return getText(field).toUpperCase(Locale.ROOT);
   }
 
-  String require(int field, String meaning) {
-    String value = get(field);
+  String requireText(int field, String meaning) {
+    String value = getText(field);
     if (value.isEmpty()) {
       throw new InvalidRecordException("%s-%d (%s) is blank".formatted(name, field, meaning));
     }
@@ -77,21 +77,24 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
   Coding getCoding(int field) {
     return Coding.choosePreferred(
             IntStream.of(1, 4)
-                .filter(first -> !get(field, first).isEmpty())
+                .filter(first -> !getText(field, first).isEmpty())
                 .mapToObj(first ->
-                    Coding.of(get(field, first + 2), get(field, first), get(field, first + 1)))
+                    Coding.of(
+                        getText(field, first + 2),
+                        getText(field, first),
+                        getText(field, first + 1)))
                 .toList())
         .orElseGet(() -> {
-          if (get(field, 2).isEmpty()) {
+          if (getText(field, 2).isEmpty()) {
             throw new InvalidRecordException(name + "-" + field + " has no code");
           }
-          return Coding.of("", get(field, 2), get(field, 2));
+          return Coding.of("", getText(field, 2), getText(field, 2));
         });
   }
 
   /** Returns an RFC 3339 time or a partial date. A time without an offset is in {@code zone}. */
   Optional<String> findTime(int field) {
-    String text = get(field);
+    String text = getText(field);
     if (text.isEmpty()) {
       return Optional.empty();
     }

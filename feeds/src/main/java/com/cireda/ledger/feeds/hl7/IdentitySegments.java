@@ -44,12 +44,12 @@ final class IdentitySegments {
                 Times.isPartialDate(time)
                     ? time
                     : LocalDate.parse(
-                            patient.get(7).substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE)
+                            patient.getText(7).substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE)
                         .toString())
             .orElse(null);
     return new Instruction.Patient(
-        patient.require(3, "patient identifier"),
-        (patient.get(5, 2) + " " + patient.get(5)).strip(),
+        patient.requireText(3, "patient identifier"),
+        (patient.getText(5, 2) + " " + patient.getText(5)).strip(),
         birthDate,
         SEXES.getOrDefault(patient.getCode(8), "unknown"),
         // PID-30 may state a death without its date, which then precedes the message.
@@ -76,7 +76,8 @@ final class IdentitySegments {
             context.getEvent() + " needs pairs of a PID and a following " + otherName + " segment");
       }
       Instruction.Patient patient = readPatient(pairs.get(index), context);
-      String otherId = pairs.get(index + 1).require(pairsPatients ? 3 : 1, "patient identifier");
+      String otherId =
+          pairs.get(index + 1).requireText(pairsPatients ? 3 : 1, "patient identifier");
       if (kind == Kind.LINK) {
         instructions.add(patient);
         instructions.add(readPatient(pairs.get(index + 1), context));

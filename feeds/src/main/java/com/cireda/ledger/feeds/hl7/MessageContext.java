@@ -44,12 +44,12 @@ final class MessageContext {
   }
 
   String getEvent() {
-    String event = getSegment("MSH").get(9, 2);
+    String event = getSegment("MSH").getText(9, 2);
     return event.isEmpty() ? getSegment("EVN").getCode(1) : event.toUpperCase(Locale.ROOT);
   }
 
   String getPatientId() {
-    return getSegment("PID").require(3, "patient identifier");
+    return getSegment("PID").requireText(3, "patient identifier");
   }
 
   /** Returns when the sender recorded the event, which survives a resend, or else MSH-7. */

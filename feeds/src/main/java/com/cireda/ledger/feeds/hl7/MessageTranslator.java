@@ -46,7 +46,7 @@ final class MessageTranslator {
     segments.stream()
         .filter(segment -> segment.name().equals("MSH") || segment.name().equals("EVN"))
         .forEach(context::enterSegment);
-    String type = segments.getFirst().require(9, "message type").toUpperCase(Locale.ROOT);
+    String type = segments.getFirst().requireText(9, "message type").toUpperCase(Locale.ROOT);
     String event = context.getEvent();
     if (type.equals("ADT")
         && Set.of("A18", "A30", "A36", "A39", "A43", "A44", "A45").contains(event)) {

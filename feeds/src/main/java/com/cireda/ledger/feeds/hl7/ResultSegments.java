@@ -44,10 +44,10 @@ final class ResultSegments {
     }
     Coding coding = result.getCoding(3);
     String recordId = createRecordId(result, coding);
-    String status = result.require(11, "result status").toUpperCase(Locale.ROOT);
+    String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
     if (status.equals("N")
         || status.equals("O")
-        || (status.equals("U") && result.get(5).isEmpty() && result.get(5, 2).isEmpty())) {
+        || (status.equals("U") && result.getText(5).isEmpty() && result.getText(5, 2).isEmpty())) {
       // N and O carry no result, and U confirms the preliminary value, which already stands.
       context.translation.addUnsupported("OBX with status " + status);
       return;
@@ -79,7 +79,7 @@ final class ResultSegments {
       readValue(result, valueType)
           .ifPresent(value ->
               value.applyTo(
-                  fact, MessageContext.getFirstNonEmpty(result.get(6), result.get(6, 2))));
+                  fact, MessageContext.getFirstNonEmpty(result.getText(6), result.getText(6, 2))));
     }
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
@@ -118,15 +118,15 @@ final class ResultSegments {
     Hl7Segment order = context.getSegment("OBR");
     String orderId =
         MessageContext.getFirstNonEmpty(
-            order.get(3),
-            context.getSegment("ORC").get(3),
-            order.get(2),
-            context.getSegment("ORC").get(2));
+            order.getText(3),
+            context.getSegment("ORC").getText(3),
+            order.getText(2),
+            context.getSegment("ORC").getText(2));
     if (orderId.isEmpty()) {
       throw new InvalidRecordException("OBR-3 and OBR-2 (order number) are blank");
     }
     // One accession number may cover several panels, which are cancelled separately.
-    return "OBX/" + orderId + "/" + order.get(4) + "/";
+    return "OBX/" + orderId + "/" + order.getText(4) + "/";
   }
 
   /** Repeats of one code without a sub-id, such as the lines of a report, are numbered. */
@@ -141,9 +141,9 @@ final class ResultSegments {
                 + "/";
     String recordId =
         prefix
-            + MessageContext.getFirstNonEmpty(result.get(3), coding.code())
+            + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
             + "/"
-            + result.get(4);
+            + result.getText(4);
     int occurrence = occurrenceCounts.merge(recordId, 1, Integer::sum);
     return occurrence == 1 ? recordId : recordId + "#" + occurrence;
   }
@@ -155,14 +155,14 @@ final class ResultSegments {
                 switch (valueType) {
                   case "SN" ->
                       IntStream.rangeClosed(1, 4)
-                          .mapToObj(component -> result.get(5, repetition, component))
+                          .mapToObj(component -> result.getText(5, repetition, component))
                           .collect(Collectors.joining());
                   case "CE", "CWE", "CNE" ->
                       MessageContext.getFirstNonEmpty(
-                          result.get(5, repetition, 2), result.get(5, repetition, 1));
+                          result.getText(5, repetition, 2), result.getText(5, repetition, 1));
                   default ->
-                      result.get(5, repetition, 1)
-                          + (valueType.equals("NM") ? result.get(5, repetition, 2) : "");
+                      result.getText(5, repetition, 1)
+                          + (valueType.equals("NM") ? result.getText(5, repetition, 2) : "");
                 })
             .filter(value -> !value.isEmpty())
             .toList();

@@ -114,7 +114,7 @@ public final class Importer {
               record -> {
                 fileRecordCount++;
                 if (++readCount > resumedCount) {
-                  addItem(LoadItem.translate(name, file.format(), record));
+                  addItem(LoadItem.translateRecord(name, file.format(), record));
                   if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
                     recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
                   }

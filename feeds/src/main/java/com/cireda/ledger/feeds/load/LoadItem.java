@@ -18,7 +18,7 @@ record LoadItem(String file, Format format, FeedRecord record, Translation trans
 
   private static final int CAUSE_LENGTH_MAX = 2000;
 
-  static LoadItem translate(String file, Format format, FeedRecord record) {
+  static LoadItem translateRecord(String file, Format format, FeedRecord record) {
     return new LoadItem(file, format, record, record.translate());
   }
 

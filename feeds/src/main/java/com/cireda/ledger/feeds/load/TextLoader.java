@@ -38,7 +38,7 @@ public final class TextLoader {
       // ISO 8859-1 keeps every byte.
       items =
           List.of(
-              LoadItem.translate(
+              LoadItem.translateRecord(
                   "mllp",
                   Format.HL7V2,
                   FeedRecord.ofInvalid(
@@ -83,7 +83,7 @@ public final class TextLoader {
     List<LoadItem> items = new ArrayList<>();
     options
         .createReader(format, session, new References(), false)
-        .readRecords(text, record -> items.add(LoadItem.translate(file, format, record)));
+        .readRecords(text, record -> items.add(LoadItem.translateRecord(file, format, record)));
     if (items.isEmpty()) {
       throw new IOException("there is no record to load");
     }
