@@ -26,9 +26,9 @@ record PeerDatabase(PostgresCluster cluster, String schemaName) {
     Map<String, Integer> variables =
         Map.of(
             ":device_count", deviceCount,
-            ":member_count", spec.memberCount(),
-            ":visited_member_count", spec.visitedMemberCount(),
-            ":rule_count", spec.profilesPerMember(),
+            ":member_count", spec.size().memberCount(),
+            ":visited_member_count", spec.size().visitedMemberCount(),
+            ":rule_count", spec.size().profilesPerMember(),
             ":package_bytes", PACKAGE_BYTES);
     executeScript("schema.sql", variables);
     loadFacts(population, encoder);

@@ -56,8 +56,8 @@ final class SourceOptions {
     try (var transport =
         new Transport(
             defaults
-                .withFailover(HEDGE_DELAY, defaults.suspectDuration())
-                .withTimeouts(defaults.attemptTimeout(), Duration.ofSeconds(timeoutSeconds)))) {
+                .withFailover(HEDGE_DELAY, defaults.failover().suspectDuration())
+                .withTimeouts(defaults.timeouts().attempt(), Duration.ofSeconds(timeoutSeconds)))) {
       return task.run(
           SourceSession.open(
               transport, new AdminClient(transport, cluster.adminToken()), sourceId, ifMissing));

@@ -20,6 +20,7 @@ import com.cireda.ledger.simulator.checker.Checker;
 import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.population.Population;
+import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.PopulationSpec;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -76,7 +77,9 @@ final class TestLedger implements BeforeEachCallback, AfterEachCallback {
     if (isModelled && context.getExecutionException().isEmpty()) {
       try (var observer = new ClusterObserver(clusterFile)) {
         // The tests enroll their own members, so the smallest population will do.
-        var population = new Population(new PopulationSpec(0, 0, KINDS.size(), 2, 1, 0, 0, 0, 0));
+        var population =
+            new Population(
+                new PopulationSpec(0, 0, new PopulationSize(KINDS.size(), 2, 1, 0, 0, 0, 0)));
         CheckReport report =
             Checker.checkHistory(getHistoryDirectory(), population, Instant.EPOCH, observer);
         if (report.violationCount() > 0) {

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
@@ -104,16 +103,6 @@ final class EmbeddedCluster implements AutoCloseable {
       }
       if (Instant.now().isAfter(deadline)) {
         throw new AssertionError("timeout on " + nodeId + " for " + path + ": " + body);
-      }
-      Thread.sleep(50);
-    }
-  }
-
-  static void waitUntil(String description, BooleanSupplier condition) throws InterruptedException {
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    while (!condition.getAsBoolean()) {
-      if (Instant.now().isAfter(deadline)) {
-        throw new AssertionError("timeout until " + description);
       }
       Thread.sleep(50);
     }

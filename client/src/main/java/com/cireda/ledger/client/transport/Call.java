@@ -70,7 +70,7 @@ final class Call {
     this.options = options;
     this.request = request;
     this.result = result;
-    hedgeDelayMillis = options.hedgeDelay().toMillis();
+    hedgeDelayMillis = options.failover().hedgeDelay().toMillis();
     targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
   }
 
@@ -81,9 +81,9 @@ final class Call {
       return;
     }
     long nowMillis = getElapsedMillis();
-    long wakeMillis = options.requestTimeout().toMillis();
+    long wakeMillis = options.timeouts().request().toMillis();
     if (nowMillis >= wakeMillis) {
-      failRequest("no final reply within requestTimeout " + options.requestTimeout());
+      failRequest("no final reply within requestTimeout " + options.timeouts().request());
       return;
     }
     long inFlightCount = targets.stream().filter(target -> target.inFlight).count();
@@ -169,7 +169,8 @@ final class Call {
         ThreadLocalRandom.current().nextLong(Math.min(delayMillis / 2, JITTER_MAX_MILLIS));
     long notBeforeMillis = getElapsedMillis() + 1 + delayMillis + jitterMillis;
     if (isOverloaded) {
-      hedgeDelayMillis = HEDGE_DELAY_FACTOR_IN_OVERLOAD * options.hedgeDelay().toMillis();
+      hedgeDelayMillis =
+          HEDGE_DELAY_FACTOR_IN_OVERLOAD * options.failover().hedgeDelay().toMillis();
       targets.forEach(
           other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
       target.notBeforeMillis++; // Another gateway goes first.

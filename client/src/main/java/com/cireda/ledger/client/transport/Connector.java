@@ -67,7 +67,7 @@ final class Connector {
     long startNanos = System.nanoTime();
     Promise<Reply> outcome = Promise.promise();
     Future<Reply> bounded =
-        outcome.future().timeout(options.attemptTimeout().toMillis(), TimeUnit.MILLISECONDS);
+        outcome.future().timeout(options.timeouts().attempt().toMillis(), TimeUnit.MILLISECONDS);
     Future<HttpClientRequest> opened =
         openRequest(request, gateway, bounded)
             .compose(httpRequest -> {
@@ -106,7 +106,7 @@ final class Connector {
             .setHost(gateway.getHost())
             .setPort(port)
             .setURI(request.path());
-    if (options.connectionReuse()) {
+    if (options.connections().reuse()) {
       return client.request(requestOptions);
     }
     return client

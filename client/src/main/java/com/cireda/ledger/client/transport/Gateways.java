@@ -15,7 +15,7 @@ final class Gateways {
   private final long suspectNanos;
 
   Gateways(TransportOptions options) {
-    suspectNanos = options.suspectDuration().toNanos();
+    suspectNanos = options.failover().suspectDuration().toNanos();
     suspectUntilNanos = new AtomicLongArray(options.gateways().size());
     for (int index = 0; index < suspectUntilNanos.length(); index++) {
       suspectUntilNanos.set(index, System.nanoTime());

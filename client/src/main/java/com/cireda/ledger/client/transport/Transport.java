@@ -32,7 +32,7 @@ public final class Transport implements AutoCloseable {
     vertx =
         Vertx.vertx(
             new VertxOptions()
-                .setEventLoopPoolSize(options.eventLoopCount())
+                .setEventLoopPoolSize(options.connections().eventLoopCount())
                 .setUseDaemonThread(true)
                 .setFileSystemOptions(
                     new FileSystemOptions()
@@ -40,7 +40,7 @@ public final class Transport implements AutoCloseable {
                         .setFileCachingEnabled(false)));
     connector = new Connector(vertx, options);
     gateways = new Gateways(options);
-    for (int index = 0; index < options.eventLoopCount(); index++) {
+    for (int index = 0; index < options.connections().eventLoopCount(); index++) {
       awaitResult(
           vertx
               .deployVerticle(context -> Future.succeededFuture(eventLoops.add(context)))

@@ -6,26 +6,29 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Settings of a {@link Transport}.
- *
- * @param connectionReuse false opens a TLS connection for each attempt, as separate tablets do
- * @param hedgeDelay wait for a reply before also trying another gateway; doubles with each hedge
- * @param suspectDuration how long later requests avoid a gateway that failed; zero makes requests
- *     independent of each other
- * @param attemptTimeout limit for one attempt
- * @param requestTimeout limit for a request with all its attempts
- */
+/** Settings of a {@link Transport}. */
 public record TransportOptions(
     List<URI> gateways,
     Path caFile,
-    boolean connectionReuse,
-    int eventLoopCount,
-    Duration hedgeDelay,
-    Duration suspectDuration,
-    Duration attemptTimeout,
-    Duration requestTimeout,
+    Connections connections,
+    Failover failover,
+    Timeouts timeouts,
     Consumer<Attempt> listener) {
+  /** Without {@code reuse}, each attempt opens a TLS connection, as separate tablets do. */
+  public record Connections(boolean reuse, int eventLoopCount) {}
+
+  /**
+   * When a request goes to another gateway.
+   *
+   * @param hedgeDelay wait for a reply before also trying another gateway; doubles with each hedge
+   * @param suspectDuration how long later requests avoid a gateway that failed; zero makes requests
+   *     independent of each other
+   */
+  public record Failover(Duration hedgeDelay, Duration suspectDuration) {}
+
+  /** The limits for one {@code attempt}, and for a {@code request} with all its attempts. */
+  public record Timeouts(Duration attempt, Duration request) {}
+
   public TransportOptions {
     if (gateways.isEmpty()) {
       throw new IllegalArgumentException("gateways must not be empty");
@@ -36,78 +39,33 @@ public record TransportOptions(
     return new TransportOptions(
         gateways,
         caFile,
-        true,
-        2,
-        Duration.ofMillis(900),
-        Duration.ofSeconds(2),
-        Duration.ofSeconds(20),
-        Duration.ofMinutes(2),
+        new Connections(true, 2),
+        new Failover(Duration.ofMillis(900), Duration.ofSeconds(2)),
+        new Timeouts(Duration.ofSeconds(20), Duration.ofMinutes(2)),
         _ -> {});
   }
 
   public TransportOptions withGateways(List<URI> gateways) {
-    return new TransportOptions(
-        gateways,
-        caFile,
-        connectionReuse,
-        eventLoopCount,
-        hedgeDelay,
-        suspectDuration,
-        attemptTimeout,
-        requestTimeout,
-        listener);
+    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
   }
 
   public TransportOptions withConnections(boolean connectionReuse, int eventLoopCount) {
-    return new TransportOptions(
-        gateways,
-        caFile,
-        connectionReuse,
-        eventLoopCount,
-        hedgeDelay,
-        suspectDuration,
-        attemptTimeout,
-        requestTimeout,
-        listener);
+    var connections = new Connections(connectionReuse, eventLoopCount);
+    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
   }
 
   public TransportOptions withFailover(Duration hedgeDelay, Duration suspectDuration) {
-    return new TransportOptions(
-        gateways,
-        caFile,
-        connectionReuse,
-        eventLoopCount,
-        hedgeDelay,
-        suspectDuration,
-        attemptTimeout,
-        requestTimeout,
-        listener);
+    var failover = new Failover(hedgeDelay, suspectDuration);
+    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
   }
 
   public TransportOptions withTimeouts(Duration attemptTimeout, Duration requestTimeout) {
-    return new TransportOptions(
-        gateways,
-        caFile,
-        connectionReuse,
-        eventLoopCount,
-        hedgeDelay,
-        suspectDuration,
-        attemptTimeout,
-        requestTimeout,
-        listener);
+    var timeouts = new Timeouts(attemptTimeout, requestTimeout);
+    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
   }
 
   /** {@code listener} runs on an event loop, so it must be thread-safe and must not block. */
   public TransportOptions withListener(Consumer<Attempt> listener) {
-    return new TransportOptions(
-        gateways,
-        caFile,
-        connectionReuse,
-        eventLoopCount,
-        hedgeDelay,
-        suspectDuration,
-        attemptTimeout,
-        requestTimeout,
-        listener);
+    return new TransportOptions(gateways, caFile, connections, failover, timeouts, listener);
   }
 }

@@ -21,7 +21,7 @@ public final class MemberReader {
 
   /** Reads one visited member. */
   public void readRandomMember() {
-    int visitedCount = context.plan().population().visitedMemberCount();
+    int visitedCount = context.plan().population().size().visitedMemberCount();
     int bound =
         random.nextDouble() < HOT_MEMBER_SHARE
             ? Math.min(Roster.HOT_MEMBER_COUNT, visitedCount)

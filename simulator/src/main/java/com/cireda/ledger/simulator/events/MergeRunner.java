@@ -22,7 +22,8 @@ record MergeRunner(String name, Event.Merges settings, EventContext context)
   public void runEvent(Phase phase, Meter meter) throws IOException, InterruptedException {
     // Pairs are disjoint, so that no change is refused for depending on another.
     List<Integer> memberIndexes =
-        new ArrayList<>(Slice.ALL.listIndexes(context.plan().population().visitedMemberCount()));
+        new ArrayList<>(
+            Slice.ALL.listIndexes(context.plan().population().size().visitedMemberCount()));
     Collections.shuffle(memberIndexes, context.plan().createRandom(name, phase.index()));
     int pairCount =
         (int)

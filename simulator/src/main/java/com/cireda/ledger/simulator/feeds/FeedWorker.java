@@ -124,8 +124,8 @@ public final class FeedWorker implements Worker {
   /** Adapts transport options to large requests. */
   public static TransportOptions configureBulk(TransportOptions options) {
     return options
-        .withFailover(BULK_HEDGE_DELAY, options.suspectDuration())
-        .withTimeouts(options.attemptTimeout(), RecordedTransport.REQUEST_TIMEOUT);
+        .withFailover(BULK_HEDGE_DELAY, options.failover().suspectDuration())
+        .withTimeouts(options.timeouts().attempt(), RecordedTransport.REQUEST_TIMEOUT);
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class RecordedTransport implements AutoCloseable {
     transport =
         new Transport(
             options
-                .withTimeouts(options.attemptTimeout(), REQUEST_TIMEOUT)
+                .withTimeouts(options.timeouts().attempt(), REQUEST_TIMEOUT)
                 .withListener(attempt -> {
                   if (!(attempt.request().tag() instanceof Interceptor interceptor
                       && interceptor.interceptAttempt(attempt))) {

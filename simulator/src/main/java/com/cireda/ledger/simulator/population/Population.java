@@ -38,7 +38,7 @@ public final class Population {
   public Population(PopulationSpec spec) {
     this.spec = spec;
     this.epoch = spec.toEpoch();
-    this.sources = createSources(spec.sourceCount());
+    this.sources = createSources(spec.size().sourceCount());
     for (SourceKind kind : ALL_KINDS) {
       sourcesByKind.put(kind, sources.stream().filter(source -> source.kind() == kind).toList());
     }
@@ -57,7 +57,7 @@ public final class Population {
   }
 
   public int getMemberCount() {
-    return spec.memberCount();
+    return spec.size().memberCount();
   }
 
   public static String formatMemberId(int memberIndex) {
@@ -144,21 +144,21 @@ public final class Population {
     }
     List<Profile> profiles = new ArrayList<>(Profile.ALL);
     Collections.shuffle(profiles, Seeds.createRandom(spec.seed(), "profiles", memberIndex));
-    return profiles.subList(0, Math.min(spec.profilesPerMember(), profiles.size()));
+    return profiles.subList(0, Math.min(spec.size().profilesPerMember(), profiles.size()));
   }
 
   private boolean isVisited(int memberIndex) {
-    return memberIndex < spec.visitedMemberCount();
+    return memberIndex < spec.size().visitedMemberCount();
   }
 
   private int drawFactCount(int memberIndex, RandomGenerator random) {
-    long visitedFactCount = (long) spec.visitedMemberCount() * spec.visitedFactMean();
+    long visitedFactCount = (long) spec.size().visitedMemberCount() * spec.size().visitedFactMean();
     double mean =
         isVisited(memberIndex)
-            ? spec.visitedFactMean()
-            : (double) (spec.factCount() - visitedFactCount)
-                / (spec.memberCount() - spec.visitedMemberCount());
-    double sigma = spec.factSkew();
+            ? spec.size().visitedFactMean()
+            : (double) (spec.size().factCount() - visitedFactCount)
+                / (spec.size().memberCount() - spec.size().visitedMemberCount());
+    double sigma = spec.size().factSkew();
     // StrictMath gives the same population on every machine.
     double count = mean * StrictMath.exp(sigma * random.nextGaussian() - sigma * sigma / 2);
     return (int) Math.min(count + random.nextDouble(), MAX_FACTS_PER_MEMBER);
@@ -170,7 +170,8 @@ public final class Population {
     }
     try {
       int index = Integer.parseInt(id, prefix.length(), id.length(), 10);
-      boolean isMember = index >= 0 && index < spec.memberCount() && id.equals(prefix + index);
+      boolean isMember =
+          index >= 0 && index < spec.size().memberCount() && id.equals(prefix + index);
       return isMember ? OptionalInt.of(index) : OptionalInt.empty();
     } catch (NumberFormatException e) {
       return OptionalInt.empty();

@@ -68,7 +68,7 @@ public final class RowStream {
   private Origin selectOrigin(long batchIndex) {
     int slot = (int) (batchIndex % SOURCE_PERIOD);
     int memberIndex =
-        createRandom("source", slot).nextInt(population.getSpec().visitedMemberCount());
+        createRandom("source", slot).nextInt(population.getSpec().size().visitedMemberCount());
     SourceKind kind = mix.kinds().get(slot % mix.kinds().size());
     return new Origin(population.getSource(memberIndex, kind), memberIndex);
   }
@@ -127,8 +127,8 @@ public final class RowStream {
     for (int drawCount = 0; drawCount < MAX_MEMBER_DRAWS; drawCount++) {
       int memberIndex =
           isVisited
-              ? random.nextInt(spec.visitedMemberCount())
-              : random.nextInt(spec.visitedMemberCount(), spec.memberCount());
+              ? random.nextInt(spec.size().visitedMemberCount())
+              : random.nextInt(spec.size().visitedMemberCount(), spec.size().memberCount());
       if (population.getKinds(memberIndex).contains(kind)
           && population.getSource(memberIndex, kind).equals(origin.source())) {
         return memberIndex;

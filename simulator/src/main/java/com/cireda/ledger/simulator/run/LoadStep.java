@@ -47,11 +47,7 @@ record LoadStep(SimulationOptions options, RunPlan plan) {
       Instant loadedAt =
           Watermarks.readClusterTime(new AdminClient(unrecorded, cluster.adminToken()));
       return new SimulationDirectory.Loaded(
-          plan.scenario().population(),
-          plan.scenario().devices(),
-          plan.population(),
-          loadedAt,
-          loader.getFactCount());
+          plan.scenario().devices(), plan.population(), loadedAt, loader.getFactCount());
     }
   }
 }

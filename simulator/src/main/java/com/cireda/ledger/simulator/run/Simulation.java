@@ -130,12 +130,15 @@ public final class Simulation {
         files
             .readLoaded()
             .orElseThrow(() -> new IOException("no population is loaded; run --steps load first"));
-    if (!loaded.size().equals(scenario.population())
+    if (!loaded.spec().size().equals(scenario.population())
         || !loaded.devices().equals(scenario.devices())) {
       throw new IllegalArgumentException(
           "the cluster holds %s and %s, but the scenario needs %s and %s; use a new --dir"
               .formatted(
-                  loaded.size(), loaded.devices(), scenario.population(), scenario.devices()));
+                  loaded.spec().size(),
+                  loaded.devices(),
+                  scenario.population(),
+                  scenario.devices()));
     }
     return loaded;
   }

@@ -21,12 +21,7 @@ import java.util.Optional;
  */
 record SimulationDirectory(Path root) {
   /** What a shard loaded; later runs must use the same sizes. */
-  record Loaded(
-      Scenario.PopulationSize size,
-      Scenario.Devices devices,
-      PopulationSpec spec,
-      Instant loadedAt,
-      long factCount) {}
+  record Loaded(Scenario.Devices devices, PopulationSpec spec, Instant loadedAt, long factCount) {}
 
   /** One shard's part of a run. */
   record ShardResult(
@@ -51,11 +46,7 @@ record SimulationDirectory(Path root) {
           }
           Instant loadedAt = Collections.max(List.of(first.loadedAt(), second.loadedAt()));
           return new Loaded(
-              first.size(),
-              first.devices(),
-              first.spec(),
-              loadedAt,
-              first.factCount() + second.factCount());
+              first.devices(), first.spec(), loadedAt, first.factCount() + second.factCount());
         });
   }
 

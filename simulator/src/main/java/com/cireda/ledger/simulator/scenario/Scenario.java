@@ -1,8 +1,7 @@
 package com.cireda.ledger.simulator.scenario;
 
-import com.cireda.ledger.simulator.population.PopulationSpec;
+import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.RowMix;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -37,30 +36,6 @@ public record Scenario(
 
   /** Applies only when the simulator starts the cluster. */
   public record Cluster(int nodeCount, int cpusPerNode, List<String> startOptions) {}
-
-  /** The fields of a {@link PopulationSpec} that do not depend on the run. */
-  public record PopulationSize(
-      int sourceCount,
-      int memberCount,
-      int visitedMemberCount,
-      long factCount,
-      int visitedFactMean,
-      double factSkew,
-      int profilesPerMember) {
-
-    public PopulationSpec toSpec(long seed, Instant epoch) {
-      return new PopulationSpec(
-          seed,
-          epoch.getEpochSecond(),
-          sourceCount,
-          memberCount,
-          visitedMemberCount,
-          factCount,
-          visitedFactMean,
-          factSkew,
-          profilesPerMember);
-    }
-  }
 
   /** The tablets and the members that each one holds. */
   public record Devices(

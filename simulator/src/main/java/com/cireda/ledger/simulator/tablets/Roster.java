@@ -30,7 +30,7 @@ public final class Roster {
     this.population = population;
     this.devices = devices;
     sharedCount =
-        (int) Math.round(population.visitedMemberCount() * (1 - devices.exclusiveShare()));
+        (int) Math.round(population.size().visitedMemberCount() * (1 - devices.exclusiveShare()));
     for (int deviceIndex = 0; deviceIndex < devices.count(); deviceIndex++) {
       membersByDevice.add(assignMembers(deviceIndex));
     }
@@ -49,7 +49,7 @@ public final class Roster {
     List<Integer> exclusive =
         IntStream.iterate(
                 sharedCount + deviceIndex,
-                index -> index < population.visitedMemberCount(),
+                index -> index < population.size().visitedMemberCount(),
                 index -> index + devices.count())
             .limit(devices.memberCount())
             .boxed()

@@ -8,6 +8,7 @@ import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.history.Exchange;
 import com.cireda.ledger.simulator.history.HistoryWriter;
 import com.cireda.ledger.simulator.population.Population;
+import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.PopulationSpec;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -76,7 +77,8 @@ final class SampleHistory {
             new Exchange(attempt, Body.of(toJson(step.request)), Body.of(encodeReply(step))));
       }
     }
-    var population = new Population(new PopulationSpec(1, 0, 6, 2, 1, 0, 0, 0, 0));
+    var population =
+        new Population(new PopulationSpec(1, 0, new PopulationSize(6, 2, 1, 0, 0, 0, 0)));
     return Checker.checkHistory(directory, population, START);
   }
 

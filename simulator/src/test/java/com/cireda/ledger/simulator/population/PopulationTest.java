@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 
 class PopulationTest {
   private static final PopulationSpec SPEC =
-      new PopulationSpec(7, 1_800_000_000, 40, 24_000, 1_800, 300_000, 100, 0.8, 3);
+      new PopulationSpec(
+          7, 1_800_000_000, new PopulationSize(40, 24_000, 1_800, 300_000, 100, 0.8, 3));
   private static final RowMix MIX =
       new RowMix(List.of(SourceKind.CLAIMS), 0.2, 0.07, 0.03, 0.05, 0.05, 1);
 
@@ -28,7 +29,7 @@ class PopulationTest {
   @Test
   void factsHaveTheRequestedCountAndUniqueRecordIds() {
     List<String> recordIds =
-        IntStream.range(0, SPEC.memberCount())
+        IntStream.range(0, SPEC.size().memberCount())
             .mapToObj(population::generateFacts)
             .flatMap(List::stream)
             .map(Fact::recordId)
@@ -39,7 +40,7 @@ class PopulationTest {
 
   @Test
   void everyFactResolvesToItsMember() {
-    for (int index = 0; index < SPEC.memberCount(); index += 97) {
+    for (int index = 0; index < SPEC.size().memberCount(); index += 97) {
       for (Fact fact : population.generateFacts(index)) {
         assertThat(population.findMemberIndex(fact.sourceId(), fact.patientId())).hasValue(index);
       }
@@ -63,7 +64,7 @@ class PopulationTest {
                 rows,
                 row ->
                     population.findMemberIndex(row.sourceId(), row.patientId()).orElseThrow()
-                        < SPEC.visitedMemberCount()))
+                        < SPEC.size().visitedMemberCount()))
         .isCloseTo(0.2, within(0.01));
   }
 

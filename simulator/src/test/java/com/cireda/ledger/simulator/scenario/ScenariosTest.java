@@ -18,7 +18,7 @@ class ScenariosTest {
     for (String name : Scenarios.BUNDLED_NAMES) {
       Scenario scenario = Scenarios.loadScenario(name, Map.of());
       assertThat(scenario.name()).isEqualTo(name);
-      assertThat(scenario.population().toSpec(1, Instant.EPOCH).memberCount()).isPositive();
+      assertThat(scenario.population().toSpec(1, Instant.EPOCH).size().memberCount()).isPositive();
       assertThat(Json.decode(Json.encode(scenario), Scenario.class)).isEqualTo(scenario);
     }
   }
