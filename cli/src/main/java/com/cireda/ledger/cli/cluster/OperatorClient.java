@@ -12,16 +12,12 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends an operator's requests with the admin token of a cluster directory. */
 final class OperatorClient implements AutoCloseable {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
-
   record Status(List<String> waitingFor, boolean settled, List<NodeStatus.Member> nodes) {
     List<NodeStatus.Member> selectNodes(List<String> nodeIds) {
       return nodes.stream().filter(node -> nodeIds.contains(node.id())).toList();
@@ -67,8 +63,7 @@ final class OperatorClient implements AutoCloseable {
   /** Returns the first status that satisfies {@code condition}, reporting what it waits for. */
   Status waitUntil(Predicate<Status> condition, Duration timeout, PrintWriter progress)
       throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plus(timeout);
-    Instant nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
+    var poller = new Poller(timeout, "timeout; the change continues in the cluster, ", progress);
     Status status = readStatus();
     for (; !condition.test(status); status = readStatus()) {
       String summary =
@@ -76,14 +71,7 @@ final class OperatorClient implements AutoCloseable {
               + (status.waitingFor().isEmpty()
                   ? "replicas or votes to move"
                   : String.join(", ", status.waitingFor()));
-      if (Instant.now().isAfter(deadline)) {
-        throw new IOException("timeout; the change continues in the cluster, " + summary);
-      }
-      if (Instant.now().isAfter(nextProgressTime)) {
-        progress.println(summary);
-        nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
-      }
-      Thread.sleep(POLL_INTERVAL);
+      poller.awaitNextPoll(summary);
     }
     return status;
   }

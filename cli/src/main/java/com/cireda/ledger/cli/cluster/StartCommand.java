@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +29,6 @@ import picocli.CommandLine.Spec;
       "Returns when they serve. Omitted options keep the values stored in the directory."
     })
 final class StartCommand implements Callable<Integer> {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(15);
   private static final int LOG_TAIL_BYTES = 2000;
 
   @Spec private CommandSpec command;
@@ -117,8 +114,11 @@ final class StartCommand implements Callable<Integer> {
 
   private void waitUntilReady(LocalCluster cluster, Map<String, ProcessHandle> processes)
       throws IOException, InterruptedException {
-    Instant deadline = Instant.now().plusSeconds(timeoutSeconds);
-    Instant nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
+    var poller =
+        new Poller(
+            Duration.ofSeconds(timeoutSeconds),
+            "timeout after %d s, the nodes keep running: ".formatted(timeoutSeconds),
+            command.commandLine().getErr());
     try (NodeProbe probe = new NodeProbe(cluster.directory())) {
       while (true) {
         List<String> pending = new ArrayList<>();
@@ -135,16 +135,7 @@ final class StartCommand implements Callable<Integer> {
         if (pending.isEmpty()) {
           return;
         }
-        String summary = String.join("; ", pending);
-        if (Instant.now().isAfter(deadline)) {
-          throw new IOException(
-              "timeout after %d s, the nodes keep running: %s".formatted(timeoutSeconds, summary));
-        }
-        if (Instant.now().isAfter(nextProgressTime)) {
-          command.commandLine().getErr().println(summary);
-          nextProgressTime = Instant.now().plus(PROGRESS_INTERVAL);
-        }
-        Thread.sleep(POLL_INTERVAL);
+        poller.awaitNextPoll(String.join("; ", pending));
       }
     }
   }
