@@ -26,6 +26,9 @@ public final class ReportExchange {
   /** Keeps each report well within its lifetime, however many nodes there are. */
   private static final int MAX_PASSES_PER_POLL = 4;
 
+  /** After this, every node is polled, so that an election can be told from being cut off. */
+  private static final Duration MAX_USUAL_LOG_SILENCE = Duration.ofMillis(130);
+
   private final String nodeId;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
@@ -64,7 +67,9 @@ public final class ReportExchange {
     var knownIds = new HashSet<>(Set.of(nodeId));
     List<Member> members = replicas.getTopology().members();
     int period =
-        Math.clamp(Math.ceilDiv(members.size() - 1, POLLS_PER_PASS), 1, MAX_PASSES_PER_POLL);
+        replicas.hasReceivedEntryWithin(MAX_USUAL_LOG_SILENCE)
+            ? Math.clamp(Math.ceilDiv(members.size() - 1, POLLS_PER_PASS), 1, MAX_PASSES_PER_POLL)
+            : 1;
     passCount++;
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
