@@ -142,6 +142,8 @@ final class AppendStream {
                 TimeUnit.MILLISECONDS);
       }
     } else if (Math.min(log.getLastCommittedIndex(), nextIndex - 1) > sentCommitIndex
+        // Held entries carry the commit index within the hold, which halves the requests.
+        && (holdTimer == null || nextIndex == endIndex)
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {
       sendEntries(List.of(), 0);
     }
