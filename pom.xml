@@ -57,7 +57,8 @@
     <snakeyaml.version>2.7</snakeyaml.version>
     <tcnative.version>2.0.86.Final</tcnative.version>
     <vertx.version>5.2.3</vertx.version>
-    <zstd.version>1.6.0-1</zstd.version>
+    <!-- 1.6 looks its functions up by name, and can get those of the zstd inside RocksDB. -->
+    <zstd.version>1.5.7-18</zstd.version>
   </properties>
 
   <dependencyManagement>
