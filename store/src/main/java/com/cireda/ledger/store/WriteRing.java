@@ -4,7 +4,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.store.Write.Operation;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,7 +73,9 @@ final class WriteRing {
       INTS.set(data, index + KEY_LENGTH, key.length);
       INTS.set(data, index + VALUE_LENGTH, write.value().length);
       data[index + OPERATION_TAG] = write.operation().tag;
-      ByteBuffer.wrap(data).position(index + HEADER_BYTES).put(key).put(write.value());
+      System.arraycopy(key, 0, data, index + HEADER_BYTES, key.length);
+      System.arraycopy(
+          write.value(), 0, data, index + HEADER_BYTES + key.length, write.value().length);
       lastByBucket.setRelease(bucket, offset);
       lastByTable.setRelease(key[0], offset);
       offset += measureBytes(write);
