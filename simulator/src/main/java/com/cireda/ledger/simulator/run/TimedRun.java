@@ -34,7 +34,7 @@ final class TimedRun implements AutoCloseable {
   private static final Duration START_DELAY = Duration.ofSeconds(1);
 
   /** Between two scheduled probes, for the last replies and recomputations of the first. */
-  private static final Duration PROBE_GAP = Duration.ofSeconds(5);
+  private static final Duration PROBE_GAP = Duration.ofSeconds(8);
 
   private static final double CPU_SAMPLE_SECONDS = 0.5;
   private static final int READS_PER_MEMBER = 4;
