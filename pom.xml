@@ -57,8 +57,8 @@
     <snakeyaml.version>2.7</snakeyaml.version>
     <tcnative.version>2.0.86.Final</tcnative.version>
     <vertx.version>5.2.3</vertx.version>
-    <!-- 1.6 looks its functions up by name, and can get those of the zstd inside RocksDB. -->
-    <zstd.version>1.5.7-18</zstd.version>
+    <!-- Later versions look their functions up by name, and can get those of the zstd inside RocksDB. -->
+    <zstd.version>1.5.7-9</zstd.version>
   </properties>
 
   <dependencyManagement>
