@@ -71,11 +71,13 @@ final class BenchmarkNode {
   /** Poisson arrivals, or a closed loop if {@code inFlightPerNode} is set. */
   private void runLoad(int entryBytes, int clusterRate, boolean measured) {
     SplittableRandom random = new SplittableRandom(nodeToken + entryBytes);
-    byte[] data = new byte[entryBytes / SLICES_PER_ENTRY];
+    int sliceBytes = entryBytes / SLICES_PER_ENTRY;
+    byte[] data = new byte[entryBytes]; // Random throughout, so that the log cannot compress it.
     random.nextBytes(data);
     List<Slice> slices =
         IntStream.range(0, SLICES_PER_ENTRY)
-            .mapToObj(i -> new Slice(3 * i, ByteBuffer.wrap(data)))
+            .mapToObj(
+                i -> new Slice(3 * i, ByteBuffer.wrap(data).slice(i * sliceBytes, sliceBytes)))
             .toList();
     long dueNanos = System.nanoTime();
     while (clusterRate > 0) {
