@@ -65,12 +65,8 @@ final class LedgerSide implements Side, AutoCloseable {
     createCommand("storm", "run", seed, Map.of("measureStorage", "false"))
         .run(reports.putObject("storm"));
     createCommand("backfill", "run", seed, Map.of()).run(reports.putObject("backfill"));
-    // The check covers the histories of all runs on the cluster. The storm was the warm-up.
-    createCommand(
-            "capacity",
-            "run,check",
-            seed,
-            Map.of("measureStorage", "false", "syncs.warmupCount", "0"))
+    // The check covers the histories of all runs on the cluster.
+    createCommand("capacity", "run,check", seed, Map.of("measureStorage", "false"))
         .run(reports.putObject("capacity"));
   }
 
