@@ -105,7 +105,7 @@ class CrashTest {
     }
   }
 
-  private void assertNothingChanged(List<ClusterFile.Node> nodes) throws InterruptedException {
+  private void assertNothingChanged(List<ClusterFile.Node> nodes) {
     for (ClusterFile.Node node : nodes) {
       assertThat(ledger.readFromNode(node, "/v1/members/" + memberId + "/actions").path("actions"))
           .hasSize(writeCount);

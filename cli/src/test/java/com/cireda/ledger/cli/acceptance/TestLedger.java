@@ -12,7 +12,6 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.api.Visit;
-import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.checker.CheckReport;
@@ -22,6 +21,7 @@ import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.population.Population;
 import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.PopulationSpec;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -209,17 +209,16 @@ final class TestLedger implements BeforeEachCallback, AfterEachCallback {
   }
 
   /** Reads {@code path} from one node, retrying while that node cannot serve. */
-  JsonNode readFromNode(ClusterFile.Node node, String path) throws InterruptedException {
-    Instant deadline = Instant.now().plusSeconds(120);
-    while (true) {
-      Attempt attempt =
-          getTransport().sendOnce(Request.get(path, clusterFile.adminToken()), node.url()).join();
-      if (attempt.reply() != null && attempt.reply().status() < 429) {
-        return attempt.reply().requireSuccess().parseBody(JsonNode.class);
-      }
-      assertThat(Instant.now()).as("deadline for %s", attempt).isBefore(deadline);
-      Thread.sleep(100);
-    }
+  JsonNode readFromNode(ClusterFile.Node node, String path) {
+    Request request = Request.get(path, clusterFile.adminToken());
+    return new Polling(Duration.ofMillis(100), Duration.ofMinutes(2))
+        .waitForValue(
+            node.id() + " serves " + path,
+            () -> getTransport().sendOnce(request, node.url()).join(),
+            attempt -> attempt.reply() != null && attempt.reply().status() < 429)
+        .reply()
+        .requireSuccess()
+        .parseBody(JsonNode.class);
   }
 
   private Path getHistoryDirectory() {

@@ -11,8 +11,10 @@ import ca.uhn.hl7v2.util.Terser;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -75,16 +77,12 @@ class Hl7ImportTest {
   }
 
   /** Recomputation is asynchronous, so this waits until the member is no longer pending. */
-  private JsonNode awaitAdvice() throws InterruptedException {
-    Instant deadline = Instant.now().plusSeconds(120);
-    while (true) {
-      JsonNode advice = feed.readJson("/v1/members/@/recommendations");
-      if (!advice.toString().contains("pendingRecompute")) {
-        return advice;
-      }
-      assertThat(Instant.now()).isBefore(deadline);
-      Thread.sleep(20);
-    }
+  private JsonNode awaitAdvice() {
+    return new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+        .waitForValue(
+            "the member is recomputed",
+            () -> feed.readJson("/v1/members/@/recommendations"),
+            advice -> !advice.toString().contains("pendingRecompute"));
   }
 
   private static JsonNode findByRule(JsonNode list, String ruleId) {

@@ -9,13 +9,13 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.simulator.cluster.PortRange;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ import java.util.function.Predicate;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
 final class EmbeddedCluster implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(3));
 
   private final Path directory;
   private final PortRange ports = PortRange.reserveFreeRange();
@@ -73,7 +73,7 @@ final class EmbeddedCluster implements AutoCloseable {
   }
 
   /** Waits until every running node is ready and waits for nothing. */
-  void waitUntilHealthy() throws IOException, InterruptedException {
+  void waitUntilHealthy() throws IOException {
     for (String nodeId : runningNodes.keySet()) {
       waitForStatus(
           nodeId,
@@ -84,28 +84,26 @@ final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
-  JsonNode waitForStatus(String nodeId, Predicate<JsonNode> condition)
-      throws IOException, InterruptedException {
+  JsonNode waitForStatus(String nodeId, Predicate<JsonNode> condition) throws IOException {
     return waitForReply(nodeId, "/v1/status", condition);
   }
 
   /** Repeats a GET on one node until it succeeds with a body that satisfies {@code condition}. */
   JsonNode waitForReply(String nodeId, String path, Predicate<JsonNode> condition)
-      throws IOException, InterruptedException {
+      throws IOException {
     NodeConfig config = readConfig(nodeId);
     var request = Request.get(path, config.adminToken());
-    Instant deadline = Instant.now().plus(TIMEOUT);
-    while (true) {
-      Reply reply = transport.sendOnce(request, URI.create(config.node().toUrl())).join().reply();
-      JsonNode body = reply == null ? MissingNode.getInstance() : reply.parseBody(JsonNode.class);
-      if (reply != null && reply.status() == 200 && condition.test(body)) {
-        return body;
-      }
-      if (Instant.now().isAfter(deadline)) {
-        throw new AssertionError("timeout on " + nodeId + " for " + path + ": " + body);
-      }
-      Thread.sleep(50);
-    }
+    URI url = URI.create(config.node().toUrl());
+    return POLLING.waitForValue(
+        nodeId + " gives the expected reply to " + path,
+        () -> parseSuccess(transport.sendOnce(request, url).join().reply()),
+        body -> !body.isMissingNode() && condition.test(body));
+  }
+
+  private static JsonNode parseSuccess(Reply reply) {
+    return reply != null && reply.status() == 200
+        ? reply.parseBody(JsonNode.class)
+        : MissingNode.getInstance();
   }
 
   @Override

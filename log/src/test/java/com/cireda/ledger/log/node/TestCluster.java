@@ -1,13 +1,12 @@
 package com.cireda.ledger.log.node;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.TlsFiles;
+import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
@@ -22,9 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -61,13 +58,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(deadlineNanos - System.nanoTime())
-          .as("time left until " + description)
-          .isPositive();
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
-    }
+    new Polling(Duration.ofMillis(10), TIMEOUT).waitUntil(description, condition);
   }
 
   LogConfig createConfig(int node) {

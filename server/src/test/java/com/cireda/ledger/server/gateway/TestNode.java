@@ -7,6 +7,7 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.config.TlsFiles;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -96,11 +97,8 @@ final class TestNode implements AutoCloseable {
             .withSetting("simulatedClock", true);
     node = Node.start(config);
     client = HttpClient.newBuilder().sslContext(certificate.createClientContext()).build();
-    long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-    while (send("GET", "/ready", null, null).status() != 200) {
-      assertThat(System.nanoTime() - deadline).as("the node becomes ready").isNegative();
-      Thread.sleep(50);
-    }
+    new Polling(Duration.ofMillis(50), Duration.ofMinutes(2))
+        .waitUntil("the node is ready", () -> send("GET", "/ready", null, null).status() == 200);
   }
 
   /** Sends a request that must succeed. */

@@ -17,6 +17,7 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import com.github.luben.zstd.Zstd;
@@ -32,7 +33,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -50,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpsServerTest {
   private static final int MAX_BODY_BYTES = 100_000;
   private static final String AUTHORIZATION = "Authorization: Bearer admin-token";
+  private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofMinutes(1));
   private static final AtomicLong CLOCK_NANOS = new AtomicLong();
   private static final AtomicInteger ECHO_COUNT = new AtomicInteger();
   private static volatile boolean isAccepting = true;
@@ -122,7 +123,9 @@ class HttpsServerTest {
     for (RawConnection connection : connections) {
       connection.close();
     }
-    waitUntil(() -> getOccupancy().equals(new Admission.Occupancy(0, 0, 0)));
+    POLLING.waitUntil(
+        "no request holds bytes or a queue slot",
+        () -> getOccupancy().equals(new Admission.Occupancy(0, 0, 0)));
     isAccepting = true;
     isReady = true;
   }
@@ -273,13 +276,13 @@ class HttpsServerTest {
     int initialEchoCount = ECHO_COUNT.get();
     isAccepting = false;
     RawConnection abandoned = post(createBody(20));
-    waitUntil(() -> getOccupancy().queuedCount() == 1);
+    POLLING.waitUntil("a request is queued", () -> getOccupancy().queuedCount() == 1);
     assertProblem(post(createBody(20)).readResponse(), 429, "tooManyRequests");
     abandoned.close();
-    waitUntil(() -> getOccupancy().queuedCount() == 0);
+    POLLING.waitUntil("the queue is empty", () -> getOccupancy().queuedCount() == 0);
 
     RawConnection expired = post(createBody(20));
-    waitUntil(() -> getOccupancy().queuedCount() == 1);
+    POLLING.waitUntil("a request is queued", () -> getOccupancy().queuedCount() == 1);
     advanceClock(Duration.ofSeconds(6));
     assertProblem(expired.readResponse(), 429, "queueFull");
 
@@ -294,7 +297,7 @@ class HttpsServerTest {
         openConnection()
             .sendHead("POST /echo", AUTHORIZATION, "Content-Length: " + MAX_BODY_BYTES)
             .sendBytes(new byte[MAX_BODY_BYTES - 1]);
-    waitUntil(() -> getOccupancy().bytes() == MAX_BODY_BYTES);
+    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() == MAX_BODY_BYTES);
     advanceClock(Duration.ofSeconds(3));
     assertThat(post(createBody(MAX_BODY_BYTES)).readResponse().status()).isEqualTo(200);
     assertProblem(stalled.readResponse(), 503, "overloaded");
@@ -303,7 +306,7 @@ class HttpsServerTest {
   @Test
   void cutsOffStalledDownloadWhenItsMemoryIsNeeded() throws Exception {
     RawConnection stalled = openConnection().sendHead("GET /large", AUTHORIZATION);
-    waitUntil(() -> getOccupancy().bytes() > 0);
+    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() > 0);
     advanceClock(Duration.ofSeconds(3));
     assertThat(post(createBody(20)).readResponse().status()).isEqualTo(200);
     assertThat(stalled.readResponse().status())
@@ -366,11 +369,5 @@ class HttpsServerTest {
 
   private static void advanceClock(Duration duration) {
     CLOCK_NANOS.addAndGet(duration.toNanos());
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(5);
-    }
   }
 }
