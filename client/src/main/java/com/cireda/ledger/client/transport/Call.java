@@ -173,7 +173,8 @@ final class Call {
           HEDGE_DELAY_FACTOR_IN_OVERLOAD * options.failover().hedgeDelay().toMillis();
       targets.forEach(
           other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
-      target.notBeforeMillis++; // Another gateway goes first.
+      // The preferred gateway gets a second turn, for its caches; then another one goes first.
+if (request.affinityKey() == null || target.failureCount > 1) { target.notBeforeMillis++; }
     } else {
       target.notBeforeMillis = Math.max(target.notBeforeMillis, notBeforeMillis);
       gateways.markSuspect(target.index);
