@@ -174,7 +174,9 @@ final class Call {
       targets.forEach(
           other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
       // The preferred gateway gets a second turn, for its caches; then another one goes first.
-if (request.affinityKey() == null || target.failureCount > 1) { target.notBeforeMillis++; }
+      if (request.affinityKey() == null || target.failureCount > 1) {
+        target.notBeforeMillis++;
+      }
     } else {
       target.notBeforeMillis = Math.max(target.notBeforeMillis, notBeforeMillis);
       gateways.markSuspect(target.index);

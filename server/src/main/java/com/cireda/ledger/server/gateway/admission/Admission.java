@@ -23,6 +23,12 @@ public final class Admission {
 
   static final Duration BACKFILL_DEFERRAL_IN_OVERLOAD = Duration.ofSeconds(1);
 
+  /**
+   * Ticks run on an event loop, so a longer gap means that connections are waiting for it. Every
+   * lane then yields the CPU to the loops, or clients would hedge before admission has seen them.
+   */
+  static final Duration MAX_TICK_GAP = Duration.ofMillis(100);
+
   /** Long enough for a batch that was just acknowledged to reach the apply queues. */
   static final Duration MIN_BACKFILL_DEFERRAL = Duration.ofMillis(2);
 
@@ -60,6 +66,7 @@ public final class Admission {
   private final LongSupplier nanoClock;
   private long syncActiveUntilNanos;
   private long backfillFinishedNanos;
+  private long lastTickNanos;
 
   public Admission(
       Function<Lane, LaneLimits> limits,
@@ -77,6 +84,7 @@ public final class Admission {
     this.backpressure = backpressure;
     this.nanoClock = nanoClock;
     this.syncActiveUntilNanos = nanoClock.getAsLong();
+    this.lastTickNanos = syncActiveUntilNanos;
     this.backfillFinishedNanos = syncActiveUntilNanos - MAX_BACKFILL_DEFERRAL.toNanos();
   }
 
@@ -131,6 +139,7 @@ public final class Admission {
   /** Enforces timeouts and starts the requests that were waiting for credits. */
   public synchronized void handleTick() {
     long now = nanoClock.getAsLong();
+    lastTickNanos = now;
     lanes.values().forEach(lane -> lane.expireTickets(now));
     dispatchTickets();
   }
@@ -142,7 +151,7 @@ public final class Admission {
 
   private void dispatchTickets() {
     long now = nanoClock.getAsLong();
-    boolean isHigherLaneWaiting = false;
+    boolean isHigherLaneWaiting = now - lastTickNanos > MAX_TICK_GAP.toNanos();
     for (LaneState state : lanes.values()) {
       boolean isYielding =
           isHigherLaneWaiting || (state.lane == Lane.BACKFILL && now - syncActiveUntilNanos < 0);

@@ -133,6 +133,17 @@ class AdmissionTest {
   }
 
   @Test
+  void syncsYieldWhileTheEventLoopIsLate() {
+    nowNanos += 2 * Admission.MAX_TICK_GAP.toNanos();
+    submitRequest(Lane.SYNC, "first");
+    submitRequest(Lane.SYNC, "second");
+    assertThat(started).hasSize(1);
+
+    admission.handleTick();
+    assertThat(started).hasSize(2);
+  }
+
+  @Test
   void oneClientCannotFillTheQueue() {
     hasCredits = false;
     IntStream.range(0, 4).forEach(_ -> submitRequest(Lane.BACKFILL, "busy"));
