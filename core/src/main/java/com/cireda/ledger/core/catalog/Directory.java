@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -66,7 +67,7 @@ public final class Directory {
 
   /** Groups {@code facts} by holder, keeping their order. */
   public List<HolderFacts> routeFacts(List<Fact> facts, long asOf, Environment environment) {
-    links.prefetch(facts, Fact::getSourceId, Fact::getPatientId);
+    links.prefetch(facts);
     LinkedHashMap<String, List<Fact>> groups = LinkedHashMap.newLinkedHashMap(facts.size());
     Fact previous = null;
     List<Fact> group = new ArrayList<>();
@@ -103,8 +104,8 @@ public final class Directory {
     for (Member member : change.getMembersList()) {
       members.put(member, systemTime, writer);
     }
-    if (change.getLinksCount() > 0) {
-      links.putAll(change.getLinksList(), systemTime, writer);
+    for (Link link : change.getLinksList()) {
+      links.put(link, systemTime, writer);
       linksChangedAt = systemTime;
     }
     if (change.hasIdentityChange()) {

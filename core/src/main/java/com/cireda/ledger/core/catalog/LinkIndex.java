@@ -2,13 +2,13 @@ package com.cireda.ledger.core.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.model.Fact;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,18 +33,17 @@ final class LinkIndex {
   }
 
   /**
-   * Loads the slots and entries of {@code items} into the processor's cache. A lookup waits for two
-   * dependent misses, whereas those of these loops overlap.
+   * Loads the slots and entries of the patients of {@code facts} into the processor's cache. A
+   * lookup waits for two dependent misses, whereas those of these loops overlap.
    */
-  <T> void prefetch(
-      List<T> items, Function<T, String> getSourceId, Function<T, String> getPatientId) {
-    var stripes = new Stripe[items.size()];
-    long[] hashes = new long[items.size()];
+  void prefetch(List<Fact> facts) {
+    var stripes = new Stripe[facts.size()];
+    long[] hashes = new long[facts.size()];
     int count = 0;
-    for (T item : items) {
-      Stripe[] sourceStripes = stripesBySource.get(getSourceId.apply(item));
+    for (Fact fact : facts) {
+      Stripe[] sourceStripes = stripesBySource.get(fact.getSourceId());
       if (sourceStripes != null) {
-        byte[] key = getPatientId.apply(item).getBytes(UTF_8);
+        byte[] key = fact.getPatientId().getBytes(UTF_8);
         hashes[count] = computeHash(key, 0, key.length);
         stripes[count] = selectStripe(sourceStripes, hashes[count]);
         count++;

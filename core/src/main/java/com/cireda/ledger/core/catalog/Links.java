@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -10,7 +11,6 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The history of each identifier's member, with the latest links indexed in memory. */
@@ -38,21 +38,12 @@ final class Links {
     return stored.get(Keys.encode(sourceId, patientId), asOf);
   }
 
-  /** Speeds up the lookups of {@code items} that follow. */
-  <T> void prefetch(
-      List<T> items, Function<T, String> getSourceId, Function<T, String> getPatientId) {
-    index.prefetch(items, getSourceId, getPatientId);
+  /** Speeds up the lookups for {@code facts} that follow. */
+  void prefetch(List<Fact> facts) {
+    index.prefetch(facts);
   }
 
-  void putAll(List<Link> links, long systemTime, KeyValueWriter writer) {
-    prefetch(
-        links,
-        link -> link.getIdentifier().getSourceId(),
-        link -> link.getIdentifier().getPatientId());
-    links.forEach(link -> put(link, systemTime, writer));
-  }
-
-  private void put(Link link, long systemTime, KeyValueWriter writer) {
+  void put(Link link, long systemTime, KeyValueWriter writer) {
     Identifier identifier = link.getIdentifier();
     index.put(identifier.getSourceId(), identifier.getPatientId(), link.getMemberId(), systemTime);
     byte[] key = Keys.encode(identifier.getSourceId(), identifier.getPatientId());

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,12 @@ public interface Cluster {
    * not each do so in apply. Otherwise returns null at once.
    */
   @Nullable Recomputation prepareSyncMemo(String memberId);
+
+  /**
+   * Returns the result of {@code computation}, which must not block. For a bulk request it runs at
+   * a priority that delays no sync.
+   */
+  <T> T runBulkComputation(Supplier<T> computation);
 
   /** Returns a position at or after every entry that was committed before this call. */
   Position commitBarrier();

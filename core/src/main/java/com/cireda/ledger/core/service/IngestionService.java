@@ -30,9 +30,11 @@ public final class IngestionService {
       List<QuarantineItem> quarantined,
       List<String> resolvedIds) {}
 
+  private final Cluster cluster;
   private final Transactions transactions;
 
-  IngestionService(Transactions transactions) {
+  IngestionService(Cluster cluster, Transactions transactions) {
+    this.cluster = cluster;
     this.transactions = transactions;
   }
 
@@ -44,7 +46,7 @@ public final class IngestionService {
     Plan plan;
     Source source = transactions.runConfirmedCheck(snapshot -> snapshot.getSource(sourceId));
     try {
-      plan = new Plan(source, decoder);
+      plan = cluster.runBulkComputation(() -> new Plan(source, decoder));
     } catch (RuntimeException e) {
       // The order of a date and a time depends on the zone, and the local catalog may lag.
       Source latest = transactions.beginRead(principal, OptionalLong.empty()).getSource(sourceId);
@@ -115,6 +117,10 @@ public final class IngestionService {
           tracksRecords
               ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
               : batch.facts();
+      return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
+    }
+
+    private Proposal addFacts(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
       Catalog catalog = snapshot.catalog();
       staleRoutingCount += catalog.getDirectory().getLinksChangedAt() > plannedAt ? 1 : 0;
       plannedAt = snapshot.asOf();

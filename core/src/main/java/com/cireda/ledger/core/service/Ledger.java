@@ -18,7 +18,7 @@ public final class Ledger {
   public Ledger(Cluster cluster) {
     var transactions = new Transactions(cluster);
     sync = new SyncService(transactions);
-    ingestion = new IngestionService(transactions);
+    ingestion = new IngestionService(cluster, transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Three in-memory nodes behind the {@link Cluster} port, with every fault that it permits. */
@@ -163,6 +164,11 @@ final class SimulatedCluster {
       }
       return replica.prepareSyncMemo(
           memberId, Math.max(0, replica.getAppliedIndex() - random.nextInt(2)));
+    }
+
+    @Override
+    public <T> T runBulkComputation(Supplier<T> computation) {
+      return computation.get();
     }
 
     @Override

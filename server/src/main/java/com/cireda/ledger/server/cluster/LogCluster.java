@@ -21,6 +21,7 @@ import com.cireda.ledger.log.Update;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.store.StoreException;
 import java.nio.ByteBuffer;
@@ -30,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The core's port, implemented on the replicated log and the replicas. */
@@ -42,6 +44,7 @@ public final class LogCluster implements Cluster {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final ReadRouter router;
+  private final IdleExecutor bulkExecutor = new IdleExecutor("gateway-idle-");
 
   public LogCluster(ReplicatedLog log, LocalReplicas replicas, ReadRouter router) {
     this.log = log;
@@ -56,7 +59,7 @@ public final class LogCluster implements Cluster {
 
   @Override
   public Commit submitProposal(Proposal proposal) {
-    return submitEntry(toEntry(proposal));
+    return awaitCommit(runBulkComputation(() -> submitEntry(toEntry(proposal))));
   }
 
   /**
@@ -66,14 +69,15 @@ public final class LogCluster implements Cluster {
   Commit submitTopology(Topology next) {
     long version = next.version();
     Commit commit =
-        submitEntry(
-            new LogEntry(
-                List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
-                List.of(new Update.ToValue(TOPOLOGY_REGISTER, version + 1)),
-                List.of(),
-                null,
-                EntryControls.encode(next.withVersion(version + 1)),
-                Duration.ZERO));
+        awaitCommit(
+            submitEntry(
+                new LogEntry(
+                    List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
+                    List.of(new Update.ToValue(TOPOLOGY_REGISTER, version + 1)),
+                    List.of(),
+                    null,
+                    EntryControls.encode(next.withVersion(version + 1)),
+                    Duration.ZERO)));
     try {
       awaitCatalog(commit.position().index());
     } catch (LedgerException e) {
@@ -98,6 +102,14 @@ public final class LogCluster implements Cluster {
       // The store has recorded the failure for the supervisor, and the sync needs no memo.
       return null;
     }
+  }
+
+  /** Only bulk and background work has platform threads. A sync's computations stay in place. */
+  @Override
+  public <T> T runBulkComputation(Supplier<T> computation) {
+    return Thread.currentThread().isVirtual()
+        ? computation.get()
+        : bulkExecutor.runTask(computation);
   }
 
   @Override
@@ -127,13 +139,15 @@ public final class LogCluster implements Cluster {
     return router.readRows(index, reads);
   }
 
-  private Commit submitEntry(LogEntry entry) {
-    Future<Receipt> receipt;
+  private Future<Receipt> submitEntry(LogEntry entry) {
     try {
-      receipt = log.submit(entry);
+      return log.submit(entry);
     } catch (IllegalArgumentException e) {
       throw new LedgerException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
+  }
+
+  private static Commit awaitCommit(Future<Receipt> receipt) {
     try {
       Commit commit = awaitReceipt(receipt);
       if (commit.admitted()) {
