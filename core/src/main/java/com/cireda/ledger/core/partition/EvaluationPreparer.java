@@ -3,15 +3,11 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Recomputation;
-import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,15 +61,13 @@ public final class EvaluationPreparer {
     Environment environment = catalog.getEnvironments().get(appliedTime);
     List<Identifier> identifiers = head.member().getIdentifiersList();
     Freshness freshness = Freshness.of(environment, identifiers, appliedTime);
-    Set<Cause> causes = Triggers.listWithoutFacts(previous, environment, freshness);
-    if (causes.isEmpty() && !pending.contains(memberId)) {
+    if (!pending.contains(memberId)
+        && Triggers.listWithoutFacts(previous, environment, freshness).isEmpty()) {
       return null;
     }
-    Timeline timeline = store.getTimeline(memberId);
-    List<Fact> facts = timeline.listEffective(environment.rules()::isRelevant);
-    if (Triggers.haveFactsChanged(previous, facts)) {
-      causes.add(Cause.FACTS);
-    }
+    Triggers.Input input =
+        Triggers.findChanges(
+            previous, environment, freshness, store.getChart(memberId), Long.MAX_VALUE);
     var prepared =
         Recomputation.newBuilder()
             .setPreparedAt(appliedTime)
@@ -84,13 +78,17 @@ public final class EvaluationPreparer {
     }
     // A timer that fires before the entry would add a cause.
     long validUntil =
-        previous.hasDueAt() && !causes.contains(Cause.TIME) ? previous.getDueAt() : Long.MAX_VALUE;
-    if (!causes.isEmpty()) {
-      var evaluation = new MemberEvaluation(environment, freshness, store, head, timeline, causes);
-      prepared.setResult(evaluation.run(facts));
+        previous.hasDueAt() && previous.getDueAt() > appliedTime
+            ? previous.getDueAt()
+            : Long.MAX_VALUE;
+    if (input != null) {
+      var evaluation =
+          new MemberEvaluation(
+              environment, freshness, store, head, input.timeline(), input.causes());
+      prepared.setResult(evaluation.run(input.relevantFacts()));
       validUntil = Math.min(validUntil, evaluation.getValidUntil());
       var reviews = new ReviewCollector(store, environment.rules());
-      reviews.addAfterRetractions(head, prepared.getResult().getState(), timeline);
+      reviews.addAfterRetractions(head, prepared.getResult().getState(), input.timeline());
       if (!reviews.isEmpty() || prepared.getResult().getSerializedSize() > MAX_RESULT_BYTES) {
         return null;
       }

@@ -91,18 +91,17 @@ final class Evaluator {
   private MemberStore.Head refreshMember(MemberStore.Head head, ApplyContext context) {
     String memberId = head.member().getMemberId();
     Evaluation evaluation = head.state().getEvaluation();
-    Set<Cause> causes =
-        Triggers.listWithoutFacts(
-            evaluation, context.environment(), context.getFreshness(head.member()));
-    if (!pending.remove(memberId, context.writer()) && causes.isEmpty()) {
+    Freshness freshness = context.getFreshness(head.member());
+    if (!pending.remove(memberId, context.writer())
+        && Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty()) {
       return head;
     }
-    Timeline timeline = store.getTimeline(memberId);
-    List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
-    if (Triggers.haveFactsChanged(evaluation, facts)) {
-      causes.add(Cause.FACTS);
-    }
-    return causes.isEmpty() ? head : evaluateMember(head, timeline, facts, causes, context);
+    Triggers.Input input =
+        Triggers.findChanges(
+            evaluation, context.environment(), freshness, store.getChart(memberId), Long.MAX_VALUE);
+    return input == null
+        ? head
+        : evaluateMember(head, input.timeline(), input.relevantFacts(), input.causes(), context);
   }
 
   /** Evaluates a member whose profile or links changed in this entry. */

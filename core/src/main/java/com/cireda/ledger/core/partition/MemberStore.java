@@ -138,7 +138,11 @@ final class MemberStore {
     return reader.scan(table, prefix, Keys.getPrefixEnd(prefix), Integer.MAX_VALUE, false);
   }
 
+  byte @Nullable [] getChart(String memberId) {
+    return reader.get(Table.CHARTS, Keys.encode(memberId));
+  }
+
   Timeline getTimeline(String memberId) {
-    return Timeline.of(reader.get(Table.CHARTS, Keys.encode(memberId)), Long.MAX_VALUE);
+    return Timeline.of(getChart(memberId), Long.MAX_VALUE);
   }
 }

@@ -89,7 +89,7 @@ public final class ExplanationService {
       throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
     }
     Snapshot before = after.rewindTo(from);
-    List<Row> chart = after.readRows(after.planChartRead(memberId));
+    byte[] chart = after.readChart(memberId);
     List<Fact> factsBefore = Timeline.of(chart, from).listEffective(fact -> true);
     List<Fact> factsAfter = Timeline.of(chart, after.asOf()).listEffective(fact -> true);
     MemberState stateBefore = before.readState(memberId);

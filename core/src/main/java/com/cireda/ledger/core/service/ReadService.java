@@ -107,9 +107,13 @@ public final class ReadService {
     Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
     boolean pending =
         !Triggers.listWithoutFacts(state.getEvaluation(), environment, freshness).isEmpty()
-            || Triggers.haveFactsChanged(
-                state.getEvaluation(),
-                snapshot.readTimeline(memberId).listEffective(environment.rules()::isRelevant));
+            || Triggers.findChanges(
+                    state.getEvaluation(),
+                    environment,
+                    freshness,
+                    snapshot.readChart(memberId),
+                    snapshot.asOf())
+                != null;
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
         snapshot.asOf(),

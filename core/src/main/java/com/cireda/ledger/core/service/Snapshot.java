@@ -98,8 +98,13 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return new Read.Scan(catalog.getPartition(id), table, from, to, limit, reverse);
   }
 
+  byte @Nullable [] readChart(String holder) {
+    List<Row> rows = readRows(planChartRead(holder));
+    return rows.isEmpty() ? null : rows.getFirst().value();
+  }
+
   Timeline readTimeline(String holder) {
-    return Timeline.of(readRows(planChartRead(holder)), asOf);
+    return Timeline.of(readChart(holder), asOf);
   }
 
   MemberState readState(String memberId) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.storage;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
@@ -13,10 +14,24 @@ public final class Messages {
   private Messages() {}
 
   public static <T> T parse(Parser<T> parser, ByteString value) {
+    return parse(parser, value.newCodedInput());
+  }
+
+  /** The result's byte fields are views of {@code value}, which must not change. */
+  public static <T> T parseAliased(Parser<T> parser, byte[] value) {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(value).newCodedInput();
+    input.enableAliasing(true);
+    return parse(parser, input);
+  }
+
+  private static <T> T parse(Parser<T> parser, CodedInputStream input) {
     try {
-      return parser.parseFrom(value);
+      T message = parser.parseFrom(input);
+      input.checkLastTagWas(0);
+      return message;
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("corrupt stored value of " + value.size() + " bytes", e);
+      throw new IllegalStateException(
+          "corrupt stored value at byte " + input.getTotalBytesRead(), e);
     }
   }
 

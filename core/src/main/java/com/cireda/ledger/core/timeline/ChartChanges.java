@@ -1,0 +1,58 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.ChartOutline;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FactOutline;
+import com.cireda.ledger.core.storage.Messages;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.Parser;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rules out a change of a chart's relevant facts without building its {@link Timeline}. Most rows
+ * are irrelevant, and so are the records that most corrections replace.
+ */
+public final class ChartChanges {
+  private static final Parser<FactOutline> OUTLINE_PARSER =
+      DiscardUnknownFieldsParser.wrap(FactOutline.parser());
+
+  private ChartChanges() {}
+
+  /**
+   * Returns false only if {@code chart} has the same effective facts that pass {@code isRelevant}
+   * as of both times.
+   */
+  public static boolean mayDiffer(
+      byte @Nullable [] chart, long earlierTime, long laterTime, Predicate<Fact> isRelevant) {
+    List<ChartOutline.Block> blocks =
+        chart == null
+            ? List.of()
+            : Messages.parseAliased(ChartOutline.parser(), chart).getBlocksList();
+    var addedRecordIds = new HashSet<ByteString>();
+    for (ChartOutline.Block block : blocks) {
+      if (block.getSystemTime() > earlierTime && block.getSystemTime() <= laterTime) {
+        if (block.getUnlinkedCount() > 0) {
+          return true;
+        }
+        for (ByteString encoded : block.getFactsList()) {
+          Fact fact = Messages.parse(Fact.parser(), encoded);
+          if (fact.getPrefix() || isRelevant.test(fact)) {
+            return true;
+          }
+          addedRecordIds.add(fact.getRecordIdBytes());
+        }
+      }
+    }
+    return !addedRecordIds.isEmpty()
+        && blocks.stream()
+            .filter(block -> block.getSystemTime() <= earlierTime)
+            .flatMap(block -> block.getFactsList().stream())
+            .filter(encoded ->
+                addedRecordIds.contains(Messages.parse(OUTLINE_PARSER, encoded).getRecordId()))
+            .anyMatch(encoded -> isRelevant.test(Messages.parse(Fact.parser(), encoded)));
+  }
+}

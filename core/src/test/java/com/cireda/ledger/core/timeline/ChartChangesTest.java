@@ -1,0 +1,56 @@
+package com.cireda.ledger.core.timeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Chart;
+import com.cireda.ledger.core.model.Fact;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class ChartChangesTest {
+
+  private static final int BLOCK_COUNT = 8;
+
+  @Test
+  void rulesOutOnlyChartsWhoseRelevantFactsAreEqual() {
+    var random = new Random(1);
+    int ruledOutCount = 0;
+    for (int round = 0; round < 5000; round++) {
+      byte[] chart = generateChart(random);
+      int earlierTime = random.nextInt(BLOCK_COUNT);
+      int laterTime = earlierTime + 1 + random.nextInt(2);
+      if (!ChartChanges.mayDiffer(chart, earlierTime, laterTime, ChartChangesTest::isRelevant)) {
+        ruledOutCount++;
+        assertThat(Timeline.of(chart, laterTime).listEffective(ChartChangesTest::isRelevant))
+            .isEqualTo(Timeline.of(chart, earlierTime).listEffective(ChartChangesTest::isRelevant));
+      }
+    }
+    assertThat(ruledOutCount).isGreaterThan(1000);
+  }
+
+  private static boolean isRelevant(Fact fact) {
+    return fact.getType() == Fact.Type.LAB;
+  }
+
+  private static byte[] generateChart(Random random) {
+    var chart = Chart.newBuilder();
+    for (int time = 1; time <= BLOCK_COUNT; time++) {
+      var block = chart.addBlocksBuilder().setSystemTime(time);
+      var fact =
+          block
+              .addFactsBuilder()
+              .setSourceId("s")
+              .setPatientId("p")
+              .setRecordId("r" + random.nextInt(4))
+              .setRevision(random.nextInt(3));
+      switch (random.nextInt(12)) {
+        case 0 -> block.addUnlinkedBuilder().setSourceId("s").setPatientId("p");
+        case 1 -> fact.setStatus(Fact.Status.RETRACTED).setRecordId("r").setPrefix(true);
+        case 2, 3 -> fact.setStatus(Fact.Status.RETRACTED);
+        case 4, 5, 6, 7 -> fact.setType(Fact.Type.LAB);
+        default -> fact.setType(Fact.Type.CLAIM);
+      }
+    }
+    return chart.build().toByteArray();
+  }
+}
