@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -28,28 +29,43 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Cireda Ledger, a bitemporal ledger for clinical decision support.",
     scope = ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
-    versionProvider = Main.VersionProvider.class,
-    subcommands = {
-      DemoCommand.class,
-      ClusterCommand.class,
-      NodeCommand.class,
-      SimulateCommand.class,
-      SimulateWorkerCommand.class,
-      ImportCommand.class,
-      MllpCommand.class,
-      QuarantineCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    versionProvider = Main.VersionProvider.class)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          ClusterCommand.class,
+          NodeCommand.class,
+          SimulateCommand.class,
+          SimulateWorkerCommand.class,
+          ImportCommand.class,
+          MllpCommand.class,
+          QuarantineCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    // Building the other subcommands by reflection would slow every start of a node or a worker.
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type ->
+                type != CommandLine.HelpCommand.class
+                    && arguments.length > 0
+                    && type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
   }
 
   /** Returns the parser with all subcommands, which also runs them in the calling process. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
+    return createCommandLine(SUBCOMMANDS);
+  }
+
+  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
+    var commandLine = new CommandLine(new Main());
+    subcommands.forEach(commandLine::addSubcommand);
+    return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))

@@ -38,7 +38,8 @@ final class Audit {
   private static final int WRITE_SAMPLE_MAX = 6_000;
   private static final int EVERY_NODE_SAMPLE_MAX = 300;
   private static final int REPEATED_READ_SAMPLE_MAX = 1_000;
-  private static final int THREAD_COUNT = 24;
+  // Concurrent reads on one node share a barrier entry, which costs more than the reads.
+  private static final int THREAD_COUNT = 96;
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
