@@ -15,8 +15,12 @@ import java.util.TreeMap;
  * symmetric, so entries may be appended in another order than that of their grants. Thread-safe.
  */
 final class ClaimTable {
-  /** 32 MiB. Under 1% of batches of 2,000 keys conflict falsely when read 1M keys ago. */
-  static final int DEFAULT_BUCKET_COUNT = 1 << 18;
+  /**
+   * About 1% of the heap, and at most 64 MiB. Under 1% of batches of 2,000 keys conflict falsely
+   * when four keys per bucket have been claimed since their read.
+   */
+  static final int DEFAULT_BUCKET_COUNT =
+      Math.clamp(Runtime.getRuntime().maxMemory() / (12 << 10), 1 << 16, 1 << 19);
 
   private static final int SLOTS_PER_BUCKET = 16;
   private static final int MAX_READ_INDEX_COUNT = 1 << 16;
