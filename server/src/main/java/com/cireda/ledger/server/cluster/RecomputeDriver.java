@@ -7,7 +7,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
-import com.cireda.ledger.server.topology.Topology;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
@@ -90,19 +90,16 @@ public final class RecomputeDriver {
 
   /** A partition's driver is one of its replicas that keep up, chosen so as to spread the work. */
   private Map<Integer, PartitionReplica> findDrivenReplicas() {
-    Topology topology = replicas.getTopology();
+    List<List<String>> rankings = replicas.getTopology().rankReplicas();
     var driven = new HashMap<Integer, PartitionReplica>();
     for (PartitionReplica replica : replicas.listPartitions()) {
       int partition = replica.getStoreId();
-      List<String> servingIds =
-          topology.getPlacement(partition).replicas().stream()
+      Optional<String> driverId =
+          rankings.get(partition).stream()
               .filter(
                   id -> reports.isServing(id, partition) && !load.isStraggler(reports.getLast(id)))
-              .sorted()
-              .toList();
-      if (replica.isServing()
-          && !servingIds.isEmpty()
-          && servingIds.get(partition % servingIds.size()).equals(nodeId)) {
+              .findFirst();
+      if (replica.isServing() && driverId.equals(Optional.of(nodeId))) {
         driven.put(partition, replica);
       } else {
         // Only the driver prioritizes them.

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -112,6 +113,24 @@ public record Topology(
         .filter(member -> member.address().zone().equals(zone))
         .map(Member::id)
         .collect(Collectors.toSet());
+  }
+
+  /**
+   * Returns each partition's replicas in the order in which they take on work that only one of them
+   * does. The first ones are spread evenly over the nodes.
+   */
+  public List<List<String>> rankReplicas() {
+    var firstCounts = new HashMap<String, Integer>();
+    var rankings = new ArrayList<List<String>>();
+    for (Placement placement : placements) {
+      List<String> ranking =
+          placement.replicas().stream()
+              .sorted(Comparator.comparing(id -> firstCounts.getOrDefault(id, 0)))
+              .toList();
+      ranking.stream().limit(1).forEach(id -> firstCounts.merge(id, 1, Integer::sum));
+      rankings.add(ranking);
+    }
+    return rankings;
   }
 
   public boolean hasMoves() {

@@ -7,7 +7,9 @@ import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.Topology.State;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +57,16 @@ class PlannerTest {
         assertThat(replicaCount).isBetween(otherMax - 3, otherMax + 1);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,22", "6,12", "24,4"})
+  void noNodeRanksFirstForFarMoreThanItsShareOfPartitions(int nodeCount, long maxCount) {
+    Map<String, Long> firstCounts =
+        createTopology(nodeCount, 3).rankReplicas().stream()
+            .collect(Collectors.groupingBy(List::getFirst, Collectors.counting()));
+
+    assertThat(firstCounts.values()).allMatch(count -> count <= maxCount);
   }
 
   @Test
