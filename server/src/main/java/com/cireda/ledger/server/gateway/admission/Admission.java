@@ -21,7 +21,7 @@ public final class Admission {
 
   static final Duration MAX_BACKFILL_DEFERRAL = Duration.ofMillis(200);
 
-  static final Duration BACKFILL_DEFERRAL_IN_OVERLOAD = Duration.ofSeconds(1);
+  static final Duration BACKFILL_DEFERRAL_IN_CONGESTION = Duration.ofSeconds(1);
 
   /**
    * Ticks run on an event loop, so a longer gap means that connections are waiting for it. Every
@@ -179,8 +179,8 @@ public final class Admission {
    */
   private boolean defersBackfill(long now) {
     long idleNanos = now - backfillFinishedNanos;
-    if (getState(Lane.SYNC).isOverloaded(now)) {
-      return idleNanos < BACKFILL_DEFERRAL_IN_OVERLOAD.toNanos();
+    if (syncShedder.isCongested(now)) {
+      return idleNanos < BACKFILL_DEFERRAL_IN_CONGESTION.toNanos();
     }
     return idleNanos < MIN_BACKFILL_DEFERRAL.toNanos()
         || (idleNanos < MAX_BACKFILL_DEFERRAL.toNanos() && backpressure.hasApplyBacklog());

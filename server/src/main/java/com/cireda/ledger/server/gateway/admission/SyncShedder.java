@@ -35,10 +35,17 @@ record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
     }
   }
 
+  /** Whether syncs are queueing or slow, so that other work should give way. */
+  boolean isCongested(long now) {
+    return lane.isOverloaded(now)
+        || lane.queue.size() > 0
+        || lane.countRunningLongerThan(SLOW_SYNC_AGE, now) > MAX_SLOW_SYNC_COUNT;
+  }
+
   private boolean isBusy(long now) {
-    return lane.queue.size() > 0
+    return isCongested(now)
         || lane.getRunningCount()
             >= INITIAL_CONCURRENCY + lane.getFinishedCount() / SYNCS_PER_CONCURRENCY_STEP
-        || lane.countRunningLongerThan(SLOW_SYNC_AGE, now) > MAX_SLOW_SYNC_COUNT;
+        || backpressure.isNodeImpaired();
   }
 }
