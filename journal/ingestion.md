@@ -77,11 +77,115 @@ rows.
 - **Sorting each write batch.** A slice has about 16 rows, and inserts still took 21% with it. It stays
   for the skip list, where the catalog writes thousands of keys at once; that gain was not measured.
 - **Huge pages for `malloc`.** No gain above the noise in the store-level test.
-- **Lower priority for the gateway's bulk threads.** Not built: a thread inherits its creator's nice
-  value, and these threads can start carrier threads that then serve syncs.
-- **Pipelined enrolment.** Not built. One batch is planned, committed and applied at a time, so a node
-  was only half busy during enrolment. Overlapping batches with disjoint keys would keep the directory's
-  register changing, and so starve a merge on another gateway.
+- **Lower priority for the gateway's bulk threads.** A thread inherits its creator's nice value, and these
+  threads can start carrier threads that then serve syncs. Only their computations have it; see below.
+
+## Concurrent writers
+
+One register guarded all members, links and visits, and one guarded the records of each source other than
+claims. A gateway queued its own writers, so a batch was planned, committed and applied before the next
+began. Writers on different gateways voided each other after their payload had been replicated. 24 nodes
+enrolled 2,300 members/s, half as many as 3, and loaded 140,000 facts/s (`scaling.md`).
+
+| Option | Verdict |
+|---|---|
+| Registers by hash of the key | A batch has thousands of keys, so two batches share a register unless there are billions, and registers are never deleted. |
+| Forwarding to one owner | No void entries, but one batch at a time, and one node parses and plans them all. |
+| Deciding in apply | The catalog could refuse an enrolment, but a record's directory entry and its patients' charts are in different partitions. |
+| Recent keys in the log's replicated state | Exact, but 8 bytes a key in every entry, every voter's outcome history and every snapshot. |
+| **Recent keys on the leader only** | Chosen. No stored format changes, and a conflicting payload is never replicated. |
+
+An entry carries *claims*: 64-bit hashes of the members, identifiers, visits, changes and records that it
+touches, and the index at which its gateway read them. The leader keeps them in a table of 8 to 64 MiB. Whatever
+the table has evicted, or an earlier leader granted, counts as a conflict, so it needs no recovery: a new
+leader costs each writer one retry. Three details matter:
+
+- **Conflicts are symmetric** (exclusive or shared, not read and write sets). Checking and appending then need
+  not be one step, and Ratis's lock stays out of it.
+- **A conflict is committed as an empty void entry** under the submission's id. A plain refusal from a deposed
+  leader could hide that a newer one had admitted another attempt of the same submission.
+- **A merge waits only for writers of its own members.** Merges and splits still void every routed batch of
+  their sources through a register, because claiming each row's identifier would let a feed starve them.
+
+With the register gone, the imports would have been the next limit. Each new identifier imported its unlinked
+chart from another partition as of the preceding entry, so every batch made all 64 partitions wait for each
+other. The gateway now reads those charts once, and imports only from the ones that exist. A batch with an
+unlinked patient shares that chart's key and the enrolment claims it. Each side has a fallback after two void
+entries that depends on nothing, so neither can starve the other. The two changes were not measured apart.
+
+Three nodes of 2 cores on one 8-core machine, loading 1.2M members and 15M facts, one run each. The old build's
+loader used affinity keys, so it had no void entries:
+
+| Build | Members/s | Facts/s |
+|---|---|---|
+| Registers | 36,000 | 170,000 |
+| Claims, with a profiler attached for 16 s | 30,000 | 240,000 |
+| Claims and compressed entries, 25 minutes later | 27,000 | 140,000 |
+
+This machine cannot show the gain. It has no round trips, so one batch at a time already filled its cores, and
+its speed varied with other tenants. The cause of the last row's drop was not found. `scaling.md` has the load
+on 24 machines.
+
+For 100 s on the same cluster, three gateways raced to enrol one identifier for different members while each
+also sent a fact for it, beside bulk enrolment, merges and one kill of the leader. Each of 2,000 races had one
+winner, who had all three facts. The 313 merges took 33 ms at the median and 734 ms at worst.
+
+## The catalog at 24 million members
+
+Every node applies every enrolment on its dispatcher thread. A member with two identifiers costs about 7.5 µs
+there: 0.85 to parse, 2.8 for the link index and encoding, and 3.5 to commit, before the store had its write
+ring. That allows 130,000 members/s. Compaction was the lower limit. One store, 16M members at full speed,
+the four variants side by side:
+
+| Write buffer | Compactions at once | Total time | Compaction CPU | Stalls | Compaction debt |
+|---|---|---|---|---|---|
+| 12 MiB, as for a partition | 1 | 302 s | 227 s | Up to 1.5 s | Mostly 1 |
+| 12 MiB, merging at least 3 runs from 7 on | 3 | 185 s | 216 s | None | 1 from 8M on |
+| **128 MiB** | **3** | 180 s | 129 s | None | At most 0.5 |
+| The same with LZ4 instead of zstd | 3 | 179 s | 111 s | None | At most 0.25 |
+
+A debt of 1 stops bulk requests. LZ4 took 12% more space for little gain.
+
+With 24M members and 55M links, the catalog takes 282 MiB of heap and 1.5 GiB of disk. A link beyond the index
+costs 13 to 18 µs, and 30 to 54 µs just after the load, while compactions run. For a backfill of 500,000 rows/s
+on 24 nodes that is about a quarter of a core each. An index of all links would take 2.5 GB of heap and was not built.
+
+`Directory` kept the id of every merged or split member, read at start-up, to spare a sync about 45 cached member
+reads. It had no bound and was removed. The cost of those reads was not measured.
+
+## The gateway's share of a row
+
+One thread, claims rows of random members among 2.4M, last three rounds of one run each, in µs a row:
+
+| Step | Before | With prefetching and direct block encoding |
+|---|---|---|
+| JSON | 0.9 to 1.4 | 1.3 to 1.4 (unchanged code) |
+| Link lookup, summary and encoding | 1.5 to 1.8 | 1.2 to 1.4 |
+| Slices | 0.3 to 0.4 | 0.4 to 0.5 (unchanged code) |
+| Entry, with compression from 106 to 29 bytes | 0.4 to 0.5 | 0.4 to 0.5 |
+
+A link lookup waited for two dependent cache misses. Touching all of a batch's slots and then all its entries
+lets the misses overlap. The gain is about 0.4 µs, under 2% of what the cluster spends on a row. The same
+prefetch gained nothing in the catalog's apply (3.8 against 4.1 µs a member) and was removed there.
+
+In a profile of a backfill on three nodes, before that change and the write ring, the gateway's threads took 15% of
+the CPU, HTTP 4% and the log 16%. The log's share is mostly wake-ups and syncs per entry; its checksums take
+under 0.5%. Two small gains were not built: replacing Jackson's duplicate detection (0.6%), and writing slices
+without building messages (about 1%).
+
+### Idle priority
+
+A batch of 1,000 rows keeps a core busy for 3 ms, and a sync's thread that wakes meanwhile waits for it. Decoding,
+routing and entry encoding now run on `SCHED_IDLE` threads, as three separate tasks, because the waits between
+them start threads. One 4-core node on a noisy machine, 100 syncs/s beside a backfill, alternating builds with
+two storms after each start:
+
+| Priority | Sync p99, first storms, ms | Second storms | Backfill rows/s |
+|---|---|---|---|
+| Normal | 102, 99 | 57, 80 | 103,000 to 134,000 |
+| Idle | 72, 88 | 61, 40 | 85,000 to 125,000 |
+
+The backfill beside syncs is about 13% slower. A prototype on three quiet nodes lowered the p99 of `storm` from 51 to 36 ms.
 
 ## A stale time zone
 

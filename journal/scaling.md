@@ -28,7 +28,7 @@ enrolment the leader was at 79% and the non-voters at 12 to 28%.
 |---|---|
 | Gateways forward such requests to one owner | Not built. It is the complete fix, because it needs nothing from clients. |
 | The leader drops the payload of an entry that will be void | Not built. It must evaluate conditions before the commit. |
-| Clients send such requests to one gateway (`Request.withAffinityKey`) | Chosen for its size. |
+| Clients send such requests to one gateway (`Request.withAffinityKey`) | Chosen for its size, and later replaced by [claims](ingestion.md#concurrent-writers). |
 
 The first version rotated the list of gateways that were not suspect, so one slow gateway moved every key,
 and loading did not improve. The second keeps the other keys in place. Beside 2,200 syncs/s, the p99 of a
