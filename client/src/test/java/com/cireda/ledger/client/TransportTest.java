@@ -150,7 +150,7 @@ class TransportTest {
         new Transport(createOptions(stubs.startGateway(handler), stubs.startGateway(handler)))) {
       transport.execute(WRITE);
     }
-    assertThat(attempts).hasSize(2);
+    assertThat(attempts).hasSize(2).extracting(Attempt::gateway).doesNotHaveDuplicates();
     assertThat(attempts.get(1).startNanos() - attempts.get(0).endNanos())
         .isGreaterThanOrEqualTo(1_000_000_000L);
   }

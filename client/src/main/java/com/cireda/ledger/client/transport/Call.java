@@ -174,7 +174,8 @@ final class Call {
       targets.forEach(
           other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
       // The preferred gateway gets a second turn, for its caches; then another one goes first.
-      if (request.affinityKey() == null || target.failureCount > 1) {
+      boolean isPreferred = request.affinityKey() != null && target.equals(targets.getFirst());
+      if (!isPreferred || target.failureCount > 1) {
         target.notBeforeMillis++;
       }
     } else {
