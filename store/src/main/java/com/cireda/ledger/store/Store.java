@@ -101,20 +101,20 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Makes every completed commit durable. */
   public void flush() {
     long index = getState().position().index();
-    buffer.drain();
+    buffer.drainToDatabase();
     database.flush();
     flushedIndex.accumulateAndGet(index, Math::max);
   }
 
   /** Rewrites the store as one sorted run, which joins appended values and drops deleted ones. */
   public void compact() {
-    buffer.drain();
+    buffer.drainToDatabase();
     database.compact();
   }
 
   /** Flushes, then hard-links a consistent copy into {@code directory}, which must not exist. */
   public void createCheckpoint(Path directory) {
-    buffer.drain();
+    buffer.drainToDatabase();
     database.createCheckpoint(directory);
   }
 

@@ -56,7 +56,7 @@ final class WriteBuffer {
   void commit(List<Write> writes, StoreState state) {
     long end = head.end();
     if (!ring.hasSpace(end, writes)) {
-      drain();
+      drainToDatabase();
     }
     if (!ring.hasSpace(end, writes)) {
       writeThrough(writes, state);
@@ -68,8 +68,8 @@ final class WriteBuffer {
     }
   }
 
-  /** Hands every completed commit to the database. */
-  synchronized void drain() {
+  /** Writes every completed commit to the database. */
+  synchronized void drainToDatabase() {
     Head drained = head;
     if (drained.end() > tail.start() || !drained.state().equals(drainedState)) {
       writeBatch(ring.listWrites(new Range(tail.start(), drained.end())), drained);
@@ -78,7 +78,7 @@ final class WriteBuffer {
 
   private void drainInBackground() {
     try {
-      drain();
+      drainToDatabase();
       drainScheduled.set(false);
     } catch (StoreException _) {
       // The database has recorded the failure, and a commit that finds the ring full throws it.

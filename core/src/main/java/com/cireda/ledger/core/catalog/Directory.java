@@ -67,7 +67,7 @@ public final class Directory {
 
   /** Groups {@code facts} by holder, keeping their order. */
   public List<HolderFacts> routeFacts(List<Fact> facts, long asOf, Environment environment) {
-    links.prefetch(facts);
+    links.prefetchLinks(facts);
     LinkedHashMap<String, List<Fact>> groups = LinkedHashMap.newLinkedHashMap(facts.size());
     Fact previous = null;
     List<Fact> group = new ArrayList<>();

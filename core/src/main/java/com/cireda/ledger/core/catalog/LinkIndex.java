@@ -36,7 +36,7 @@ final class LinkIndex {
    * Loads the slots and entries of the patients of {@code facts} into the processor's cache. A
    * lookup waits for two dependent misses, whereas those of these loops overlap.
    */
-  void prefetch(List<Fact> facts) {
+  void prefetchLinks(List<Fact> facts) {
     var stripes = new Stripe[facts.size()];
     long[] hashes = new long[facts.size()];
     int count = 0;

@@ -39,8 +39,8 @@ final class Links {
   }
 
   /** Speeds up the lookups for {@code facts} that follow. */
-  void prefetch(List<Fact> facts) {
-    index.prefetch(facts);
+  void prefetchLinks(List<Fact> facts) {
+    index.prefetchLinks(facts);
   }
 
   void put(Link link, long systemTime, KeyValueWriter writer) {

@@ -7,9 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells a new report of a retracted record from a resend, for sources whose only order is the time
- * of sending. A report is new if it was first sent after the retraction, and the retraction has an
- * earlier revision to refer to. It is then also stored under its reissue revision.
+ * Distinguishes a new report of a retracted record from a resend, for sources whose only order is
+ * the time of sending. A report is new if it was first sent after the retraction, and the
+ * retraction has an earlier revision to refer to. It is then also stored under its reissue
+ * revision.
  */
 final class Reissues {
   private Reissues() {}

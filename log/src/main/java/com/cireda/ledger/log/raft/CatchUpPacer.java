@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 final class CatchUpPacer {
   private static final long BYTES_PER_SECOND = 24 << 20;
 
-  /** Longer than the heartbeat interval, which is how often an idle stream asks. */
+  /** Longer than the heartbeat interval, which is how often an idle stream calls. */
   private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private long dueNanos;

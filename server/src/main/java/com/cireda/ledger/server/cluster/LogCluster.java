@@ -104,7 +104,7 @@ public final class LogCluster implements Cluster {
     }
   }
 
-  /** Only bulk and background work has platform threads. A sync's computations stay in place. */
+  /** Only bulk and background work has platform threads. A sync computes on its own thread. */
   @Override
   public <T> T runBulkComputation(Supplier<T> computation) {
     return Thread.currentThread().isVirtual()

@@ -26,7 +26,9 @@ public final class ReportExchange {
   /** Keeps each report well within its lifetime, however many nodes there are. */
   private static final int MAX_PASSES_PER_POLL = 4;
 
-  /** After this, every node is polled, so that an election can be told from being cut off. */
+  /**
+   * After this, every node is polled, so that an election can be distinguished from a partition.
+   */
   private static final Duration MAX_USUAL_LOG_SILENCE = Duration.ofMillis(130);
 
   private final String nodeId;

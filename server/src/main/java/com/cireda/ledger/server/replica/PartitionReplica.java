@@ -43,7 +43,7 @@ public final class PartitionReplica extends Replica {
   private final long initialIndex;
   private volatile SliceRouter router;
 
-  /** The head of the queue, for admission, which asks every replica at each request. */
+  /** The head of the queue, for admission, which queries every replica at each request. */
   private volatile @Nullable Task oldestTask;
 
   // Guarded by this. The head of the queue is removed only after it has been committed.

@@ -40,7 +40,7 @@ public final class ProblemException extends RuntimeException {
     return status;
   }
 
-  /** Whether the status promises that the request applied nothing and asks for a retry. */
+  /** Whether the status guarantees that the request applied nothing, and requests a retry. */
   public boolean isRetryLater() {
     return status == 429 || status == 503;
   }
