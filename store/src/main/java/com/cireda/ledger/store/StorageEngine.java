@@ -27,6 +27,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
@@ -64,13 +65,16 @@ public final class StorageEngine implements AutoCloseable {
   private final ExecutorService drainThreads;
   private final long memoryBudgetBytes;
   private final Cache blockCache;
+  private final Cache bufferCharges;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter bloomFilter;
   private final CompactionOptionsUniversal compactionOptions;
   private final CompressionOptions compressionOptions;
 
   /**
-   * Write buffers take up to half of {@code memoryBudgetBytes} and the block cache the rest.
+   * Write buffers take up to half of {@code memoryBudgetBytes} and the block cache a quarter. The
+   * rest allows for {@code malloc}, which keeps an evicted block's memory in the arena of the
+   * thread that loaded it (journal/storage-layout.md).
    *
    * @param maxStoreCount the open stores among which a share of the heap is divided
    * @param backgroundThreads creates the threads that drain commits to RocksDB. The threads that
@@ -88,8 +92,10 @@ public final class StorageEngine implements AutoCloseable {
         .loadLibrary(Files.createDirectories(libraryDirectory).toString());
     RocksDB.loadLibrary();
     this.memoryBudgetBytes = memoryBudgetBytes;
-    blockCache = new HyperClockCache(memoryBudgetBytes, 0, -1, false);
-    writeBufferManager = new WriteBufferManager(memoryBudgetBytes / 2, blockCache);
+    blockCache = new HyperClockCache(memoryBudgetBytes / 4, 0, -1, false);
+    // The Java API requires a cache to charge the buffers to. This one holds only those charges.
+    bufferCharges = new LRUCache(memoryBudgetBytes / 2);
+    writeBufferManager = new WriteBufferManager(memoryBudgetBytes / 2, bufferCharges);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     compactionOptions = new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(100);
     // Small blocks repeat the same code systems, which a dictionary per file stores once.
@@ -211,6 +217,7 @@ public final class StorageEngine implements AutoCloseable {
     compactionOptions.close();
     bloomFilter.close();
     writeBufferManager.close();
+    bufferCharges.close();
     blockCache.close();
   }
 }
