@@ -24,7 +24,7 @@ final class LinkIndex {
   private final Map<String, Stripe[]> stripesBySource = new ConcurrentHashMap<>();
   private final AtomicLong remainingBytes;
 
-  /** Keeps the compiler from removing the reads of {@link #prefetch}. */
+  /** Keeps the compiler from removing the reads of {@link #prefetchLinks}. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchedSum;
 
