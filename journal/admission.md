@@ -29,8 +29,9 @@ These were compared by reasoning and by deterministic tests, not by timing. Only
   for a committed write. It now depends on whether the request started executing.
 - Vert.x's `HttpConnection.close()` first flushes, so it never closes a connection whose peer has
   stopped reading. Eviction closes the Netty channel instead.
-- A storage failure inside a write handler may come after the commit. It is 504 there, and 503 only
-  during authentication or on a GET.
+- A failure inside a write handler may come after the commit. Leaving that to each handler failed once
+  ([fault verification](fault-verification.md#failures-and-fixes)). `CommitScope` now records every entry that
+  a request submits, and the gateway turns any 429 or 503 into 504 once one was admitted or is unknown.
 
 ## What was seen
 
@@ -45,3 +46,85 @@ Neither run was checked against the model, and their waits mostly measure the co
 In the first run, hedged copies nearly doubled the attempts on nodes that were already starved of CPU.
 A gateway cannot see that another one is serving the same sync, so only the client can limit that.
 The lane sizes are first guesses and have not been tuned.
+
+## Recovery from overload
+
+Recovery took 39 to 48 s. The guess was that refused handshakes ate the CPU. They took 12 to 18% of it; the
+larger loss was a queue that admission could not see. Two event loops competed with about a dozen busy
+threads and got 0.3 to 0.5 core, so thousands of connections waited 2 to 13 s for their handshake. Each was
+hedged twice, and 22% of the syncs that the nodes executed were duplicates.
+
+| Change | Reason |
+|---|---|
+| `Retry-After` is a turn in a virtual queue (`RetrySchedule`), and clients add at most 1 s of jitter | A fixed 5 s made the refusal rate proportional to the fleet, and jitter and back-off of up to 15 s left a long tail. |
+| Under overload the sync queue holds 0.1 s, otherwise 1 s | At 0.5 s, every admitted sync was close to being hedged, yet the burst after an election was refused. |
+| Of the attempts that are connecting, only the first sends; after a 429, hedges wait four times as long | Duplicates |
+| An event loop per core, and every lane yields while a loop is 0.1 s late | The hidden queue |
+| The backfill waits 1 s between batches while syncs queue | It had kept 20,000 rows/s during the overload. |
+
+Three 8-core VMs with each node pinned to 4 cores, a 3 GiB heap, a 3 GiB budget and a 9 GiB cgroup; 240,000
+members, 19M facts and 8,000 devices; 3,000 syncs/s from two 8-core VMs, then 300. Those were about half busy, but
+saturated in the first seconds. Capacity was not searched; 300 syncs/s beside 21,000 rows/s had a p99 near 100 ms, so
+this is about ten times capacity. One run each, in this order on one growing cluster.
+
+| Build | Overload, s | Served/s: mean, plateau | Duplicates | Plateau reached, s | Drained, s | Worst wait, s |
+|---|---|---|---|---|---|---|
+| 6fc0e1b | 120 | 532, 560 | 22% | | 21.1 | 130 |
+| With the changes above, except yielding to the loops and the backfill's wait before the first refusal | 60 | 569, 660 | 4% | 30 | 15.5 | 73 |
+| Also the store's write ring and device affinity | 120 | 594, 690 | 0.7% | 30 | 13.8 | 93 |
+| Also yielding, Shenandoah, `flushIntervalMiB` 256 and a return to the preferred gateway | 120 | 542, 560 | 0.5% | 10 | **19.0** | 125 |
+
+The changes within a row were not measured apart. In the last two rows, waits were normal again after 14 and 18 s;
+in the first, syncs were still refused after 20 s. **The last row is worse and its cause is not known.** Collection took
+15% of the CPU samples instead of 3%, the cgroup limit was reached on all nodes (resident memory 7.5 GiB, the rest page
+cache), and the whole loss was on one node, which had been the fastest. The next experiment is that build with G1.
+
+The goal of 10 s is missed. The backlog now drains at the plateau rate until it is empty, so what is left is
+throughput: 7,100 waiting syncs and about 2,300 new ones, at 690 a second. On VMs with only 4 cores, where the
+network tunnel took a quarter of them, the first two builds served 289 and 246 syncs/s (over 120 and 60 s; plateau
+290 and 410) and drained in 43 and 32 s.
+
+Not built:
+
+- **Closing connections before the handshake.** It carries no `Retry-After`, so the client tries the other nodes at once.
+- **Strict turns.** A returning client is refused again with a probability of about a half, so the worst wait is most of the
+  overload. First attempts already give way; a signed turn would make it first come, first served.
+
+## Busy, cold and cut-off nodes
+
+A first attempt carries `Prefer: fail-fast`, and a node refuses it at once if syncs are queueing or slow there, if it is
+behind, or if it has more in progress than 2 plus one for every 32 that it has served. The header spares nodes from knowing
+each other's load, and a client with one gateway is never turned away. While the log stands still nothing is diverted, or an
+election would send clients to the dead leader. A node that has heard neither an entry nor most voters for 0.3 s is not ready;
+before, it took clients for 3 s.
+
+Same machines, 300 syncs/s beside 21,000 rows/s, faults of 5 s about 15 s apart. There was no run of 6fc0e1b beside these.
+
+| Fault | Worst wait, s | After diverting from a node that is behind, and the earlier backfill wait |
+|---|---|---|
+| Follower cut off | 1.03 | 0.98, 1.06 |
+| Leader cut off | 1.69, **4.25** | **2.55** |
+| Leader paused | 1.20 | **5.33**, but it began as the previous cut-off healed, with only one node current |
+| Follower paused | **1.94**, on the node itself as it resumed | |
+| Leader killed | 0.99 | |
+| It returns, cold | 0.95 while it starts; 0.66 once it serves | |
+
+The histories show two ways to a wait near 3 s, either of which explains the earlier 3.29 s; that run's history was not kept.
+The second hedge comes after 2.7 s, so two stalled gateways cost that much; a cut-off node now refuses. And two nodes that
+take over the load of three can saturate: the hedge waits out the queue, gets 429, and loses 1 to 1.5 s each time. The 4.25 s was
+that. It remains, and serving hedges ahead of first attempts is the next thing to try.
+
+## Restart
+
+After `kill -9` of one idle node, it served after 25.8 s: 8 s until its catalog was current and 17 s of replay, in which
+the JIT compiler took a quarter of the CPU. Under the load above it took 41.6 s, 30 s of them replay.
+
+| `flushIntervalMiB` | Replay after all nodes were killed, s | CPU-s of flush and compaction over 5 minutes with an overload |
+|---|---|---|
+| 512 | 11.5, 14.6 | 87, and 99 without flushes |
+| 128 | 2.0 | 130 |
+| 256, the new default | About 3 on two nodes, and over 4 on the third | Not measured |
+
+The first two rows are different nodes of one run, so the cost, 2 to 3% of a node, is rough. The remaining 10 s are the JVM's
+start (4 to 5 s), the election and the log's own replay. Waiting for a peer to confirm the digests added 0.5 s, or up to 10 s
+when all the peers were still replaying.

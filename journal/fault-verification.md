@@ -95,8 +95,7 @@ so requests queued before admission and were hedged. More event loops are the ne
 
 ## Open
 
-- A replica that differs answers until it is outvoted, about 0.4 s.
-- A restart replays the whole retained log, with a cold JIT. A cold cluster that was offered 300 syncs/s
-  without any fault had waits of up to 44 s and needed 50 s to catch up.
-- The full-disk bug has no automated test, and the scenarios cannot inject that fault.
+- Later work on diverged replicas is in [replica rebuild](replica-rebuild.md#digests), and on overload, failover
+  and restarts in [admission](admission.md#recovery-from-overload).
+- The scenarios cannot inject a full disk.
 - Not tested: five voters, a backup or a change of nodes under these faults, and the standard population.
