@@ -65,6 +65,32 @@ These landed in the same commit as the memo, so their gains are not separated. T
 then still 4.7% of a node in a storm profile, so `f2f75b6` put a Bloom filter before them; its gain was
 not measured.
 
+## Idle priority, and memos in syncs
+
+The driver evaluates on a `SCHED_IDLE` thread ([why](sync-path.md#priorities)). Alone, that made the storm worse:
+more members were still pending when their sync arrived, and all three replicas evaluated them in apply, which
+rose from 5.1 to 10.8% of a node. Now the gateway evaluates a sync's pending members once, if it holds their
+partition, and sends the memos with the sync.
+
+| Share of one node's CPU in `storm`, one profile each | Driver at normal priority | Idle | Idle, with memos in syncs |
+|---|---|---|---|
+| Evaluation for syncs, in apply | 5.1% | 10.8% | 0.4% |
+| The same, on the gateway | | | 2.7% |
+| Median wait for the replicas after the commit, by node | | 4.1 to 8.8 ms | 1.1 to 1.6 ms |
+
+A large chart also no longer holds its partition's queue. On a large cluster the gateway holds few of a sync's
+partitions, so most such evaluations remain in apply there.
+
+A machine without idle time would never recompute. After a step that took over 250 ms, the driver runs at normal
+priority for as long again.
+
+## Ruling out irrelevant changes
+
+About two thirds of a backfill's pending marks come from corrections and retractions, which may replace a
+relevant revision but rarely do. `ChartChanges` parses only the facts that arrived after the last evaluation, and
+of the earlier ones only the record id. Reads of recommendations use the same test. Its effect on a backfill was
+not measured apart.
+
 ## What remains
 
 The driver's time while it drained a backfill:

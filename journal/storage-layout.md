@@ -1,4 +1,4 @@
-# One appended value per chart, in a hash memtable
+# One appended value per chart, behind a write ring
 
 ## Problem
 
@@ -45,10 +45,46 @@ far larger than the processor's caches, and a slice has only about 16 rows to so
 Two more runs of each on a quieter machine gave 6.4 and 7.8 µs on the apply thread for the skip list and
 1.7 and 2.6 for the hash table; huge pages changed neither by more than that spread.
 
-The hash table is chosen for charts and the record directory, in a second column family. It moves the
-sort to the flush, which doubles (1.2 to 2.4 µs) but delays no sync. There is no write-ahead log, so the
-two families flush atomically; `StoreTest` reopens a store after automatic flushes to check that. A
-scan of these two tables sorts the memtable first, so only tests scan them.
+The hash table was chosen at first for charts and the record directory, in a second column family; the
+[write ring](#the-write-ring) has since replaced it. It moved the
+sort to the flush, which doubled (1.2 to 2.4 µs) but delayed no sync. There is no write-ahead log, so the
+two families flush atomically; `StoreTest` reopens a store after automatic flushes to check that.
+
+## The write ring
+
+In a storm profile, RocksDB writes were still 10% of a node and 41% of the apply threads, where every sync
+waits for them. The earlier buffer held only puts, and any append or scan emptied it.
+
+Now a commit copies its writes into a circular array of up to 4 MiB per store, and an idle-priority thread
+hands a third to a half of it to RocksDB as one sorted batch. Sorted inserts into a skip list cost 0.7 µs, so
+both families use it again and a flush no longer sorts.
+
+| Share of one node's CPU in `storm`, one profile each | Before | Ring |
+|---|---|---|
+| Commit, on the apply threads | 10.4% | 1.7 to 2.4% |
+| Drain, at idle priority | | 7.9%, of which sorting 2.2 |
+| Flush | 4.6% | 1.6% |
+
+We expected the total to halve. It fell by a quarter: the gain is mostly that the work left the sync's path.
+`KeySorter` then replaced the comparison sort; its own gain was not measured.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Memory | Two arrays that swap: reusing one needs a lock that a preempted idle thread can hold. New arrays: each is a humongous allocation. | One ring with growing offsets. A chain ends at the first released offset, so nothing is ever deleted. |
+| An append that is in both the ring and RocksDB | Readers wait for the drain, which inverts priorities. A snapshot per drain needs reference counts. | A reader compares RocksDB's sequence number before and after, and repeats if it moved. |
+| Scans | Draining first: the latest event of a member is a scan, so drains would be tiny and in the foreground. | Writes are chained by member, and merged with RocksDB's rows. |
+
+## Native memory
+
+With 240M facts and a 2 GiB budget, a node's resident size grew to 7.3 to 7.7 GiB beside a 2.5 GiB heap.
+`malloc_info` showed 2.4 GiB in use and 2.0 GiB free and rising. A block is freed into the arena of the thread
+that loaded it, so each arena can grow to the size of the whole block cache.
+
+| Option | Verdict |
+|---|---|
+| One arena | Not built. Idle-priority threads would hold the only allocator lock. |
+| Periodic `malloc_trim` | Not built. It holds an arena's lock for one system call per free chunk, and splits huge pages. |
+| Four arenas, and a quarter of the budget as block cache | Chosen. The same run levelled off at 5.2 GiB, with the same waits (p50 17.9 and 18.3 ms, one run each). The page cache holds the blocks compressed instead. |
 
 ## Compression
 
