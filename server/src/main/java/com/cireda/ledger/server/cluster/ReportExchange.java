@@ -75,7 +75,10 @@ public final class ReportExchange {
     passCount++;
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
-      boolean isDue = Math.floorMod(passCount + i, period) == 0;
+      // An outdated lag would keep throttling the cluster after the node has caught up.
+      boolean isDue =
+          Math.floorMod(passCount + i, period) == 0
+              || ClusterLoad.isLagging(reports.getLast(member.id()));
       if (knownIds.add(member.id()) && isDue && polledNodeIds.add(member.id())) {
         pollReport(member);
       }

@@ -9,6 +9,7 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,23 @@ class ReportDecisionsTest {
     load.updateFromReports(topology, reports);
     assertThat(load.getSignals().bulkCreditBytes()).isZero();
     assertThat(load.getSignals().applyLagMillis()).isEqualTo(5000);
+  }
+
+  @Test
+  void twoSlowNodesOfSixAreStragglersAlthoughTheyShareAPartition() {
+    Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 1), Set.of(), 2);
+    List<String> slowIds = large.getPlacement(0).replicas().subList(0, 2);
+    for (Topology.Member member : large.members()) {
+      int lagMillis = slowIds.contains(member.id()) ? 500 : 5;
+      reports.recordReport(createReport(member.id(), 0).setApplyLagMillis(lagMillis).build());
+    }
+    var load = new ClusterLoad();
+    load.updateFromReports(large, reports);
+
+    assertThat(large.members())
+        .map(Topology.Member::id)
+        .filteredOn(id -> load.isStraggler(reports.getLast(id)))
+        .containsExactlyInAnyOrderElementsOf(slowIds);
   }
 
   @Test

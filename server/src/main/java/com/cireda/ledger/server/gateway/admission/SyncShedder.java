@@ -24,9 +24,11 @@ record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
   /** Throws a 429 or 503 problem unless a sync that arrives now should be admitted. */
   void checkArrival(boolean prefersFailFast, long now) {
     if (lane.isOverloaded(now)) {
-      // First attempts give way to the clients that have already waited.
+      // First attempts give way to the clients that have already waited. A node that is behind
+      // needs its CPU to apply entries, or its lag throttles every other node.
       if (lane.hasQueuedLongerThan(MAX_QUEUE_DELAY_IN_OVERLOAD, now)
-          || (prefersFailFast && lane.queue.size() > 0)) {
+          || (prefersFailFast && lane.queue.size() > 0)
+          || (backpressure.isNodeImpaired() && backpressure.isLogAdvancing())) {
         throw lane.refuseForLoad("The node is working off a backlog of syncs", now);
       }
     } else if (prefersFailFast && isBusy(now) && backpressure.isLogAdvancing()) {
