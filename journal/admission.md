@@ -49,7 +49,7 @@ The lane sizes are first guesses and have not been tuned.
 
 ## Recovery from overload
 
-Recovery took 39 to 48 s. The guess was that refused handshakes ate the CPU. They took 12 to 18% of it; the
+Recovery took 39 to 48 s. The guess was that refused handshakes ate the CPU. The event loops took only 12 to 18% of it; the
 larger loss was a queue that admission could not see. Two event loops competed with about a dozen busy
 threads and got 0.3 to 0.5 core, so thousands of connections waited 2 to 13 s for their handshake. Each was
 hedged twice, and 22% of the syncs that the nodes executed were duplicates.
@@ -78,6 +78,9 @@ The changes within a row were not measured apart. In the last two rows, waits we
 in the first, syncs were still refused after 20 s. **The last row is worse and its cause is not known.** Collection took
 15% of the CPU samples instead of 3%, the cgroup limit was reached on all nodes (resident memory 7.5 GiB, the rest page
 cache), and the whole loss was on one node, which had been the fastest. The next experiment is that build with G1.
+
+The history of these four runs and the two failover runs below was checked: the recovery limit was the only violation.
+No node died and every tablet finished.
 
 The goal of 10 s is missed. The backlog now drains at the plateau rate until it is empty, so what is left is
 throughput: 7,100 waiting syncs and about 2,300 new ones, at 690 a second. On VMs with only 4 cores, where the
