@@ -1,0 +1,53 @@
+# The duration of the tests and of `smoke`
+
+## Problem
+
+On 2 CPUs, `./cireda test` took 14 minutes against a limit of 15, and `smoke` took 100 s against a goal of 60.
+Concurrent runs on one machine also took each other's ports.
+
+All figures below come from 2 pinned CPUs of a 32-CPU AMD EPYC virtual machine whose other CPUs were busy. The same
+node start cost between 7 and 20 s of CPU depending on that load, so only side-by-side figures can be compared.
+
+## Where the time goes
+
+Both are limited by CPU, and little of it is the work being tested. In a profile of the nodes during `smoke`, request
+handlers had 3% of the samples and applying entries 2%. The log's I/O threads had 23%, periodic tasks 12%, the C1
+compiler 11% and class loading 9%. An idle node woke about 1,000 times a second and used 25 to 30% of a CPU, so three
+idle nodes took almost half of the machine.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| C1 only in Maven and in every test JVM, the parallel collector in Maven, no bytecode verification in test JVMs | The modules before `cli` finished after 233 s instead of 389 s. Verification alone is 6% of a node's start; the others were not separated. |
+| Test classes with their own cluster run before the shared cluster starts | `StartCommandTest`: 13 s instead of 34 s |
+| C1 only in `cluster start`, `stop` and `status`, and on fewer than 4 CPUs in the simulator and its workers, which then also use the serial collector | In `smoke`: 19 s of CPU instead of 45 s in the simulator, 28 instead of 41 in the workers, 9 instead of 15 in the commands |
+| A process builds only the subcommand that it runs | `cireda node --help`: 1.2 s of CPU instead of 2.2 s |
+| 96 concurrent audit reads instead of 24, so that more share a barrier | The check of `smoke`: 17 s instead of 22 s, one pair of runs |
+
+| Total | Before | After |
+|---|---|---|
+| `./cireda test`, one run each, not simultaneous | 17:10 | 13:19; 13:00 at a later commit with more tests |
+| `smoke`, three simultaneous pairs, s | 101, 106, 120 | 84, 82, 101 |
+
+**`smoke` still misses its goal** on this machine. Of a 76 s run, starting the nodes and loading took 32 s, the workers'
+start 10 s, the timed part 11 s and the check 20 s.
+
+The short fault scenario takes 3 of the 13 minutes. It injects faults for 30 s, and each ends only when every node serves
+again, so on these CPUs it reached only one or two of its six kinds of fault.
+
+## Tried and not kept
+
+- **A class data archive** cut a node's start from 14.5 to 10.3 s of CPU. It needs a training run and a 7 s dump in every
+  build, and 72 MB per JDK build. It is the next step for `smoke`, and would also shorten a restart.
+- **Node flags.** The serial collector, small pages, higher compile thresholds, no allocator tuning and no leak detection
+  each changed a node's start by less than the noise. The serial collector with default thresholds gave `smoke` 77 and 76 s
+  against 78 and 91 s, but the fault test extends `smoke` and should keep the default collector.
+- **Longer heartbeat, tick and poll intervals** would remove most of the idle cost. They were not tried, because they set the
+  failover time that the tests verify.
+
+## Ports
+
+A port was checked, released and bound later, so another process could take it before a node started or while it was
+down. A single port is now held by a bound socket that does not listen, which the kernel excludes from its assignments
+(`ReservedPort`). A cluster's 100 ports are reserved by listening on the last, which no node uses (`PortRange`).
