@@ -136,7 +136,7 @@ public final class Backups implements AutoCloseable {
           directory,
           State.FAILED,
           0,
-          "the log exceeded logRetentionMiB during the backup; raise it or copyMiBPerSecond");
+          "the log exceeded twice logRetentionMiB during the backup; raise it or copyMiBPerSecond");
     } catch (IOException | InterruptedException | RuntimeException e) {
       LOG.warn("Backup to {} failed", directory, e);
       return new Status(directory, State.FAILED, 0, e.toString());

@@ -10,20 +10,31 @@ import java.util.Comparator;
 
 /** Decides how much of the log may be discarded. */
 public final class LogTruncation {
+  /** The least that a backup may add to the budget: several of the log's segments. */
+  private static final long MIN_BACKUP_ALLOWANCE_BYTES = 64 << 20;
+
   private LogTruncation() {}
 
   /**
    * Returns the highest index to discard. A majority of every store's replicas must have flushed
    * it, by their current reports: a restarted node may have an older disk than it last reported.
-   * Unless the log is {@code overBudget}, entries are also kept for every other replica, whether it
-   * is down, behind or being copied, and for backups.
+   * Within {@code budgetBytes}, entries are also kept for every other replica, whether it is down,
+   * behind or being copied. A backup keeps them up to twice that size, because a node that is down
+   * may already have used the budget.
    */
-  public static long findTruncationIndex(Topology topology, Reports reports, boolean overBudget) {
+  public static long findTruncationIndex(
+      Topology topology, Reports reports, long retainedBytes, long budgetBytes) {
+    if (retainedBytes - budgetBytes <= Math.max(budgetBytes, MIN_BACKUP_ALLOWANCE_BYTES)
+        && topology.members().stream()
+            .map(Member::id)
+            .anyMatch(id -> reports.isReachable(id) && reports.getLast(id).getPinsLog())) {
+      return 0;
+    }
     long index = Long.MAX_VALUE;
     for (int storeId = Replica.CATALOG_ID; storeId < topology.placements().size(); storeId++) {
       index = Math.min(index, findMajorityIndex(topology.getPlacement(storeId), storeId, reports));
     }
-    if (!overBudget) {
+    if (retainedBytes <= budgetBytes) {
       for (Member member : topology.members()) {
         index =
             Math.min(index, findUnneededIndex(topology, member.id(), reports.getLast(member.id())));
@@ -42,7 +53,7 @@ public final class LogTruncation {
   }
 
   private static long findUnneededIndex(Topology topology, String nodeId, NodeReport report) {
-    long index = report.getPinsLog() ? 0 : getFlushedIndex(report, Replica.CATALOG_ID);
+    long index = getFlushedIndex(report, Replica.CATALOG_ID);
     for (int partition : topology.findPartitions(nodeId)) {
       index = Math.min(index, getFlushedIndex(report, partition));
     }

@@ -152,9 +152,12 @@ final class NodeServices implements NodeRuntime {
 
   private void truncateLog() {
     if (replicas.isCaughtUp()) {
-      boolean overBudget = log.getStatus().retainedBytes() > (long) config.logRetentionMiB() << 20;
       log.truncateThrough(
-          LogTruncation.findTruncationIndex(replicas.getTopology(), reports, overBudget));
+          LogTruncation.findTruncationIndex(
+              replicas.getTopology(),
+              reports,
+              log.getStatus().retainedBytes(),
+              (long) config.logRetentionMiB() << 20));
     }
   }
 

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** What a node concludes from the reports of three nodes that each store both partitions. */
 class ReportDecisionsTest {
+  private static final long BUDGET_BYTES = 1 << 30;
+
   private static final Duration DEAD_NODE_TIMEOUT = Duration.ofMinutes(5);
 
   private final Topology topology =
@@ -45,8 +47,8 @@ class ReportDecisionsTest {
     reports.recordReport(createReport("n2", 200).build());
     reports.recordReport(createReport("n3", 100).build());
 
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, false)).isEqualTo(100);
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, true)).isEqualTo(200);
+    assertThat(findTruncationIndex(BUDGET_BYTES)).isEqualTo(100);
+    assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isEqualTo(200);
   }
 
   @Test
@@ -55,10 +57,10 @@ class ReportDecisionsTest {
     reports.recordReport(createReport("n2", 200).build());
     reports.recordReport(createReport("n3", 100).build());
     reports.recordFailure("n2");
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, true)).isEqualTo(100);
+    assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isEqualTo(100);
 
     reports.recordFailure("n3");
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, true)).isZero();
+    assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isZero();
   }
 
   @Test
@@ -66,11 +68,19 @@ class ReportDecisionsTest {
     reports.recordReport(createReport("n1", 300).build());
     reports.recordReport(createReport("n2", 300).build());
     reports.recordReport(createReport("n3", 300).removeStores(1).build());
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, false)).isZero();
+    assertThat(findTruncationIndex(BUDGET_BYTES)).isZero();
 
     reports.recordReport(createReport("n3", 300).setPinsLog(true).build());
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, false)).isZero();
-    assertThat(LogTruncation.findTruncationIndex(topology, reports, true)).isEqualTo(300);
+    assertThat(findTruncationIndex(BUDGET_BYTES)).isZero();
+    assertThat(findTruncationIndex(2 * BUDGET_BYTES)).isZero();
+    assertThat(findTruncationIndex(2 * BUDGET_BYTES + 1)).isEqualTo(300);
+
+    reports.recordFailure("n3");
+    assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isEqualTo(300);
+  }
+
+  private long findTruncationIndex(long retainedBytes) {
+    return LogTruncation.findTruncationIndex(topology, reports, retainedBytes, BUDGET_BYTES);
   }
 
   @Test
