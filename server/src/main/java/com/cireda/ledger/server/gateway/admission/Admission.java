@@ -30,7 +30,7 @@ public final class Admission {
   static final Duration MAX_TICK_GAP = Duration.ofMillis(100);
 
   /** Long enough for a batch that was just acknowledged to reach the apply queues. */
-  static final Duration MIN_BACKFILL_DEFERRAL = Duration.ofMillis(2);
+  static final Duration MIN_BACKFILL_DEFERRAL = Duration.ofMillis(1);
 
   /** The cluster's capacity for more log entries. */
   public interface Backpressure {
