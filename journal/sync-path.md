@@ -74,12 +74,68 @@ grew; fsync was innocent (p99 3 ms). Moving compaction from nice 19 to `SCHED_ID
 within a run, lowered the median by about a fifth; that is near the noise and was not built. The first two
 runs showed waits of seconds because the load generator had been confined to two CPUs by mistake.
 
-What is left is CPU: at 300 syncs/s and 130,000 rows/s the nodes are over 90% busy. Saving the backfill
-within the storm and a p99 of 25 ms exclude each other on these machines.
+At this point the p99 was 84 ms with the nodes over 90% busy, and we concluded that only less CPU per sync
+could lower it. That was wrong: the nodes are still 90% busy, and the next section cut it to a third.
 
-Beside 20,000 live rows/s, syncs spend 12% of a node evaluating members inline, on all three replicas,
-because the recompute driver backs off under pressure. Letting it keep going for visited members should
-save about 7%; that is not built.
+## Priorities
+
+`/proc/PID/task/*/schedstat` showed that the apply threads and the virtual threads' carriers spent longer on
+the run queue (1.4 and 1.3 s per second) than running (0.8 and 0.7). A sync passes through about 14 threads,
+and at each it can wait for the rest of another thread's 3 ms slice. A niced thread keeps its slice; a
+`SCHED_IDLE` thread loses it at once. So the design changed: everything that a sync does not need moved to such
+threads, and work that it does need left the replicas' queues.
+
+Standard `storm`, on a 32-vCPU machine that ran nothing else, unchecked, one run a row. *New* nodes had run for
+about a minute; *warm* ones had served a storm before.
+
+| Configuration | Nodes | p50 / p99, ms | Backfill saved, s |
+|---|---|---|---|
+| Before (`7261d92`; median of three, another machine of that kind) | New | 26 / 84 | 21.9 |
+| [Write ring](storage-layout.md#the-write-ring), [memos in syncs](recomputation.md#idle-priority-and-memos-in-syncs), gateway affinity; idle drain, compaction and evaluation | New | 25 / 86 | 20.3 |
+| | Warm | 19 / 52 | 15.2 |
+| And short time slices for the log's threads | Warm | 19 / 51 | 15.9 |
+| And idle backfill threads and flushes | Warm | 15 / 36 | 20.6 |
+| And Shenandoah | New; warm | 13 / 47; 14 / 31 | 20.8; 20.7 |
+| And `CompileThresholdScaling=0.25`, `InlineSmallCode=1000` | New; warm | 12 / 33; 12 / 27 | 20.6; 19.8 |
+| The same without slices, idle backfill threads and idle flushes | Warm | 17 / 56 | 15.2 |
+
+The first step gained nothing on new nodes, because compilation took the CPU that it freed. Part of the idle
+backfill's gain is that the backfill slows to what the syncs leave.
+
+A second series had the backfill's decoding on idle threads in the product, and [feed rows beside the
+warm-up](../docs/simulator.md#method). It used short slices and idle flushes, set from outside, unless stated.
+
+| Variant, on new nodes | p50 / p99, ms | Verdict |
+|---|---|---|
+| Shenandoah | 12.0 / 33 | Not kept. We had credited it with the compiler settings' gain. On a 3 GiB heap under overload it took 15% of the CPU, against 3% for G1. Commit `6c4a7fb`. |
+| G1 | 11.6 / 30 | Kept |
+| ZGC | 11.8 / 33 | No gain |
+| Default slices and flush priority (two runs) | 13.4 / 49; 13.3 / 36 | Kept. On warm nodes the four combinations gave 34 to 43 ms in no order, and slices need a recent kernel and thread names. |
+| Two apply threads instead of four | 11.0 / 33 | Within the noise |
+| The log holds appends from 2 uncommitted entries, not 8 | 13.3 / 34 | No gain |
+| No compact object headers | 11.2 / 28 | Within the noise |
+| No uncommon traps (`PerMethodTrapLimit=0`; first series) | 13.2 / 33 | No gain, and apply took 15% more CPU |
+| A young generation of 30% (on a busy machine) | | Pauses became a fifth as frequent but took 20 to 30 ms, because 120 MB survived each |
+
+Smaller changes, as shares of one node's profile in `storm`:
+
+| Change | Before | After |
+|---|---|---|
+| A device prefers one gateway, which then has its versions rendered: reading and rendering packages | 5.3% | 1.1% |
+| The event cache holds one entry per member, without actions: reading the latest event | 1.4% | 1.0% |
+| The load generator decodes replies after the timed part: its own lateness at p99, on 6 busy CPUs | 754 ms | 5 ms |
+
+The last row also had a smaller worker heap. Cached events gained less than expected, and writing one rose from 1.2 to 1.5%.
+
+What is left in a warm storm, at the median and the 99th percentile of each step, in ms:
+
+| Parse | Plan, with memos | Commit | Apply and read back | Render, sign, compress | Handler | TLS, transfer and the generator |
+|---|---|---|---|---|---|---|
+| 0.5 / 1.8 | 1.2 / 5.8 | 2.7 / 8.5 | 1.2 / 6.3 | 2.4 / 7.0 | 9.0 / 22 | About 5 at the median |
+
+The first second of a storm is the worst, at 45 to 65 ms: 32 uploads start at once, and code that meets new
+branches is compiled again. The generator's own lateness, 3 to 4 ms at p99, is part of every figure. A tenth of
+PostgreSQL's p99 would be below the cost of the signatures, one TLS handshake and one commit.
 
 ## Overload fed itself
 
@@ -90,7 +146,7 @@ connections/s, each after a TLS handshake. Now a full queue answers 429, which d
 1,200 syncs/s, the cluster then refused 160 to 250 attempts/s. The price is that a paused gateway costs a
 tablet 0.9 s instead of 0.4 s.
 
-## G1 against ZGC
+## G1 against ZGC at saturation
 
 Offered 1,200 syncs/s with a 6 GiB heap, G1 served 1,120 and 1,250 in two samples and ZGC 940. ZGC's heap
 got no huge pages, since it is shared memory, which the kernel's default excludes.
@@ -102,6 +158,9 @@ got no huge pages, since it is shared memory, which the kernel's default exclude
 - **Prefetching before apply.** It moves the misses to another thread, and the cores are the limit.
 - **Events keyed by time, with back-pointers**, would make inserts sequential, at about 5% now, but as-of
   reads of a busy member would walk a long chain.
+- **Signing on several threads** would save about 0.75 ms of a wait, and add hand-offs, which set the p99.
+- **An ahead-of-time cache** of classes and profiles is the next step for new nodes. It needs a training run in
+  every build.
 - **Classical key exchange only** would save about 1%; we kept the post-quantum hybrid.
 - **Hashing 20 payloads in parallel lanes** would cut signing several times over, but needs our own
   Ed25519.
