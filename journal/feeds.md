@@ -29,9 +29,13 @@ deletion, and the deletion below a new final. Only the record's history tells a 
 
 The gateway already reads the record's directory entry, serialized per source and across patients. The entry now keeps one
 copy of each distinct undated final, and the gateway adds a row at `reissueRevision` to the same log entry. Charts and apply
-are unchanged. `ReissueTest` runs 13 message sequences in every arrival order. One order dependence remains by construction: if a
-resend overtakes its own original, it is reissued and then retracted when the original arrives, and that retraction also
-outranks a correction that was sent between the deletion and the resend.
+are unchanged. `ReissueTest` runs 18 message sequences in every arrival order.
+
+A resend that overtakes its own original is reissued at too high a revision. At first that row was only retracted, and only if
+the original preceded the deletion, so it could outrank a second deletion or a newer report. The entry now also keeps the highest
+revision that was sent and the highest that was added, and the gateway stores the true latest version again above an added row
+that wrongly outranks it. One order dependence remains: a correction that arrives before every deletion and undated final
+of its record has no copy in the directory. If such a resend outranks it, the record is withdrawn until the correction is sent again.
 
 **Lists in ADT messages.** Every A08 repeats AL1 and DG1. With the message time as the revision, each repeat
 changes a recommendation's evidence, so offline actions would conflict for nothing. The revision falls

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.ReissueState;
+import com.cireda.ledger.core.model.ReissueStateOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -31,20 +32,25 @@ final class Reissues {
       lowerFirstRevision(after, fact.getReissueRevision());
       addReport(after, fact);
     }
-    ReissueState state = after.build();
+    if (fact.getReissueRevision() == 0
+        && fact.getRevision() >= before.getLatestSent().getRevision()) {
+      after.setLatestSent(fact);
+    }
+
     List<Fact> newBefore = listNewReports(before);
-    List<Fact> newAfter = listNewReports(state);
-    for (Fact report : newAfter) {
+    Fact latest = after.getLatestSent();
+    for (Fact report : listNewReports(after)) {
+      Fact reissued = report.toBuilder().setRevision(report.getReissueRevision()).build();
       if (!newBefore.contains(report)) {
-        derived.add(report.toBuilder().setRevision(report.getReissueRevision()).build());
+        addDerived(after, reissued, derived);
       }
+      latest = reissued.getRevision() > latest.getRevision() ? reissued : latest;
     }
-    for (Fact report : newBefore) {
-      // An earlier copy that arrives late shows that the reissued report was a resend.
-      if (active && newAfter.stream().noneMatch(other -> isSameReport(report, other))) {
-        derived.add(createRetraction(report));
-      }
+    // A resend that overtook its original was reissued too high, and stored rows cannot be removed.
+    if (after.hasLatestDerived() && isWronglyOutranked(latest, after.getLatestDerived())) {
+      addDerived(after, createReplacement(after.getLatestDerived(), latest), derived);
     }
+    ReissueState state = after.build();
     return known.hasReissues() && state.equals(before)
         ? known
         : known.toBuilder().setReissues(state).build();
@@ -53,9 +59,13 @@ final class Reissues {
   /** Every revision that precedes the state is active. */
   private static ReissueState createState(RecordHolders known) {
     var state = ReissueState.newBuilder();
-    known
-        .getHoldersList()
-        .forEach(holder -> lowerFirstRevision(state, holder.getHighestRevision()));
+    for (RecordHolders.Holder holder : known.getHoldersList()) {
+      lowerFirstRevision(state, holder.getHighestRevision());
+      state
+          .getLatestSentBuilder()
+          .setRevision(Math.max(state.getLatestSent().getRevision(), holder.getHighestRevision()))
+          .setStatus(Fact.Status.RETRACTED);
+    }
     return state.build();
   }
 
@@ -77,7 +87,7 @@ final class Reissues {
     state.addReports(fact);
   }
 
-  private static List<Fact> listNewReports(ReissueState state) {
+  private static List<Fact> listNewReports(ReissueStateOrBuilder state) {
     var reports = new ArrayList<Fact>();
     if (state.hasFirstRevision() && state.getFirstRevision() < state.getRetractionRevision()) {
       for (Fact report : state.getReportsList()) {
@@ -98,13 +108,41 @@ final class Reissues {
         && first.getComparator().equals(second.getComparator());
   }
 
-  private static Fact createRetraction(Fact report) {
-    return Fact.newBuilder()
-        .setSourceId(report.getSourceId())
-        .setPatientId(report.getPatientId())
-        .setRecordId(report.getRecordId())
-        .setRevision(report.getReissueRevision() + 1)
-        .setStatus(Fact.Status.RETRACTED)
-        .build();
+  private static void addDerived(ReissueState.Builder state, Fact fact, List<Fact> derived) {
+    derived.add(fact);
+    if (fact.getRevision() > state.getLatestDerived().getRevision()) {
+      state.setLatestDerived(fact);
+    }
+  }
+
+  private static boolean isWronglyOutranked(Fact latest, Fact stored) {
+    // A tie at the revision that the source gave a report is the source's own contradiction.
+    boolean outranks =
+        stored.getRevision() > latest.getRevision()
+            || (stored.getRevision() == latest.getRevision()
+                && stored.getRevision() != stored.getReissueRevision());
+    return outranks && stored.getRevision() < Long.MAX_VALUE && !hasSameEffect(latest, stored);
+  }
+
+  private static boolean hasSameEffect(Fact latest, Fact stored) {
+    if (latest.getStatus() != Fact.Status.ACTIVE || stored.getStatus() != Fact.Status.ACTIVE) {
+      return latest.getStatus() == stored.getStatus();
+    }
+    return latest.getReissueRevision() != 0
+        ? isSameReport(latest, stored)
+        : latest.toBuilder().setRevision(stored.getRevision()).build().equals(stored);
+  }
+
+  /** Returns {@code latest} at the revision after that of {@code stored}. */
+  private static Fact createReplacement(Fact stored, Fact latest) {
+    Fact.Builder replacement =
+        latest.getStatus() == Fact.Status.ACTIVE
+            ? latest.toBuilder()
+            : Fact.newBuilder()
+                .setSourceId(stored.getSourceId())
+                .setPatientId(stored.getPatientId())
+                .setRecordId(stored.getRecordId())
+                .setStatus(Fact.Status.RETRACTED);
+    return replacement.setRevision(stored.getRevision() + 1).build();
   }
 }
