@@ -20,7 +20,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The apply thread's access to one partition's members, with their latest state cached. */
+/**
+ * One partition's members, with their latest state cached. Only the apply thread writes. Other
+ * threads may read, and can see a cached event before it is committed.
+ */
 final class MemberStore {
   /** A member's current profile and state. */
   record Head(Member member, MemberState state) {}

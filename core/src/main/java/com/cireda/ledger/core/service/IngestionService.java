@@ -95,7 +95,7 @@ public final class IngestionService {
       this.decoder = decoder;
       timeZone = source.getTimeZone();
       batch = decoder.apply(timeZone);
-      // A claim's key includes its patient, so claims need no record directory and no ordering.
+      // An insurance claim's key includes its patient, so it needs no record directory.
       tracksRecords = !batch.facts().isEmpty() && source.getKind() != Source.Kind.CLAIMS;
     }
 

@@ -47,10 +47,8 @@ public final class SetupService {
 
   /** The caller checks that the cluster runs on a simulated clock. */
   public long advanceClock(Principal admin, long micros) {
-    return transactions
-        .commitPlan(
-            admin, snapshot -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH))
-        .systemTime();
+    return commitChange(
+        admin, _ -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH));
   }
 
   private long commitChange(Principal principal, Function<Snapshot, Proposal> planner) {
