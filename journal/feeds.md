@@ -34,8 +34,8 @@ are unchanged. `ReissueTest` runs 18 message sequences in every arrival order.
 A resend that overtakes its own original is reissued at too high a revision. At first that row was only retracted, and only if
 the original preceded the deletion, so it could outrank a second deletion or a newer report. The entry now also keeps the highest
 revision that was sent and the highest that was added, and the gateway stores the true latest version again above an added row
-that wrongly outranks it. One order dependence remains: a correction that arrives before every deletion and undated final
-of its record has no copy in the directory. If such a resend outranks it, the record is withdrawn until the correction is sent again.
+that wrongly outranks it. A correction that arrives before every deletion and undated final of its record has no copy in the
+directory, so in that one case the gateway reads it from the chart.
 
 **Lists in ADT messages.** Every A08 repeats AL1 and DG1. With the message time as the revision, each repeat
 changes a recommendation's evidence, so offline actions would conflict for nothing. The revision falls

@@ -7,12 +7,15 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -41,7 +44,12 @@ final class RecordDirectory {
     for (Fact fact : facts) {
       RecordHolders known = Objects.requireNonNull(directory.get(fact.getRecordId()));
       int derivedStart = result.size();
-      RecordHolders updated = Reissues.trackFact(known, fact, result);
+      RecordHolders updated =
+          Reissues.trackFact(
+              known,
+              fact,
+              result,
+              revision -> findRevision(snapshot, facts, known, fact, revision));
       int derivedEnd = result.size();
       updated = addHolder(updated, fact, result);
       for (int index = derivedStart; index < derivedEnd; index++) {
@@ -58,6 +66,29 @@ final class RecordDirectory {
       proposal.editSlice(read.partition()).addRecords(update.setHolders(holders));
     });
     return result;
+  }
+
+  /** Searches the batch, and the charts of the record's patients, for an active revision of it. */
+  private static Optional<Fact> findRevision(
+      Snapshot snapshot, List<Fact> batch, RecordHolders known, Fact record, long revision) {
+    var candidates = new ArrayList<>(batch);
+    for (RecordHolders.Holder patient : known.getHoldersList()) {
+      String holder =
+          snapshot
+              .catalog()
+              .getDirectory()
+              .getHolder(record.getSourceId(), patient.getPatientId(), snapshot.asOf());
+      var key = new RecordKey(record.getSourceId(), patient.getPatientId(), record.getRecordId());
+      RecordHistory history = snapshot.readTimeline(holder).getRecords().get(key);
+      candidates.addAll(history == null ? List.of() : history.getRevisions());
+    }
+    return candidates.stream()
+        .filter(fact ->
+            fact.getRecordId().equals(record.getRecordId())
+                && fact.getRevision() == revision
+                && fact.getStatus() == Fact.Status.ACTIVE)
+        .map(fact -> fact.toBuilder().clearSystemTime().build())
+        .findFirst();
   }
 
   /** Returns the holders with {@code fact} added. */

@@ -6,6 +6,8 @@ import com.cireda.ledger.core.model.ReissueState;
 import com.cireda.ledger.core.model.ReissueStateOrBuilder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * Distinguishes a new report of a retracted record from a resend, for sources whose only order is
@@ -16,8 +18,16 @@ import java.util.List;
 final class Reissues {
   private Reissues() {}
 
-  /** Returns {@code known} with {@code fact} recorded, and adds what follows to {@code derived}. */
-  static RecordHolders trackFact(RecordHolders known, Fact fact, List<Fact> derived) {
+  /**
+   * Returns {@code known} with {@code fact} recorded, and adds what follows to {@code derived}.
+   *
+   * @param readRevision finds an active revision of the record that the state has no copy of
+   */
+  static RecordHolders trackFact(
+      RecordHolders known,
+      Fact fact,
+      List<Fact> derived,
+      LongFunction<Optional<Fact>> readRevision) {
     boolean active = fact.getStatus() == Fact.Status.ACTIVE;
     if (fact.getPrefix() || (active && fact.getReissueRevision() == 0 && !known.hasReissues())) {
       return known;
@@ -45,6 +55,9 @@ final class Reissues {
         addDerived(after, reissued, derived);
       }
       latest = reissued.getRevision() > latest.getRevision() ? reissued : latest;
+    }
+    if (latest.getRecordId().isEmpty() && after.hasLatestDerived()) {
+      latest = readRevision.apply(latest.getRevision()).orElse(latest);
     }
     // A resend that overtook its original was reissued too high, and stored rows cannot be removed.
     if (after.hasLatestDerived() && isWronglyOutranked(latest, after.getLatestDerived())) {

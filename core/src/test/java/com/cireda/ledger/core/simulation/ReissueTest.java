@@ -17,9 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +36,8 @@ class ReissueTest {
     "Fa1 Da0 Fa2 Fa1, a2",
     "Fa1 Da0 Fa2 Fa3, a3",
     "Fa1 Da0 Fa2 Ca3, a3",
+    "Fa1 Da0 Fa2 Ca3 Fa2, a3",
+    "Fa1 Da0 Fa2 Cb3 Fa2, b3",
     "Fa1 Ca2 Da0 Fa3, a3",
     "Fa1 Ca2 Fa1, a2",
     "Fa1 Da0 Fa2 Da0, ''",
@@ -49,20 +49,6 @@ class ReissueTest {
     "Fa1 Da0 Fb1 Fa1, b1"
   })
   void theResultIsTheSameInEveryArrivalOrder(String messages, String expected) {
-    checkArrivalOrders(messages, _ -> expected);
-  }
-
-  /** The directory keeps no content of a record until it has a retraction or an undated final. */
-  @Test
-  void aCorrectionOutranksAResendThatOvertookItsOriginal() {
-    checkArrivalOrders(
-        "Fa1 Da0 Fa2 Ca3 Fa2",
-        order -> order.getFirst() == 3 && order.indexOf(4) < order.indexOf(2) ? "|a3" : "a3");
-  }
-
-  /** {@code expectedPattern} takes the indexes of the messages in their order of arrival. */
-  private static void checkArrivalOrders(
-      String messages, Function<List<Integer>, String> expectedPattern) {
     var random = new Random(0);
     var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
     var ledger = new Ledger(cluster.connectGateway(_ -> {}));
@@ -88,7 +74,7 @@ class ReissueTest {
       List<Integer> indexes = order.stream().map(sent::indexOf).toList();
       assertThat(readValues(ledger, "a", id) + readValues(ledger, "b", id))
           .as("arrival order %s", indexes)
-          .matches(expectedPattern.apply(indexes));
+          .isEqualTo(expected);
     }
   }
 
