@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
  * its writes to a ring. A background thread drains the ring in large sorted batches, which cost
  * RocksDB a fraction of small random ones and delay no sync (journal/storage-layout.md).
  *
- * <p>One thread at a time commits. Readers never wait, so a drain may run at idle priority.
+ * <p>One thread at a time commits. Readers almost never wait, so a drain may run at idle priority.
  */
 final class WriteBuffer {
+  private static final int MAX_OPTIMISTIC_READS = 4;
+
   /** The end of the latest commit in the ring, and the state after it. */
   private record Head(long end, StoreState state) {}
 
@@ -140,7 +142,8 @@ final class WriteBuffer {
    * writes between the two meanwhile, which could apply an append twice.
    */
   private <T extends @Nullable Object> T readConsistently(Function<Range, T> read) {
-    for (long sequence = database.getSequence(); ; ) {
+    long sequence = database.getSequence();
+    for (int attempt = 0; attempt < MAX_OPTIMISTIC_READS; attempt++) {
       Tail current = tail;
       long start = sequence > current.sequence() ? current.nextStart() : current.start();
       T result = read.apply(new Range(start, head.end()));
@@ -150,6 +153,10 @@ final class WriteBuffer {
       if (sequence == sequenceBefore) {
         return result;
       }
+    }
+    // A read that outlasts the interval between two drains would never finish beside them.
+    synchronized (this) {
+      return read.apply(new Range(tail.start(), head.end()));
     }
   }
 }

@@ -11,12 +11,16 @@ import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
+  /** Keeps the entry small. Replicas evaluate the remaining members themselves. */
+  private static final int MAX_MEMO_BYTES = 1 << 20;
+
   private final Principal device;
   private final SyncService.Request request;
   private boolean proposed;
@@ -65,16 +69,12 @@ final class SyncPlan {
     }
     Catalog catalog = snapshot.catalog();
     proposal.editSlice(catalog.getPartition(device.id())).setDeviceSync(record);
-    members.forEach((memberId, member) -> {
-      Recomputation memo = snapshot.cluster().prepareSyncMemo(memberId);
-      if (memo != null) {
-        member.setMemo(memo);
-      }
-      proposal
-          .editSlice(catalog.getPartition(memberId))
-          .setDeviceId(device.id())
-          .addMemberSyncs(member);
-    });
+    addMemos(snapshot.cluster(), members.values());
+    members.forEach((memberId, member) ->
+        proposal
+            .editSlice(catalog.getPartition(memberId))
+            .setDeviceId(device.id())
+            .addMemberSyncs(member));
     memberIds = List.copyOf(members.keySet());
     return proposal;
   }
@@ -109,6 +109,18 @@ final class SyncPlan {
           }
           editMember(members, memberId).setRequestedPackage(requested);
         });
+  }
+
+  private static void addMemos(Cluster cluster, Collection<MemberSync.Builder> members) {
+    int byteCount = 0;
+    for (MemberSync.Builder member : members) {
+      Recomputation memo =
+          byteCount < MAX_MEMO_BYTES ? cluster.prepareSyncMemo(member.getMemberId()) : null;
+      if (memo != null) {
+        member.setMemo(memo);
+        byteCount += memo.getSerializedSize();
+      }
+    }
   }
 
   private static MemberSync.Builder editMember(
