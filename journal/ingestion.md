@@ -113,18 +113,20 @@ other. The gateway now reads those charts once, and imports only from the ones t
 unlinked patient shares that chart's key and the enrolment claims it. Each side has a fallback after two void
 entries that depends on nothing, so neither can starve the other. The two changes were not measured apart.
 
-Three nodes of 2 cores on one 8-core machine, loading 1.2M members and 15M facts, one run each. The old build's
-loader used affinity keys, so it had no void entries:
+Three nodes of 2 cores on one 8-core machine, loading 900,000 members and 11M facts from a cold start, with the
+builds alternating. The old build's loader used affinity keys, so it had no void entries. The new build also has
+compressed entries, the store's write ring and another collector, so the gain is not that of claims alone.
 
-| Build | Members/s | Facts/s |
-|---|---|---|
-| Registers | 36,000 | 170,000 |
-| Claims, with a profiler attached for 16 s | 30,000 | 240,000 |
-| Claims and compressed entries, 25 minutes later | 27,000 | 140,000 |
+| Build | Whole load, s | Members/s | Facts/s |
+|---|---|---|---|
+| Registers | 148, 115, 123 | 15,000, 21,000, 22,000 | 124,000, 152,000, 132,000 |
+| Claims | 92, 97, 107 | 22,000, 22,000, 22,000 | 211,000, 193,000, 165,000 |
 
-This machine cannot show the gain. It has no round trips, so one batch at a time already filled its cores, and
-its speed varied with other tenants. The cause of the last row's drop was not found. `scaling.md` has the load
-on 24 machines.
+With only claims added, in one run each on 1.2M members, the machine loaded 240,000 facts/s instead of 170,000, and
+30,000 members/s instead of 36,000, the former with a profiler attached. A run 25 minutes later, with compression
+too, loaded 140,000 facts/s, so the machine's speed varies by more than these differences. It has no round trips, and
+one enrolment at a time already filled its cores. On 24 machines, 24M members and 300M facts loaded in 11.6 minutes;
+at the earlier rates that would have taken 3.5 hours.
 
 For 100 s on the same cluster, three gateways raced to enrol one identifier for different members while each
 also sent a fact for it, beside bulk enrolment, merges and one kill of the leader. Each of 2,000 races had one
