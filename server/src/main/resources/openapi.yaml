@@ -970,7 +970,7 @@ components:
         patientId: {$ref: "#/components/schemas/Id"}
         recordId: {type: string, minLength: 1, maxLength: 256}
         revision: {type: integer, minimum: 0}
-        status: {enum: [active, retracted, reassigned], description: "Defaults to active. Only the ledger writes reassigned."}
+        status: {enum: [active, retracted, reassigned], description: "Defaults to active. Reassigned withdraws the record from this patient's member only. The ledger also writes it when a later revision names another patient."}
         prefix:
           type: boolean
           description: >-

@@ -40,6 +40,11 @@ public record Observation(
     return builder(patientId, recordId, revision).status("retracted").build();
   }
 
+  /** Withdraws a record that was filed for the wrong patient, and leaves it with any other. */
+  public static Observation ofWrongPatient(String patientId, String recordId, long revision) {
+    return builder(patientId, recordId, revision).status("reassigned").build();
+  }
+
   /** Retracts the patient's revisions below {@code revision} under {@code recordIdPrefix}. */
   public static Observation ofPrefixRetraction(
       String patientId, String recordIdPrefix, long revision) {

@@ -51,11 +51,15 @@ final class RecordDirectory {
               result,
               revision -> findRevision(snapshot, facts, known, fact, revision));
       int derivedEnd = result.size();
-      updated = addHolder(updated, fact, result);
+      updated =
+          fact.getStatus() == Fact.Status.REASSIGNED
+              ? addWrongPatient(updated, fact)
+              : addHolder(updated, fact, result);
       for (int index = derivedStart; index < derivedEnd; index++) {
         updated = addHolder(updated, result.get(index), result);
       }
       if (!updated.equals(known)) {
+        withdrawFromWrongMembers(snapshot, updated, fact, result);
         directory.put(fact.getRecordId(), updated);
         changed.put(fact.getRecordId(), updated);
       }
@@ -73,11 +77,7 @@ final class RecordDirectory {
       Snapshot snapshot, List<Fact> batch, RecordHolders known, Fact record, long revision) {
     var candidates = new ArrayList<>(batch);
     for (RecordHolders.Holder patient : known.getHoldersList()) {
-      String holder =
-          snapshot
-              .catalog()
-              .getDirectory()
-              .getHolder(record.getSourceId(), patient.getPatientId(), snapshot.asOf());
+      String holder = findChartHolder(snapshot, record, patient);
       var key = new RecordKey(record.getSourceId(), patient.getPatientId(), record.getRecordId());
       RecordHistory history = snapshot.readTimeline(holder).getRecords().get(key);
       candidates.addAll(history == null ? List.of() : history.getRevisions());
@@ -89,6 +89,40 @@ final class RecordDirectory {
                 && fact.getStatus() == Fact.Status.ACTIVE)
         .map(fact -> fact.toBuilder().clearSystemTime().build())
         .findFirst();
+  }
+
+  private static RecordHolders addWrongPatient(RecordHolders known, Fact fact) {
+    var patient =
+        RecordHolders.Holder.newBuilder()
+            .setPatientId(fact.getPatientId())
+            .setHighestRevision(fact.getRevision())
+            .build();
+    return known.getWrongPatientsList().contains(patient)
+        ? known
+        : known.toBuilder().addWrongPatients(patient).build();
+  }
+
+  /** A wrong patient's member may hold the record under another id, such as one before a merge. */
+  private static void withdrawFromWrongMembers(
+      Snapshot snapshot, RecordHolders known, Fact record, List<Fact> markers) {
+    for (RecordHolders.Holder wrong : known.getWrongPatientsList()) {
+      for (RecordHolders.Holder other : known.getHoldersList()) {
+        if (other.getHighestRevision() < wrong.getHighestRevision()
+            && !other.getPatientId().equals(wrong.getPatientId())
+            && findChartHolder(snapshot, record, other)
+                .equals(findChartHolder(snapshot, record, wrong))) {
+          markers.add(createMarker(record, other.getPatientId(), wrong.getHighestRevision()));
+        }
+      }
+    }
+  }
+
+  private static String findChartHolder(
+      Snapshot snapshot, Fact record, RecordHolders.Holder patient) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .getHolder(record.getSourceId(), patient.getPatientId(), snapshot.asOf());
   }
 
   /** Returns the holders with {@code fact} added. */

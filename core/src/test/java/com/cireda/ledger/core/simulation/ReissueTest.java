@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.IngestionService;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReissueTest {
   /**
    * Each message is a status, a patient and a value, in the order of sending. F has a reissue
-   * revision, P ranks below it, and C and D rank above it.
+   * revision, P ranks below it, and C, D and W rank above it. Patients a and c are one member.
    */
   @ParameterizedTest
   @CsvSource({
@@ -45,6 +46,14 @@ class ReissueTest {
     "Fa1 Da0 Fa2 Fa3 Fa2, a3",
     "Fa1 Da0 Fa2 Fb3 Fa2, b3",
     "Fa1 Fa3 Da0 Fa2 Fa3, a2",
+    "Fa1 Fb1 Wa0, b1",
+    "Ca1 Cb1 Wa0, b1",
+    "Fa1 Wa0 Fb1, b1",
+    "Fa1 Wa0 Fa2, a2",
+    "Fa1 Wa0 Fa1, ''",
+    "Fa1 Fb1 Wb0, ''",
+    "Fa1 Wc0, ''",
+    "Fa1 Fb1 Wc0, b1",
     "Fa1 Da0 Fb1, b1",
     "Fa1 Da0 Fb1 Fa1, b1"
   })
@@ -63,6 +72,12 @@ class ReissueTest {
     int orderCount = 0;
     for (List<Fact> order : Collections2.permutations(sent)) {
       String id = Integer.toString(orderCount++);
+      var member = Member.newBuilder().setMemberId(id);
+      member.getDemographicsBuilder().setName(id);
+      List.of("a", "c")
+          .forEach(patient ->
+              member.addIdentifiersBuilder().setSourceId("lab").setPatientId(patient + id));
+      ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
       for (Fact template : order) {
         Fact fact =
             template.toBuilder().setRecordId(id).setPatientId(template.getPatientId() + id).build();
@@ -88,6 +103,7 @@ class ReissueTest {
       case 'P' -> fact.setRevision(100 + time).build();
       case 'F' -> fact.setRevision(200 + time).setReissueRevision(300 + time).build();
       case 'C' -> fact.setRevision(301 + time).build();
+      case 'W' -> fact.setRevision(302 + time).setStatus(Fact.Status.REASSIGNED).build();
       default -> fact.setRevision(302 + time).setStatus(Fact.Status.RETRACTED).build();
     };
   }

@@ -55,7 +55,9 @@ final class ResultSegments {
     long revision = getRevision(status);
     if (Set.of("D", "W", "X").contains(status)) {
       context.translation.addObservation(
-          Observation.ofRetraction(context.getPatientId(), recordId, revision));
+          status.equals("W")
+              ? Observation.ofWrongPatient(context.getPatientId(), recordId, revision)
+              : Observation.ofRetraction(context.getPatientId(), recordId, revision));
       return;
     }
     boolean pending = status.equals("I");

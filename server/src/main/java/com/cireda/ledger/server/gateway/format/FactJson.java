@@ -18,7 +18,7 @@ public final class FactJson {
   private static final int MAX_QUALIFIER_COUNT = 32;
   private static final int MAX_DAYS_SUPPLY = 36_500;
   private static final EnumNames<Fact.Status> STATUSES =
-      new EnumNames<>(EnumSet.of(Fact.Status.ACTIVE, Fact.Status.RETRACTED));
+      new EnumNames<>(EnumSet.range(Fact.Status.ACTIVE, Fact.Status.REASSIGNED));
   private static final EnumNames<Fact.Type> TYPES =
       new EnumNames<>(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
 
@@ -43,7 +43,7 @@ public final class FactJson {
       reader.requireField(!fact.getCode().isEmpty(), "code");
       reader.requireField(hasValidFrom, "validFrom");
     }
-    if (fact.getPrefix() && fact.getStatus() == Fact.Status.ACTIVE) {
+    if (fact.getPrefix() && fact.getStatus() != Fact.Status.RETRACTED) {
       reader.failField("prefix", "requires status retracted");
     }
     if (fact.getReissueRevision() != 0

@@ -85,7 +85,7 @@ class ObservationJsonTest {
           revision   | -1
           revision   | 1.5
           revision   | 99999999999999999999
-          status     | "reassigned"
+          status     | "deleted"
           type       | "Lab"
           code       | {}
           value      | [1]
