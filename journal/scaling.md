@@ -4,11 +4,11 @@
 
 Placement, remote tails and node changes had run only on one machine. The goal is that 24 machines of 4
 cores serve six times what 3 do. [Sizing](../docs/sizing.md) has the hardware, the method and the final
-figures. Everything here is one run each, on 240,000 members and 19M facts, and the virtual machines lost
+figures. Everything here is one run each, on 240,000 members and 19M facts unless it says otherwise, and the virtual machines lost
 up to 28% of their CPU time to other tenants, so small differences mean nothing. The runs from before
-affinity keys, with clients on every node, were not checked; all later ones were.
+affinity keys, with clients on every node, were not checked, nor was the second round's first probe series on 24 nodes; all others were.
 
-## The bottleneck, as it moved
+## First round: the bottleneck, as it moved
 
 ### 1. Void entries
 
@@ -32,7 +32,7 @@ enrolment the leader was at 79% and the non-voters at 12 to 28%.
 
 The first version rotated the list of gateways that were not suspect, so one slow gateway moved every key,
 and loading did not improve. The second keeps the other keys in place. Beside 2,200 syncs/s, the p99 of a
-live batch went from 11 s to 6.4 s; storage changes came in the same build, so the gain is not separated. Loading was not measured again with the second version.
+live batch went from 11 s to 6.4 s; storage changes came in the same build, so the gain is not separated. Loading was not measured again with the second version. [Conflicts by key](ingestion.md) have since replaced this.
 
 ### 2. The voters
 
@@ -80,17 +80,104 @@ tails and its clients. Copying slows down when a majority of a partition's repli
 not slow it. That cause is inferred and was not confirmed by a profile. Pacing by the source's own lag, and preferring
 sources other than the leader, were not tried.
 
+## Second round
+
+Each run on 24 machines costs about 20 core-hours, so most changes below were measured together, and
+with the work on the sync path and on ingestion. The table says where a change's own effect is known.
+
+| Change | Why | Its own effect |
+|---|---|---|
+| Entries are compressed with zstd on the gateway (`0b834a9`) | The leader sends each entry to every follower. | At 300 syncs/s with four followers the leader sent 14 MB/s before and 7 after. A loaded fact took 125 bytes per follower before and 25 to 40 after, with changes to ingestion in between. Decompression is 4.6% of the leader's process. |
+| An added voter copies the log at 24 MiB/s, after the replicas have moved (`3510c92`, `7d34478`) | See "Growing" | The leader's highest rate during growth fell from 118 to 53 MB/s. |
+| Copies avoid the leader and slow down with the source's CPU load (`7d34478`) | A lag appears only once a machine is saturated. | With the row above: growth takes 89 s instead of 41. |
+| Reads are hedged at their measured 95th percentile, avoid silent nodes and prefer their zone (`7d34478`) | A fixed 40 ms let any pause of eight nodes into the wait, and a lost node was asked for another second. | Not separated |
+| A tail asks a second voter at its 98th percentile (`4e6748a`) | One follower's pause delayed five nodes for at least 100 ms. | Not separated. The tails still spread unevenly: followers sent 34 to 127 MB/s during loading. |
+| A vote counts as 8 replicas among 12 nodes and 12 among 24 (`7d34478`) | Voters were the busiest machines. | Among 24 they hold none, and ran at 41 to 61% CPU at 1,400 syncs/s, no higher than the others. |
+| Reports are polled every 400 ms among 24, and the planner skips moves that cannot help (`7d34478`) | Polling grows with the square of the size. | An idle non-voter takes 3 to 8% of a machine, against 7 to 12%. The controller is 1% of the leader's process, against 6% of a core. |
+| Held entries carry the commit index (`b5068a8`) | With several batches in flight, half of the leader's requests were commit notices. | Not separated |
+| Recomputation drivers are spread evenly (`495ba8d`) | After the national load most nodes were idle for 2 minutes while the last drivers finished, at 7,000 members/s each. | Not measured |
+| A straggler is measured against the median node, and refuses retries too (`faee666`) | See "`national` at full size" | Not measured |
+
+Slower polling had two side effects, both found by reading. A node could take an election for being cut
+off, and an outdated lag kept throttling. Every node is now polled while the log is silent, and so is any
+node that lags.
+
+### Growing
+
+The first round's p99 of 4.2 s did not recur with the same code on faster machines: the old nodes were at
+55 to 65% CPU before the change, and the p99 of its 4 s windows was 100 to 225 ms. The cause was thus the lack of
+headroom. The guess that copying stores took it was half right: the largest burden was the two new *voters*,
+which drew 107 to 127 MB/s of retained log from the leader. Its append threads were 11% of its profile, and
+serving checkpoints was under 1%. A third of a new node's CPU time is the JIT compiler.
+
+Growth beside the whole storm, with its backfill, p99 in ms by period:
+
+| Build | Old nodes | Growth | p99 |
+|---|---|---|---|
+| Before | Warm | 41 s | 169 to 230 |
+| With pacing | Warm | 89 s | 65 to 288; 163 over the run |
+| With pacing | Restarted 90 s earlier | 86 s | **905 and 1,062** in the first 30 s, then 148 to 360 |
+| `10ec20a`, with the work on the sync path | Warm, one with 5% stolen | 83 s | 166 to 331; 274 over the growth |
+
+Pacing gains little here and has a cost: saturated nodes get their relief later. The third row's old nodes were at
+90% CPU from the start, when hardly any replica had moved. It has no counterpart without pacing. What remains is probably the backfill:
+the old machines stay near 85% CPU although copying runs at its lowest rate.
+
+### A zone cut off
+
+The worst wait was 5.3 s in the first round. With hedged reads and tails it was 2.8 s: the log resumed within a second, but
+a tablet whose first two gateways were both cut off waited for two hedge delays. Once such a gateway refused at once
+([admission](admission.md)), it was 1.1 s.
+
+### Clients on the voters
+
+With clients on all 24 nodes, 20 s probes had a p99 of 132, 143 and 153 ms at 1,000, 1,500 and 2,000 syncs/s,
+and the leader was at 64 to 75% CPU, of which a third of the process was gateway work. Without them, and on a later build,
+1,000 and 1,400 syncs/s had 70 and 67 ms. A voter could refuse first attempts, but each refusal
+costs it a TLS handshake and the tablet three round trips. It remains a load balancer setting.
+
+### `national` at full size
+
+Until the failure the cluster met the limit up to about 1,300 syncs/s, and was at 75 to 90% CPU at the
+peak. A national sync costs more than one on the small population: at 2,000 syncs/s the latter used 40 to 65%.
+
+The log resumed within about a second. From then on the cluster completed only 600 to 1,400 syncs/s, against 1,700
+just before, until the backlog had drained 26 s later. The backfill had stopped by itself, and almost no sync
+was served twice. There were 114,000 further attempts, mostly refused with 429, and four machines stayed at 85 to 90%
+CPU while others fell to 50%. The likely cause is that those machines lagged: two that share a partition excused each
+other as stragglers, so they kept their share of gateway work and reads. `faee666` addresses that.
+**Neither the cause nor the remedy is confirmed.** Two further runs were prepared on the loaded cluster, and both
+missed their `--start-at` by 2 s; the budget then ruled out a third. Shards should agree on their start by themselves.
+
+### Measuring capacity
+
+On 12 and 24 nodes the first 15 s of every held run had a p99 of about 600 ms or more, while the load machines were at 80 to 87% CPU
+and the nodes' use rose little; probably the workers were still compiling. Leaving out the warm-up syncs made it far worse.
+The budget allowed no further runs with a warm-up phase at the full rate, and no lower rate on 6 or 24 nodes.
+
+### Not built
+
+| Option | Reason |
+|---|---|
+| Reading versions together with events | It saves one round trip of nine, and sends about 60 versions that a tablet's usual gateway has cached. |
+| Pushing entries to tails instead of long polls | It saves half a round trip on average, and adds messages on the followers. The median wait is 40 to 50 ms; the p99 comes from CPU queues. |
+| Ordering only digests | See below |
+
 ## The single log's ceiling
 
 | Setting | Rate |
 |---|---|
 | One machine, three voters, RAM disk ([the log's journal](raft-library.md)) | 22,000 entries/s of 8 KB, 176 MB/s |
-| Separate machines, five voters, while loading; one sample of 3 s | About 34 MB/s into the leader and 165 MB/s out, at about 80% CPU |
+| Five voters on separate machines, incompressible entries of 8 KB, 640 in flight | 8,300 entries/s, 67 MB/s, so about 270 MB/s out of the leader; 2.1 cores in its process. One follower fell behind. |
+| The same with 200 bytes, 2,560 in flight | 33,000 entries/s; 2.7 cores |
 
-The second rate limited loading and includes void entries. It did not clearly limit syncs: at 2,200 syncs/s the
-leader, several gateways and the load generator were all near their limits. Ordering only digests would remove the
-leader's bytes but none of the round trips or pauses that set the p99, and would add a round trip to store the
-payload. It was not built, so the two were not compared.
+The separate machines ran `LogBenchmark`'s node with real host names, for 10 s after a warm-up of 20 s. A sync is about
+4 KB compressed, so the ceiling is at least four times the national peak.
+
+The leader's bytes no longer limit anything measured. It sent 85 to 148 MB/s while 900,000 facts/s were loaded, when the
+other nodes were at 75 to 90% CPU, and 43 MB/s at 2,500 syncs/s; during `national` the other voters were at 40 to 56% CPU until the
+failure. Its cost is per message. Ordering only digests would keep every message and add a round trip to store the
+payload, so it was not built, and the two were not compared.
 
 ## Limits at 100 and 1,000 nodes
 
@@ -98,13 +185,13 @@ These follow from the design and were not measured.
 
 | Part | At 100 nodes | At 1,000 nodes |
 |---|---|---|
-| One log | The first limit. More nodes add no write capacity beyond the leader's. Voters need machines of their own, with more cores. | Needs several logs. A sync spans members, so they must be split by care organization, with a commit protocol for merges across them. |
+| One log | The first limit, at 8,000 to 16,000 syncs/s. More nodes add no write capacity beyond the leader's. Voters need machines of their own, with more cores. | Needs several logs. A sync spans members, so they must be split by care organization, with a commit protocol for merges across them. |
 | Tails | 95 readers on four followers, against 19 now. Each receives a header for every entry. | Needs a tree of relays. |
 | Partitions | 64 partitions are 192 replicas, so some nodes hold one and some two. Create the cluster with 512. | The maximum of 1,024 gives three replicas a node, and partitions cannot be split. |
-| Reads of a sync | About 20 nodes for 25 members, so the p99 follows the worst pause among them. | At most 25 nodes. |
-| Reports | Every node polls every other ten times a second: 99,000 requests/s. On 24 idle nodes, polling and ticks already take 7 to 12% of a non-voter. | 10M requests/s. Needs gossip or an aggregator. |
-| Catalog | Every node stores and applies all members, links and visits, so enrolment does not scale. | Must be partitioned, which adds a remote read to routing. |
-| Topology | Each change logs all of it, and the leader plans over all nodes five times a second: 6% of a core at 24. | Needs incremental plans. |
+| Reads of a sync | About 18 nodes of the zone for 25 members, so the p99 follows the worst pause among them. | At most 25 nodes. |
+| Reports | Every node polls every other 2.5 times a second: 25,000 requests/s, and four times as many during an election. | 2.5M requests/s. Needs gossip or an aggregator. |
+| Catalog | Every node stores and applies all members, links and visits, so enrolment does not scale: about 70,000 members/s, and 1.3 GB a node for 24M. | Must be partitioned, which adds a remote read to routing. |
+| Topology | Each change logs all of it, and the leader plans over all nodes five times a second. | Needs incremental plans. |
 
 ## Engine versions
 
