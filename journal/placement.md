@@ -34,7 +34,8 @@ for its whole timeout. The voter count now follows the active candidates, and dr
 A read goes to the local replica if there is one, and otherwise to a node that the same request asks
 anyway, which keeps the fan-out below one node per partition. The hedge delay began as a fixed 40 ms. When
 all replicas lag by more, that sends every read to all three, so the delay now grows with the majority's
-lag. This change was reasoned, not measured.
+lag. This change was reasoned, not measured. It now applies only to local reads; [remote reads](scaling.md#second-round)
+are hedged by their measured latency.
 
 ## Measured
 
