@@ -5,6 +5,7 @@ requirements and the other pages, injected faults under load, and checked each r
 the history checker. It then wrote the fixes below, which have had no second reader.
 
 Twenty runs with faults or overload were checked, with 100 million verdicts. One had violations.
+After the later speed work, another such model made a [second check](#second-check), which found none.
 
 ## Setup
 
@@ -93,9 +94,87 @@ the 4-core run the load machine was saturated too (996 CPU-s in 159 s), so that 
 bound. In the 2-core run the single event loop got a third of a core and 3,800 connections were open,
 so requests queued before admission and were hedged. More event loops are the next thing to try.
 
+## Second check
+
+The write ring, sync memos, key claims, compressed entries, hedged tails, digest confirmation, prefix
+retractions and idle-priority threads all came after the first check. Nineteen runs were checked, with 46 million
+verdicts and no violation, so the product was not changed. One further run gave no result; see [Open](#open).
+
+The guarantees lacked the promises about concurrent writers, backups and changes of nodes. They also
+said that nothing is stored that no client sent, although reissues derive revisions.
+
+### One machine
+
+`chaos` on an 8-core VM, for 200 to 400 s. Nodes had a 1.5 GiB heap, a memory budget of 512 MiB (once
+128) and only the C1 compiler. `flushIntervalMiB` and `logRetentionMiB` ranged from 2 and 8 to the defaults.
+The first three runs saturated the VM, so that one recovery took up to 141 s. The others had 100 actions
+per sync and 1,000 live rows/s, and each drew all eight kinds of fault.
+
+| Commit | Seeds | Nodes | Syncs/s | Faults | Verdicts | Violations |
+|---|---|---|---|---|---|---|
+| e96bb3d | 11, 12, 13 | 3, 5, 3 | 50 to 120 | 16 | 9.2M | 0 |
+| e96bb3d | 21, 22, 23 | 3, 5, 3 | 20 to 40 | 65 | 2.7M | 0 |
+| 77a935f | 31, 32, 33, 41, 43 | 3, 5, 3, 3, 4 | 20 to 50 | 121 | 5.7M | 0 |
+| **a4de245** | 42, 51, 52 | 5, 3, 3 | 20 to 40 | 58 | 3.0M | 0 |
+
+Seeds 33 and 52 aimed 90% of the live rows at visited members and made 30% change a recommendation, so
+that syncs had to evaluate pending members. The worst wait of a run was 3 to 52 s; faults also hit all nodes at once.
+
+### Separate machines
+
+4-core VMs and an 8-core load VM, with `flushIntervalMiB` 16 and `logRetentionMiB` 48 or 96. The load was that
+of `chaos` at 70 to 120 syncs/s, with further splits timed for the faults. Partitions were blackhole routes.
+
+| Commit | Faults | Verdicts | Violations | Worst wait |
+|---|---|---|---|---|
+| e96bb3d | Leader paused for 4 s and for 70 s; leader cut off fully, outbound and inbound, each with a split; follower cut off; one link cut; clock ±1 h on leader and follower | 6.2M | 0 | 1.6 s |
+| 77a935f | Power loss of the leader, then of all, while 480,000 members were enrolled. Under load: power loss of the leader, then of all; 20 IOPS on the leader, ended by a follower's power loss | 5.3M | 0 | 63 s |
+| 77a935f | Full disk on a follower, the leader and all, with a restart while full; empty disk; old disk; a checkpoint copy whose target was killed and then cut off | 5.8M | 0 | 85 s |
+| **a4de245** | Empty disk, then old disk, while the only other complete copy was down. A backup whose node was killed; another during a paused leader and a killed follower. An added node killed and cut off during its copy, then the leader killed. A voter removed while another was paused | 6.7M | 0 | 70 s |
+| **a4de245** | While devices downloaded: 14 store files overwritten in places on one node, and two partitions' directories swapped on another. Under load: power loss of all | 0.9M | 0 | 38 s |
+
+- Every run with a wait of 38 s or more had times without a quorum. After the power loss of all nodes under load, all
+  replicas served again in 22 to 36 s.
+- With an empty or old disk, both running nodes waited and named the missing voter.
+- The swapped stores were discarded for their digests, and the damaged ones for their checksums.
+- The killed backup failed and left no directory under its name. The other was restored to one node. For 8,000
+  members, 24,000 reads as of its system time equalled the original cluster's, with 190,089 facts and 221,839 actions.
+- **A node that was started on a full disk exited** with `No space left on device`, probably where it
+  extracts RocksDB's library into its data directory. It lost nothing, but the manual had said that no restart
+  is needed. The delay also shifted that run's later faults, so the lost disks were repeated in the next.
+
+### Competing writers
+
+The simulator's writers never compete, so a separate script sent these to different gateways at once, while
+the leader was paused, killed, restarted or wiped:
+
+| Concurrent requests | Expected |
+|---|---|
+| Three members enrolled with one identifier | One 200 and two 409; only that member gets its facts |
+| Six revisions of a record, naming three patients who are being enrolled | Only the highest is effective; at most one patient has the record as of an acknowledgement |
+| Three versions of a claim, each with a prefix retraction | Only the last version's lines remain |
+| A merged into B and B into A, with a fact for each | One 200 and one 409; the survivor has both facts |
+
+On 77a935f and a4de245, with three and five nodes, 11,980 rounds under 36 faults had no violation, and 88,000
+repeated as-of reads were unchanged. With the conflict check of `ClaimTable` disabled, 295 rounds had 386.
+
+### Planted bugs and access
+
+On 77a935f the checker caught all five planted bugs, with 535 `LOST_WRITE` for the early acknowledgement, 25,947
+without the vote gate, 12,874 `EXACTLY_ONCE`, 3,117 `SILENT_WIN` and 73 `AS_OF_CHANGED`. The patched jars were run
+on the script's scenarios; the script itself was not.
+
+On a4de245, all 53 operations were called without a token and with another device's, another source's, a
+revoked, an auditor's and a steward's token. Only what `docs/security.md` lists got past 401 or 403. Truncated, deeply
+nested, binary and 100 MB bodies, and 1 GB compressed, were refused within 0.3 s.
+
 ## Open
 
-- Later work on diverged replicas is in [replica rebuild](replica-rebuild.md#digests), and on overload, failover
-  and restarts in [admission](admission.md#recovery-from-overload).
-- The scenarios cannot inject a full disk.
-- Not tested: five voters, a backup or a change of nodes under these faults, and the standard population.
+- **Overload during faults has no checked history on this code.** At 900 syncs/s on one VM, the simulator's
+  `TcpProxy` stopped accepting clients after the first partition, and the run never ended. The nodes were ready
+  on their own addresses. Its accept loop ends on any `IOException`, here probably the limit of 20,000 descriptors.
+  Recovery from overload is in [admission](admission.md#recovery-from-overload).
+- Partitions, clock steps, and slow and full disks on separate machines were not repeated on a4de245.
+- Not tested under faults: five voters on separate machines, the standard population, rule activation,
+  quarantine, reissues, the review queue, and tablets that are ahead of a restored backup.
+- The scenarios cannot inject a full disk or power loss, and the script of competing writers is not in the repository.
