@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that keeps each key's few versions in one value, so an as-of read is one lookup. */
 record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString, V> decoder) {
-  private static final int SCAN_ROW_COUNT = 256;
+  private static final int FIRST_SCAN_ROW_COUNT = 256;
+  private static final int MAX_SCAN_ROW_COUNT = 16_384;
 
   /** The decoded versions of one key, oldest first. */
   record Versions<V>(List<Version<V>> versions) {
@@ -55,8 +56,11 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
   List<V> listValues(byte[] from, byte[] to, long asOf, int limit, Predicate<V> filter) {
     var values = new ArrayList<V>();
     byte[] next = from;
-    while (true) {
-      List<Row> rows = reader.scan(table, next, to, SCAN_ROW_COUNT, false);
+    // Each scan also reads all recent writes in the remaining range, so a long list takes few.
+    for (int rowCount = FIRST_SCAN_ROW_COUNT;
+        ;
+        rowCount = Math.min(4 * rowCount, MAX_SCAN_ROW_COUNT)) {
+      List<Row> rows = reader.scan(table, next, to, rowCount, false);
       for (Row row : rows) {
         V value = decodeVersions(row.value()).getAsOf(asOf);
         if (value != null && filter.test(value)) {
@@ -66,7 +70,7 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
           }
         }
       }
-      if (rows.size() < SCAN_ROW_COUNT) {
+      if (rows.size() < rowCount) {
         return values;
       }
       next = Keys.getSuccessor(rows.getLast().key());
