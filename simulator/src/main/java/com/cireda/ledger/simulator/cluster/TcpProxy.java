@@ -12,6 +12,7 @@ import java.util.concurrent.BlockingQueue;
 /** Relays TCP connections, with a caller-defined delay in each direction. */
 public final class TcpProxy implements AutoCloseable {
   private static final int BACKLOG = 4096;
+  private static final long ACCEPT_RETRY_MILLIS = 50;
   private static final int CHUNK_BYTES = 16_384;
   private static final int MAX_CHUNKS_IN_FLIGHT = 64;
 
@@ -40,9 +41,14 @@ public final class TcpProxy implements AutoCloseable {
     this.network = network;
     listener.bind(address, BACKLOG);
     startThread(() -> {
-      while (true) {
-        Socket client = listener.accept();
-        startThread(() -> relayConnection(client));
+      while (!listener.isClosed()) {
+        try {
+          Socket client = listener.accept();
+          startThread(() -> relayConnection(client));
+        } catch (IOException _) {
+          // Under overload the process can run out of descriptors for a moment.
+          Thread.sleep(ACCEPT_RETRY_MILLIS);
+        }
       }
     });
   }
