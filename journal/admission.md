@@ -77,15 +77,23 @@ this is about ten times capacity. One run each, in this order on one growing clu
 The changes within a row were not measured apart. In the last two rows, waits were normal again after 14 and 18 s;
 in the first, syncs were still refused after 20 s. **The last row is worse and its cause is not known.** Collection took
 15% of the CPU samples instead of 3%, the cgroup limit was reached on all nodes (resident memory 7.5 GiB, the rest page
-cache), and the whole loss was on one node, which had been the fastest. The next experiment is that build with G1.
+cache), and the whole loss was on one node, which had been the fastest. That build was not repeated with G1 on these machines.
 
 The history of these four runs and the two failover runs below was checked: the recovery limit was the only violation.
 No node died and every tablet finished.
 
-The goal of 10 s is missed. The backlog now drains at the plateau rate until it is empty, so what is left is
+On these machines the goal of 10 s is missed. The backlog now drains at the plateau rate until it is empty, so what is left is
 throughput: 7,100 waiting syncs and about 2,300 new ones, at 690 a second. On VMs with only 4 cores, where the
 network tunnel took a quarter of them, the first two builds served 289 and 246 syncs/s (over 120 and 60 s; plateau
 290 and 410) and drained in 43 and 32 s.
+
+On the reference cluster, with G1, the same heap and budget, an 8 GiB cgroup and the standard population, commit `d63fe4b` was offered
+4,000 syncs/s, five times its capacity of about 800. It served 1,287 a second, and the backlog of 6,213 syncs was gone after 5.4 s (one run, checked).
+
+The same controller probably causes the 4.5 s wait after a leader's cut-off there. Syncs due in seconds 8 to 11 all finished at about 12.5 s,
+and 2,486 were refused in that run of two cut-offs. One refusal marks a lane overloaded for a second, in which first attempts are refused whenever anything
+is queued, and each refusal costs its client over a second. That is inferred from the code and the timeline. Not shedding just after the log has
+stood still is the next thing to try.
 
 Not built:
 

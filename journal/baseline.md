@@ -64,7 +64,7 @@ and `split` followed the first. `failover` was planned too, but did not fit into
 - **Memory.** `evening` first gave each node a 3 GiB heap and a 3 GiB budget inside 8 GiB. At about 170M facts the
   nodes held 7.3 to 7.9 GiB, the leader had 32 MiB of page cache left, and it stalled for seconds at a time. The nodes were
   restarted with 2.5 and 2 GiB, and the load continued. One got `MALLOC_ARENA_MAX=2` and levelled off at 6.0 GiB, against
-  7.5 and 7.6, so about half of the excess is the allocator's. It is not the default, because its effect on speed is unmeasured.
+  7.5 and 7.6, so about half of the excess is the allocator's. [The cause and the fix](storage-layout.md#native-memory) were found later.
 - **Rule preview** was the slowest endpoint: 1.5, 3.3 and 3.8 s at the three sizes of `benchmarks/time-endpoints`, with
   60% of the node's CPU samples in evaluating all twelve rules twice per member. It now evaluates only the rules that differ: 0.34, 0.78 and
   1.4 s with one changed rule. The second run also had other, unrelated commits.

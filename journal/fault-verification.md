@@ -170,9 +170,11 @@ nested, binary and 100 MB bodies, and 1 GB compressed, were refused within 0.3 s
 
 ## Open
 
-- **Overload during faults has no checked history on this code.** At 900 syncs/s on one VM, the simulator's
+- **Overload during a partition has no checked history on this code.** At 900 syncs/s on one VM, the simulator's
   `TcpProxy` stopped accepting clients after the first partition, and the run never ended. The nodes were ready
-  on their own addresses. Its accept loop ends on any `IOException`, here probably the limit of 20,000 descriptors.
+  on their own addresses. Its accept loop ended on any `IOException`, here probably the limit of 20,000 descriptors, and now continues.
+  A later `chaos` run at that rate, on 388fc80 and by an author of the system, had 61% of its syncs refused and no violation in 17M
+  verdicts. Its three faults were an old disk, a pause of all nodes and a kill, so it does not confirm that fix.
   Recovery from overload is in [admission](admission.md#recovery-from-overload).
 - Partitions, clock steps, and slow and full disks on separate machines were not repeated on a4de245.
 - Not tested under faults: five voters on separate machines, the standard population, rule activation,

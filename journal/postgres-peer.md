@@ -24,6 +24,9 @@ Full size, on an otherwise idle 32-CPU AMD EPYC VM with one disk, commit `dd2ff8
 | Backfill alone, 8 writers, rows/s | **201,000**, 215,000, 176,000 | **258,000**, 261,000, 254,000 |
 | Bytes per fact per copy | 136 | 127 |
 
+A later series alternated with the ledger on a slower machine; [Performance](../docs/performance.md#postgresql) has it. The peer did 23 to 32% less there, so only
+ratios within one series mean anything. The ledger's backfill ratio rose from 1.7 to 2.2 mostly for that reason: its own rate did not rise.
+
 ## Options
 
 **Schema.** `normalized` has a row per action and per recommendation, and two indexes on facts. It was the first design. `packed` has a row per member and per member of a sync, with arrays, so a sync inserts about 25 action rows instead of 200 and locks about 25 rows instead of 70; one index on facts serves both deduplication and reads. The sync schema gains 1.6× in syncs/s, and the single index 1.3× in rows/s and 9 bytes per fact. The storm benefits from both, and their shares were not separated. `packed` is the default because it is stronger on all four figures; `--peer-option=--schema=normalized` selects the other.

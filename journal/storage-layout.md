@@ -66,7 +66,8 @@ both families use it again and a flush no longer sorts.
 | Flush | 4.6% | 1.6% |
 
 We expected the total to halve. It fell by a quarter: the gain is mostly that the work left the sync's path.
-`KeySorter` then replaced the comparison sort; its own gain was not measured.
+`KeySorter` then replaced the comparison sort; its own gain was not measured. The ring also cost something: a scan reads all of its writes in the
+range, so a page of 10,000 new quarantine items, scanned 256 at a time, went from about 170 to 900 ms. Scans now grow fourfold each step.
 
 | Question | Rejected | Chosen |
 |---|---|---|
