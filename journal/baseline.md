@@ -59,6 +59,21 @@ Each commit ran its own simulator, and the later one uses less CPU; the generato
 6 ms on both sides. On the candidate, `backfill` followed the first two storms on the same cluster, and `morning`
 and `split` followed the first. `failover` was planned too, but did not fit into the time on that machine.
 
+## The second comparison
+
+The same procedure with `a4de245`, whose simulator also sends feed rows beside the warm-up and decodes replies later. No run had a violation.
+`backfill`, `morning` and `split` followed each of its storms on the same cluster; the storms within `split` had a p99 of 46 to 49 ms.
+
+| | `baseline` | `a4de245` |
+|---|---|---|
+| Sync p99, ms | 9,396, 207, **363** | 33, **31**, 29 |
+| Sync p50, ms | 3,216, 67, **76** | 12.5, **12.2**, 11.6 |
+| Backfill saved, s | 40.0, 30.5, **31.4** | 20.0, **19.7**, 17.7 |
+| Backfill reflected, s | 68, 59, **60** | 39, **38**, 38 |
+| CPU of the first node until then, s | 240, 197, **218** | **103**, 103, 105 |
+
+The baseline's first run refused 3,522 syncs; the cause was not investigated.
+
 ## Gaps found beyond the storm
 
 - **Memory.** `evening` first gave each node a 3 GiB heap and a 3 GiB budget inside 8 GiB. At about 170M facts the
