@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, stops and signals the nodes of a cluster directory on this machine. */
@@ -98,26 +96,12 @@ public final class ClusterProcesses implements AutoCloseable {
             "sh", "-c", "kill -%s %d".formatted(name, getProcess(getNode(nodeId)).pid())));
   }
 
-  public void deleteData(String nodeId) throws IOException {
-    PathUtils.deleteDirectory(getDataDirectory(nodeId));
+  public List<String> listNodeIds() throws IOException {
+    return ClusterFile.read(directory).nodes().stream().map(ClusterFile.Node::id).toList();
   }
 
-  /** Copies the data directory of a stopped node for {@link #restoreData}. */
-  public void saveData(String nodeId) throws IOException {
-    PathUtils.copyDirectory(getDataDirectory(nodeId), getSavedDirectory(nodeId));
-  }
-
-  public void restoreData(String nodeId) throws IOException {
-    deleteData(nodeId);
-    Files.move(getSavedDirectory(nodeId), getDataDirectory(nodeId));
-  }
-
-  private Path getDataDirectory(String nodeId) throws IOException {
+  Path getDataDirectory(String nodeId) throws IOException {
     return Path.of(getNode(nodeId).dataDir());
-  }
-
-  private Path getSavedDirectory(String nodeId) throws IOException {
-    return getDataDirectory(nodeId).resolveSibling("saved-data");
   }
 
   private ClusterFile.Node getNode(String nodeId) throws IOException {

@@ -1,19 +1,17 @@
 package com.cireda.ledger.simulator.events;
 
-import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
-import com.cireda.ledger.simulator.cluster.PartitionProxy;
+import com.cireda.ledger.simulator.cluster.NodeFaults;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.scenario.Event;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,63 +61,17 @@ final class FaultInjector {
                 event.target());
     LOG.info("Fault at {} s: {}", Math.round(meter.getElapsedSeconds()), description);
     long startNanos = System.nanoTime();
-    TaskGroup.runForEach(nodeIds, nodeIds.size(), nodeId -> disruptNode(nodeId, event, meter));
+    Duration duration = Duration.ofNanos((long) (event.durationSeconds() * 1e9));
+    TaskGroup.runForEach(
+        nodeIds,
+        nodeIds.size(),
+        nodeId -> new NodeFaults(processes).disruptNode(nodeId, event.fault(), duration));
     processes.startNodes(List.of());
     meter.addSample("fault." + description, startNanos, System.nanoTime());
   }
 
-  private void disruptNode(String nodeId, Event.NodeFault event, Meter meter)
-      throws IOException, InterruptedException {
-    switch (event.fault()) {
-      case KILL -> {
-        processes.killNode(nodeId);
-        meter.sleepFor(event.durationSeconds());
-      }
-      case RESTART -> {
-        processes.stopNodes(List.of("--node", nodeId));
-        meter.sleepFor(event.durationSeconds());
-      }
-      case PAUSE -> {
-        processes.signalNode(nodeId, "STOP");
-        try {
-          meter.sleepFor(event.durationSeconds());
-        } finally {
-          processes.signalNode(nodeId, "CONT");
-        }
-      }
-      case WIPE -> {
-        processes.killNode(nodeId);
-        processes.deleteData(nodeId);
-        meter.sleepFor(event.durationSeconds());
-      }
-      case ROLLBACK -> {
-        processes.killNode(nodeId);
-        processes.saveData(nodeId);
-        processes.startNodes(List.of("--node", nodeId));
-        meter.sleepFor(event.durationSeconds());
-        processes.killNode(nodeId);
-        processes.restoreData(nodeId);
-      }
-      case PARTITION, PARTITION_OUTBOUND, PARTITION_INBOUND -> {
-        Set<PartitionProxy.Route> routes = new HashSet<>();
-        for (String otherId : selectNodes("all")) {
-          if (event.fault() != Event.Fault.PARTITION_INBOUND) {
-            routes.add(new PartitionProxy.Route(nodeId, otherId));
-          }
-          if (event.fault() != Event.Fault.PARTITION_OUTBOUND) {
-            routes.add(new PartitionProxy.Route(otherId, nodeId));
-          }
-        }
-        processes.getProxy().blockRoutes(routes);
-        meter.sleepFor(event.durationSeconds());
-        processes.getProxy().unblockRoutes(routes);
-      }
-    }
-  }
-
   private List<String> selectNodes(String target) throws IOException, InterruptedException {
-    List<String> nodeIds =
-        context.plan().readClusterFile().nodes().stream().map(ClusterFile.Node::id).toList();
+    List<String> nodeIds = processes.listNodeIds();
     return switch (target) {
       case "all" -> nodeIds;
       case "any" -> List.of(selectOne(nodeIds));
