@@ -3,10 +3,21 @@ package com.cireda.ledger.log;
 import java.nio.file.Path;
 
 /**
- * PEM files for mutual TLS between nodes.
+ * The PEM files of a node's TLS identity.
  *
- * @param certificate valid for server and client use, and naming this node's {@link Peer#host}
- * @param privateKey unencrypted PKCS #8
- * @param certificateAuthority the issuer of every node's certificate
+ * @param caFile the certificate of the issuer of every node's certificate
+ * @param certFile valid for server and client use, and naming this node's {@link Peer#host}
+ * @param keyFile the private key, in unencrypted PKCS #8
  */
-public record TlsFiles(Path certificate, Path privateKey, Path certificateAuthority) {}
+public record TlsFiles(Path caFile, Path certFile, Path keyFile) {
+  public TlsFiles {
+    if (caFile == null || certFile == null || keyFile == null) {
+      throw new IllegalArgumentException("tls requires caFile, certFile and keyFile");
+    }
+  }
+
+  public TlsFiles resolveAgainst(Path directory) {
+    return new TlsFiles(
+        directory.resolve(caFile), directory.resolve(certFile), directory.resolve(keyFile));
+  }
+}

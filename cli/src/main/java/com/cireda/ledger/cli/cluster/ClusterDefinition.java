@@ -1,8 +1,8 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.server.config.TlsFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

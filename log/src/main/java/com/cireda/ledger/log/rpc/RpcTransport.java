@@ -41,9 +41,9 @@ public final class RpcTransport implements AutoCloseable {
   public RpcTransport(String clusterId, String nodeId, TlsFiles tls) throws IOException {
     this.clusterId = clusterId;
     this.nodeId = nodeId;
-    File certificate = tls.certificate().toFile();
-    File privateKey = tls.privateKey().toFile();
-    File authority = tls.certificateAuthority().toFile();
+    File certificate = tls.certFile().toFile();
+    File privateKey = tls.keyFile().toFile();
+    File authority = tls.caFile().toFile();
     serverTls =
         SslContextBuilder.forServer(certificate, privateKey)
             .trustManager(authority)

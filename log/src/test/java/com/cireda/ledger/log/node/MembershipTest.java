@@ -79,8 +79,7 @@ class MembershipTest {
       cluster.startNodes(0);
       cluster.waitUntilHealthy();
       TlsFiles other = TestCluster.toTlsFiles(TestCertificate.create(directory.resolve("other")));
-      cluster.tls =
-          new TlsFiles(other.certificate(), other.privateKey(), cluster.tls.certificateAuthority());
+      cluster.tls = new TlsFiles(cluster.tls.caFile(), other.certFile(), other.keyFile());
       cluster.submitTimeout = Duration.ofMillis(500);
       cluster.startNodes(1);
       cluster.waitUntilWaitingFor(1, "unreachable voters: n0");

@@ -54,7 +54,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   static TlsFiles toTlsFiles(TestCertificate certificate) {
-    return new TlsFiles(certificate.certFile(), certificate.keyFile(), certificate.certFile());
+    return new TlsFiles(certificate.certFile(), certificate.certFile(), certificate.keyFile());
   }
 
   static void waitUntil(String description, BooleanSupplier condition) {

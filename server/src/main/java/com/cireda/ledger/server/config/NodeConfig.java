@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.config;
 
+import com.cireda.ledger.log.TlsFiles;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.module.SimpleModule;

@@ -53,7 +53,7 @@ public final class Node implements AutoCloseable {
                 .map(NodeAddress::toLogPeer)
                 .toList(),
             data.getLogPath(),
-            config.tls().toLogFiles(),
+            config.tls(),
             BackupManifest.find(config.dataDir())
                 .map(BackupManifest::logState)
                 .orElse(LogState.INITIAL))

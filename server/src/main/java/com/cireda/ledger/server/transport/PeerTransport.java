@@ -28,7 +28,7 @@ public final class PeerTransport implements AutoCloseable {
 
   public PeerTransport(NodeConfig config) throws IOException {
     this.config = config;
-    transport = new RpcTransport(config.clusterId(), config.node().id(), config.tls().toLogFiles());
+    transport = new RpcTransport(config.clusterId(), config.node().id(), config.tls());
     connections = new ConnectionPool(transport, TIMEOUT);
     bulkConnections = new ConnectionPool(transport, BULK_TIMEOUT);
   }

@@ -2,9 +2,9 @@ package com.cireda.ledger.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.server.config.TlsFiles;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.testing.Polling;
