@@ -14,6 +14,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -97,6 +98,7 @@ public final class RaftInbox {
     }
     // Ratis discards queued writes when it installs a snapshot, and never completes their futures.
     Futures.awaitResult(earlierAppends);
+    truncateIfConflicting(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
     return ((RaftServerProtocol) division).installSnapshot(request).toByteArray();
   }
 
@@ -120,6 +122,18 @@ public final class RaftInbox {
     return ((RaftServerProtocol) division)
         .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body))
         .toByteArray();
+  }
+
+  /**
+   * Ratis discards a log that ends before the snapshot, but keeps one that conflicts with it. As a
+   * leader it would then replicate the uncommitted entries before the snapshot as committed ones.
+   */
+  private void truncateIfConflicting(TermIndex snapshotEnd) throws IOException {
+    RaftLog log = division.getRaftLog();
+    TermIndex stored = log.getTermIndex(snapshotEnd.getIndex());
+    if (stored != null && !stored.equals(snapshotEnd)) {
+      Futures.awaitResult(log.truncate(snapshotEnd.getIndex()));
+    }
   }
 
   /** Ratis commits only what it has synced, and discards the rest of a commit index it was sent. */

@@ -5,8 +5,11 @@ import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.truncateThrough;
 import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.log.LogStatus;
+import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -102,6 +106,45 @@ class ReturningVoterTest {
     }
   }
 
+  /** Stock Ratis keeps the entries before an installed snapshot, even if they conflict with it. */
+  @Test
+  void conflictingEntriesBeforeAnInstalledSnapshotAreNeverReplicated() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      cluster.crashNodes(1);
+      cluster.copyDisk(1);
+      cluster.startNodes(1);
+      cluster.waitUntilHealthy();
+      cluster.crashNodes(2);
+      cluster.copyDisk(2);
+      // With n1 reverted, n0 is in the state of a deposed leader that did not commit these.
+      writeEntries(cluster.getLog(0), "conflicting", 1_000);
+      long conflictingTerm = cluster.getLog(0).getStatus().term();
+      cluster.crashNodes(0, 1);
+      cluster.restoreDiskCopy(1);
+      cluster.startNodes(1, 2);
+      cluster.getLog(1).vouchForDisk();
+      cluster.getLog(2).vouchForDisk();
+      transferLeadershipUntil(
+          () -> cluster.getLog(1).getStatus().term() > conflictingTerm,
+          cluster.getLog(1),
+          cluster.getLog(2));
+      long snapshotIndex = cluster.getLog(1).submitBarrier().join().index();
+      truncateThrough(cluster.getLog(1), snapshotIndex);
+      truncateThrough(cluster.getLog(2), snapshotIndex);
+      cluster.startNodes(0);
+      cluster.waitUntilHealthy();
+
+      cluster.crashNodes(2);
+      cluster.restoreDiskCopy(2);
+      transferLeadershipUntil(
+          () -> cluster.getLog(0).getStatus().role() == LogStatus.Role.LEADER, cluster.getLog(1));
+      cluster.startNodes(2);
+      cluster.waitUntilHealthy();
+      assertThatExceptionOfType(LogTruncatedException.class)
+          .isThrownBy(() -> assertThat(readTexts(cluster.getLog(2), 1).size()).isZero());
+    }
+  }
+
   @Test
   void tornWritesOnEveryVoterDoNotStopTheRestart() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
@@ -159,6 +202,21 @@ class ReturningVoterTest {
       cluster.getLog(0).vouchForDisk();
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
+  }
+
+  private static void transferLeadershipUntil(BooleanSupplier condition, ReplicatedLog... logs) {
+    TestCluster.waitUntil(
+        "leadership is transferred",
+        () -> {
+          try {
+            for (ReplicatedLog log : logs) {
+              log.handOverLeadership();
+            }
+          } catch (IOException e) {
+            return false; // No successor was ready.
+          }
+          return condition.getAsBoolean();
+        });
   }
 
   private static void assertNoCommit(ReplicatedLog log) {
