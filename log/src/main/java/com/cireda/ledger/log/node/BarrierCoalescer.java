@@ -19,7 +19,7 @@ final class BarrierCoalescer {
     this.submitEmptyEntry = submitEmptyEntry;
   }
 
-  CompletableFuture<Receipt> submit() {
+  CompletableFuture<Receipt> submitBarrier() {
     CompletableFuture<Receipt> caller = new CompletableFuture<>();
     callers.add(caller);
     submitNextIfIdle();

@@ -92,7 +92,7 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Receipt> submitBarrier() {
-    return barriers.submit();
+    return barriers.submitBarrier();
   }
 
   @Override
@@ -124,7 +124,7 @@ public final class RatisLog implements ReplicatedLog {
     List<String> waitingFor = new ArrayList<>();
     LogStatus.Role role = toRole(own);
     if (role == LogStatus.Role.RECOVERING) {
-      waitingFor.add(Objects.requireNonNullElse(voter.getObstacle(), "this node's log to open"));
+      waitingFor.add(Objects.requireNonNullElse(voter.getWaitReason(), "this node's log to open"));
     }
     if (leader == null) {
       List<String> failures = view.listFailures();

@@ -84,7 +84,7 @@ final class AppendStream {
       try {
         eventLoop.execute(() -> {
           sendScheduled.set(false);
-          runStep(this::sendNews);
+          runStep(this::sendPendingUpdates);
         });
       } catch (RejectedExecutionException e) {
         snapshotNeeded.completeExceptionally(e);
@@ -112,7 +112,7 @@ final class AppendStream {
     sendEntries(List.of(), 0);
   }
 
-  private void sendNews() throws IOException {
+  private void sendPendingUpdates() throws IOException {
     if (probing) {
       return;
     }
@@ -136,7 +136,7 @@ final class AppendStream {
                 () ->
                     runStep(() -> {
                       releaseHold();
-                      sendNews();
+                      sendPendingUpdates();
                     }),
                 MAX_HOLD_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -253,7 +253,7 @@ final class AppendStream {
         if (follower.updateMatchIndex(reply.getMatchIndex())) {
           appender.getLeaderState().onFollowerSuccessAppendEntries(follower);
         }
-        sendNews();
+        sendPendingUpdates();
       }
       case INCONSISTENCY -> {
         if (!probing) {

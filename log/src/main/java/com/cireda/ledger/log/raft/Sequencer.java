@@ -64,7 +64,7 @@ public final class Sequencer {
     return createFailure(SubmitReply.Result.REFUSED, reason);
   }
 
-  /** Stamps the entry of {@code request} with its system time, appends it and keeps its bytes. */
+  /** Stamps the entry of {@code request} with the cluster clock, appends it and keeps its bytes. */
   public CompletableFuture<SubmitReply> submitEntry(SubmitRequest request) {
     ByteBuffer entry = request.entry();
     long afterIndex = request.afterIndex();
@@ -135,7 +135,11 @@ public final class Sequencer {
   /** A caller from an ended term gets the newer table, and its append is refused. */
   private synchronized ClaimTable getClaimTable(long term) {
     if (claimTable == null || term > claimTableTerm) {
-      claimTable = new ClaimTable(ClaimTable.DEFAULT_BUCKET_COUNT, getLastIndex());
+      // A ready leader has committed every entry of earlier terms. Unlike the last index, the
+      // commit
+      // index can be read after a failed write has closed the log.
+      long startIndex = division.getRaftLog().getLastCommittedIndex();
+      claimTable = new ClaimTable(ClaimTable.DEFAULT_BUCKET_COUNT, startIndex);
       claimTableTerm = term;
     }
     return claimTable;

@@ -35,7 +35,7 @@ public final class Voter implements AutoCloseable {
   private static final long RESTART_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** How long after a leader's last request a node outside the voter set keeps its copy. */
-  private static final long INVITATION_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final LogConfig config;
   private final LogDirectory directory;
@@ -48,7 +48,7 @@ public final class Voter implements AutoCloseable {
   private volatile @Nullable String waitReason;
   private volatile boolean vouched;
   private volatile long retainedBytes;
-  private volatile long invitedNanos = System.nanoTime() - INVITATION_NANOS;
+  private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
   private boolean housekeepingFailing;
   private long recoveryStartNanos = System.nanoTime();
   private long nextStartNanos = System.nanoTime();
@@ -67,7 +67,7 @@ public final class Voter implements AutoCloseable {
 
   /** Returns the session for a leader's request, which also makes a non-voter start one. */
   public RaftSession acceptReplication() throws IOException {
-    invitedNanos = System.nanoTime();
+    lastReplicationNanos = System.nanoTime();
     return requireSession();
   }
 
@@ -106,7 +106,7 @@ public final class Voter implements AutoCloseable {
   }
 
   /** Returns what keeps this node from being a healthy voter, if it is meant to be one. */
-  public @Nullable String getObstacle() {
+  public @Nullable String getWaitReason() {
     return waitReason;
   }
 
@@ -226,7 +226,7 @@ public final class Voter implements AutoCloseable {
       return;
     }
     VoterSet voters = view.getKnownVoters().getVoterSet();
-    if (!Protos.isMember(voters, config.self().nodeId()) && !isInvited()) {
+    if (!Protos.isMember(voters, config.self().nodeId()) && !isReplicationTarget()) {
       waitReason = null;
       return;
     }
@@ -310,14 +310,14 @@ public final class Voter implements AutoCloseable {
             .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos));
   }
 
-  private boolean isInvited() {
-    return System.nanoTime() - invitedNanos < INVITATION_NANOS;
+  private boolean isReplicationTarget() {
+    return System.nanoTime() - lastReplicationNanos < REPLICATION_TIMEOUT_NANOS;
   }
 
   private boolean isRemoved() {
     StatusReport leader = view.getLeader();
     return leader != null
-        && !isInvited()
+        && !isReplicationTarget()
         && leader.status().getVotersCommitted()
         && !Protos.isMember(view.getKnownVoters().getVoterSet(), config.self().nodeId())
         && !Protos.isMember(leader.status().getVoters(), config.self().nodeId());

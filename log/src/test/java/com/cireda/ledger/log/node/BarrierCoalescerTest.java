@@ -17,8 +17,9 @@ class BarrierCoalescerTest {
           entries.add(new CompletableFuture<>());
           return entries.getLast();
         });
-    CompletableFuture<Receipt> first = barriers.submit();
-    List<CompletableFuture<Receipt>> later = List.of(barriers.submit(), barriers.submit());
+    CompletableFuture<Receipt> first = barriers.submitBarrier();
+    List<CompletableFuture<Receipt>> later =
+        List.of(barriers.submitBarrier(), barriers.submitBarrier());
     entries.get(0).complete(new Receipt(1, 10, true));
     assertThat(first.join().index()).isEqualTo(1);
     assertThat(later).noneMatch(CompletableFuture::isDone);
