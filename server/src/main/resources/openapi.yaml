@@ -976,13 +976,19 @@ components:
           description: >-
             With status retracted. Also withdraws this patient's lower revisions of every record whose id starts with recordId,
             whenever they arrive.
+        groupPrefix:
+          type: string
+          description: >-
+            A proper prefix of recordId. A prefix retraction of exactly this prefix also retracts the record if the two name
+            different patients. Not returned by reads. Ignored for claims sources.
         reissueRevision:
           type: integer
           minimum: 1
           description: >-
             With status active, and not below revision. For a source that cannot tell a new report from a resend: the observation
             is also stored under this revision if the record has a retraction below it, an active revision below that retraction,
-            and no copy of this report (patientId, validFrom, value and comparator) below that retraction. Ignored for claims sources.
+            and no copy of this report (patientId, validFrom, value and comparator) below that retraction. If only the active
+            revision is missing, the ledger opens a quarantine item. Ignored for claims sources.
         type: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}
         system: {type: string}
         code: {type: string}

@@ -71,6 +71,7 @@ public final class ImportCommand implements Callable<Integer> {
           if (restart) {
             checkpoint.delete();
           }
+          long openItemCount = session.countQuarantined();
           var importer = new Importer(session, options, checkpoint, messages);
           int failedFileCount = importer.importFiles(plan);
           PrintWriter output = spec.commandLine().getOut();
@@ -89,7 +90,11 @@ public final class ImportCommand implements Callable<Integer> {
             session.feed().sendWatermark(completeThrough);
           }
           QuarantineCommand.printSourceStatus(session, output);
-          return importer.getCounts().getQuarantinedCount() == 0 ? 0 : 1;
+          // The cluster itself quarantines a result that is ambiguous after a deletion.
+          return importer.getCounts().getQuarantinedCount() == 0
+                  && session.countQuarantined() <= openItemCount
+              ? 0
+              : 1;
         });
   }
 }

@@ -123,9 +123,13 @@ class Hl7ImportTest {
 
   @Test
   void cancelledResultsAreWithdrawnInAnyOrder() throws IOException {
+    String lateResults =
+        createResult("@", "early", POTASSIUM, "^6.2", "F")
+            + createResult("@", "earlyOrder", POTASSIUM, "^6.2", "F");
     importMessages(
         createResult("@", "early", POTASSIUM, "", "W"), createCancellation("earlyOrder"));
-    for (String orderId : List.of("X", "D", "W", "early", "earlyOrder", "order", "kept")) {
+    importMessages(lateResults);
+    for (String orderId : List.of("X", "D", "W", "order", "kept")) {
       importMessages(createResult("@", orderId, POTASSIUM, "^6.2", "F"));
     }
     importMessages(
@@ -134,6 +138,34 @@ class Hl7ImportTest {
         createResult("@", "W", POTASSIUM, "^6.2", "W"),
         createCancellation("order"));
     assertThat(feed.readFactField("@", "recordId")).singleElement().asString().contains("kept");
+  }
+
+  @Test
+  void anOrderCancellationWithdrawsResultsSentBeforeAMerge() throws IOException {
+    importMessages(
+        createResult("@old", "cancelled", POTASSIUM, "^6.2", "F"),
+        createResult("@old", "kept", POTASSIUM, "^4.2", "F"),
+        createMessage("ADT^A40", minute++, "PID|1||@\rMRG|@old"));
+    importMessages(createCancellation("cancelled"));
+    assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
+  }
+
+  @Test
+  void aFinalAfterADeletionWithoutAnOriginalIsQuarantinedUntilTheOriginalArrives()
+      throws IOException {
+    String original = createResult("@", "o", POTASSIUM, "^6.2", "F");
+    importMessages(createResult("@", "o", POTASSIUM, "", "D"));
+    assertThat(
+            feed.importText("final.hl7", createResult("@", "o", POTASSIUM, "^4.2", "F")).exitCode())
+        .isEqualTo(1);
+    assertThat(feed.runCommand("quarantine list").output())
+        .contains("a retraction whose original is unknown");
+    assertThat(feed.runCommand("quarantine replay").output()).contains("still open");
+    assertThat(feed.readFacts("@")).isEmpty();
+
+    importMessages(original);
+    assertThat(feed.readQuarantine()).isEmpty();
+    assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
   }
 
   @Test

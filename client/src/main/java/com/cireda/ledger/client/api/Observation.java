@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reissueRevision the revision that it also takes if it is a new report after a retraction
  * @param prefix whether a retraction also covers the records whose ids start with {@code recordId}
+ * @param groupPrefix a prefix of {@code recordId} whose retraction covers it under any patient id
  * @param value a {@link Number} or a {@link String}
  * @param validFrom RFC 3339, or a partial date in the source's time zone
  */
@@ -19,6 +20,7 @@ public record Observation(
     @Nullable Long reissueRevision,
     @Nullable String status,
     @Nullable Boolean prefix,
+    @Nullable String groupPrefix,
     @Nullable String type,
     @Nullable String system,
     @Nullable String code,
@@ -61,6 +63,7 @@ public record Observation(
     private @Nullable Long reissueRevision;
     private @Nullable String status;
     private @Nullable Boolean prefix;
+    private @Nullable String groupPrefix;
     private @Nullable String type;
     private @Nullable String system;
     private @Nullable String code;
@@ -82,6 +85,11 @@ public record Observation(
 
     public Builder reissueRevision(long reissueRevision) {
       this.reissueRevision = reissueRevision;
+      return this;
+    }
+
+    public Builder groupPrefix(String groupPrefix) {
+      this.groupPrefix = groupPrefix;
       return this;
     }
 
@@ -155,6 +163,7 @@ public record Observation(
           reissueRevision,
           status,
           prefix,
+          groupPrefix,
           type,
           system,
           code,

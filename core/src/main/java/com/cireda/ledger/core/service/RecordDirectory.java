@@ -2,19 +2,10 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
-import com.cireda.ledger.core.model.RecordUpdate;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -26,50 +17,52 @@ final class RecordDirectory {
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
   static List<Fact> trackRecords(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
-    var reads = new LinkedHashMap<String, Read.Get>();
+    var entries = new RecordEntries(snapshot, facts.getFirst().getSourceId(), proposal);
+    var recordIds = new ArrayList<String>(facts.size());
+    var sent = new ArrayList<Fact>(facts.size());
     for (Fact fact : facts) {
-      byte[] key = Keys.encode(fact.getSourceId(), fact.getRecordId());
-      int partition = snapshot.catalog().getPartition(fact.getRecordId());
-      proposal.claimExclusive(ClaimKeys.hashRecord(fact.getSourceId(), fact.getRecordId()));
-      reads.putIfAbsent(fact.getRecordId(), new Read.Get(partition, Table.RECORDS, key));
-    }
-    var rows = snapshot.readRows(List.copyOf(reads.values())).iterator();
-    var directory = new HashMap<String, RecordHolders>();
-    for (String recordId : reads.keySet()) {
-      RecordHolders stored = Messages.parseFirst(RecordHolders.parser(), rows.next());
-      directory.put(recordId, stored == null ? RecordHolders.getDefaultInstance() : stored);
-    }
-    var changed = new LinkedHashMap<String, RecordHolders>();
-    var result = new ArrayList<>(facts);
-    for (Fact fact : facts) {
-      RecordHolders known = Objects.requireNonNull(directory.get(fact.getRecordId()));
-      int derivedStart = result.size();
-      RecordHolders updated =
-          Reissues.trackFact(
-              known,
-              fact,
-              result,
-              revision -> findRevision(snapshot, facts, known, fact, revision));
-      int derivedEnd = result.size();
-      updated =
-          fact.getStatus() == Fact.Status.REASSIGNED
-              ? addWrongPatient(updated, fact)
-              : addHolder(updated, fact, result);
-      for (int index = derivedStart; index < derivedEnd; index++) {
-        updated = addHolder(updated, result.get(index), result);
-      }
-      if (!updated.equals(known)) {
-        withdrawFromWrongMembers(snapshot, updated, fact, result);
-        directory.put(fact.getRecordId(), updated);
-        changed.put(fact.getRecordId(), updated);
+      recordIds.add(fact.getRecordId());
+      if (fact.getGroupPrefix().isEmpty()) {
+        sent.add(fact);
+      } else {
+        recordIds.add(fact.getGroupPrefix());
+        sent.add(fact.toBuilder().clearGroupPrefix().build());
       }
     }
-    changed.forEach((recordId, holders) -> {
-      Read.Get read = Objects.requireNonNull(reads.get(recordId));
-      var update = RecordUpdate.newBuilder().setKey(ByteString.copyFrom(read.key()));
-      proposal.editSlice(read.partition()).addRecords(update.setHolders(holders));
-    });
+    entries.loadEntries(recordIds);
+    var result = new ArrayList<>(sent);
+    for (Fact fact : sent) {
+      trackFact(snapshot, sent, fact, entries, result);
+    }
+    for (Fact retraction : RecordGroups.trackGroups(facts, entries)) {
+      result.add(retraction);
+      trackFact(snapshot, sent, retraction, entries, result);
+    }
+    entries.proposeChanges();
+    AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     return result;
+  }
+
+  /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
+  private static void trackFact(
+      Snapshot snapshot, List<Fact> batch, Fact fact, RecordEntries entries, List<Fact> derived) {
+    RecordHolders known = entries.getEntry(fact.getRecordId());
+    int reissuedStart = derived.size();
+    RecordHolders updated =
+        Reissues.trackFact(
+            known, fact, derived, revision -> findRevision(snapshot, batch, known, fact, revision));
+    int reissuedEnd = derived.size();
+    updated =
+        fact.getStatus() == Fact.Status.REASSIGNED
+            ? addWrongPatient(updated, fact)
+            : addHolder(updated, fact, derived);
+    for (int index = reissuedStart; index < reissuedEnd; index++) {
+      updated = addHolder(updated, derived.get(index), derived);
+    }
+    if (!updated.equals(known)) {
+      withdrawFromWrongMembers(snapshot, updated, fact, derived);
+      entries.putEntry(fact.getRecordId(), updated);
+    }
   }
 
   /** Searches the batch, and the charts of the record's patients, for an active revision of it. */

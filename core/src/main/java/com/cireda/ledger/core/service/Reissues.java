@@ -102,7 +102,7 @@ final class Reissues {
 
   private static List<Fact> listNewReports(ReissueStateOrBuilder state) {
     var reports = new ArrayList<Fact>();
-    if (state.hasFirstRevision() && state.getFirstRevision() < state.getRetractionRevision()) {
+    if (hasRetractedRevision(state)) {
       for (Fact report : state.getReportsList()) {
         if (report.getReissueRevision() > state.getRetractionRevision()) {
           reports.add(report);
@@ -110,6 +110,19 @@ final class Reissues {
       }
     }
     return reports;
+  }
+
+  /** Lists the reports that would be effective if they were new, but may be resends. */
+  static List<Fact> listAmbiguousReports(ReissueState state) {
+    return state.getRetractionRevision() == 0 || hasRetractedRevision(state)
+        ? List.of()
+        : state.getReportsList().stream()
+            .filter(report -> report.getReissueRevision() > state.getLatestSent().getRevision())
+            .toList();
+  }
+
+  private static boolean hasRetractedRevision(ReissueStateOrBuilder state) {
+    return state.hasFirstRevision() && state.getFirstRevision() < state.getRetractionRevision();
   }
 
   /** Ignores what a resend may add or reword, such as the display text or a comment. */

@@ -25,13 +25,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ReissueTest {
   /**
    * Each message is a status, a patient and a value, in the order of sending. F has a reissue
-   * revision, P ranks below it, and C, D and W rank above it. Patients a and c are one member.
+   * revision, P ranks below it, and C, D, W and X, which retracts the record's group, rank above
+   * it. Patients a and c are one member. Each ? is an open quarantine item.
    */
   @ParameterizedTest
   @CsvSource({
     "Fa1 Da0 Fa2, a2",
     "Fa1 Da0 Fa1, ''",
-    "Da0 Fa1, ''",
+    "Da0 Fa1, ?",
+    "Da0 Fa1 Fa1, ?",
+    "Da0 Fa1 Fa2, ??",
+    "Da0 Fa1 Ca2, a2",
+    "Da0 Fa1 Da0, ''",
+    "Da0 Ca1 Fa2, a1?",
+    "Wa0 Fb1, b1",
+    "Wc0 Fa1, ?",
+    "Fa1 Xc0, ''",
+    "Fa1 Xb0, ''",
+    "Ca1 Xc0, ''",
+    "Xc0 Ca1, a1",
+    "Xc0 Fa1, ?",
+    "Fa1 Xc0 Fa1, ''",
+    "Fa1 Xa0 Fa2, a2",
+    "Fa1 Xc0 Fa2 Xa0, ''",
     "Pa1 Da0 Fa1, a1",
     "Pa1 Fa2 Da0 Fa2, ''",
     "Fa1 Da0 Fa2 Fa1, a2",
@@ -79,15 +95,22 @@ class ReissueTest {
               member.addIdentifiersBuilder().setSourceId("lab").setPatientId(patient + id));
       ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
       for (Fact template : order) {
-        Fact fact =
-            template.toBuilder().setRecordId(id).setPatientId(template.getPatientId() + id).build();
+        var fact = template.toBuilder().setPatientId(template.getPatientId() + id);
+        if (fact.getPrefix()) {
+          fact.setRecordId(id + "/");
+        } else {
+          fact.setRecordId(id + "/result").setGroupPrefix(id + "/");
+        }
         var batch =
             new IngestionService.Batch(
-                "lab", List.of(fact), OptionalLong.empty(), List.of(), List.of());
+                "lab", List.of(fact.build()), OptionalLong.empty(), List.of(), List.of());
         ledger.getIngestion().ingestBatch(lab, "lab", _ -> batch);
       }
       List<Integer> indexes = order.stream().map(sent::indexOf).toList();
-      assertThat(readValues(ledger, "a", id) + readValues(ledger, "b", id))
+      assertThat(
+              readValues(ledger, "a", id)
+                  + readValues(ledger, "b", id)
+                  + "?".repeat(countOpenItems(ledger, id)))
           .as("arrival order %s", indexes)
           .isEqualTo(expected);
     }
@@ -104,8 +127,21 @@ class ReissueTest {
       case 'F' -> fact.setRevision(200 + time).setReissueRevision(300 + time).build();
       case 'C' -> fact.setRevision(301 + time).build();
       case 'W' -> fact.setRevision(302 + time).setStatus(Fact.Status.REASSIGNED).build();
+      case 'X' ->
+          fact.setRevision(302 + time).setStatus(Fact.Status.RETRACTED).setPrefix(true).build();
       default -> fact.setRevision(302 + time).setStatus(Fact.Status.RETRACTED).build();
     };
+  }
+
+  private static int countOpenItems(Ledger ledger, String id) {
+    return (int)
+        ledger
+            .getReads()
+            .listQuarantined(ROOT, "lab", new PageRequest(OptionalLong.empty(), "", 1000))
+            .items()
+            .stream()
+            .filter(item -> item.getCause().contains("'" + id + "/result'"))
+            .count();
   }
 
   private static String readValues(Ledger ledger, String patient, String id) {

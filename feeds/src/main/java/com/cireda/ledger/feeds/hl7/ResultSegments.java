@@ -83,6 +83,9 @@ final class ResultSegments {
               value.applyTo(
                   fact, MessageContext.getFirstNonEmpty(result.getText(6), result.getText(6, 2))));
     }
+    if (context.hasSegment("OBR")) {
+      fact.groupPrefix(getOrderPrefix());
+    }
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
     }

@@ -25,6 +25,12 @@ public enum Format {
         .findFirst();
   }
 
+  static Optional<Format> findByName(String name) {
+    return Arrays.stream(values())
+        .filter(format -> format.getName().equalsIgnoreCase(name))
+        .findFirst();
+  }
+
   static String getExtension(Path file) {
     return file.toString().replaceFirst(".*\\.", "").toLowerCase(Locale.ROOT);
   }

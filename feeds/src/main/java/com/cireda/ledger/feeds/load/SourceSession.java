@@ -59,6 +59,10 @@ public record SourceSession(String sourceId, Source source, AdminClient admin, F
         .orElseThrow();
   }
 
+  public long countQuarantined() {
+    return getStatus().path("quarantinedCount").asLong();
+  }
+
   /** Whether the cluster refused the content of a request, as opposed to failing to serve it. */
   static boolean isRefusal(ApiException exception) {
     return Set.of(400, 404, 409, 413, 422).contains(exception.getStatus());

@@ -12,7 +12,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Commits short texts one at a time: MLLP frames and quarantined records. Thread-safe. */
@@ -57,10 +57,13 @@ public final class TextLoader {
    * only after the facts are saved. Returns the causes for which it stays open, if any.
    */
   public List<String> replayItem(QuarantineItem item, BufferedReader content) {
+    Optional<Format> format = Format.findByName(item.format());
+    if (format.isEmpty()) {
+      return List.of("the item has no FHIR, HL7 v2 or CSV content: " + item.cause());
+    }
     List<LoadItem> items;
     try {
-      items =
-          readItems(item.file(), Format.valueOf(item.format().toUpperCase(Locale.ROOT)), content);
+      items = readItems(item.file(), format.get(), content);
     } catch (IOException e) {
       return List.of(Importer.describeFailure(e, options.charset()));
     }

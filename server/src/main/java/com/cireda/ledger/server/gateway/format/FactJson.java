@@ -51,6 +51,12 @@ public final class FactJson {
             || fact.getReissueRevision() < fact.getRevision())) {
       reader.failField("reissueRevision", "requires status active, and must not be below revision");
     }
+    if (!fact.getGroupPrefix().isEmpty()
+        && (fact.getPrefix()
+            || !fact.getRecordId().startsWith(fact.getGroupPrefix())
+            || fact.getRecordId().equals(fact.getGroupPrefix()))) {
+      reader.failField("groupPrefix", "must be a proper prefix of recordId, and excludes prefix");
+    }
     if (hasValidFrom && fact.hasValidTo() && fact.getValidTo() < fact.getValidFrom()) {
       reader.failField("validTo", "must not precede validFrom");
     }
@@ -66,6 +72,8 @@ public final class FactJson {
       case "revision" -> fact.setRevision(reader.getLong(0, Long.MAX_VALUE));
       case "reissueRevision" -> fact.setReissueRevision(reader.getLong(1, Long.MAX_VALUE - 1));
       case "prefix" -> fact.setPrefix(reader.getBoolean());
+      case "groupPrefix" ->
+          fact.setGroupPrefix(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));
       case "type" -> fact.setType(TYPES.parse(reader.getString()));
       case "system" -> fact.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));

@@ -99,6 +99,7 @@ class ObservationJsonTest {
           validFrom  | "2027-01-05T25:00:00Z"
           prefix     | true
           reissueRevision | 1
+          groupPrefix | "other"
           validTo    | "2027-01-04T09:00:00Z"
           validTo    | "9999-12-31T23:59:59-05:00"
           comparator | "<>"

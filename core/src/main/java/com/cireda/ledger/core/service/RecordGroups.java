@@ -1,0 +1,86 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Turns the retraction of a group's prefix into retractions of its records. A chart applies a
+ * prefix to one patient id only, and a record may be stored under another, such as the id before a
+ * merge.
+ */
+final class RecordGroups {
+  /** A group's entry is rewritten whole when it grows. */
+  private static final int MAX_RECORD_COUNT = 10_000;
+
+  private RecordGroups() {}
+
+  /**
+   * Adds the records of {@code facts} to their groups, and returns the retractions that these
+   * groups imply. The entries must already include {@code facts}.
+   */
+  static List<Fact> trackGroups(List<Fact> facts, RecordEntries entries) {
+    var addedIdsByPrefix = new LinkedHashMap<String, Set<String>>();
+    for (Fact fact : facts) {
+      if (fact.getPrefix()) {
+        addedIdsByPrefix.computeIfAbsent(fact.getRecordId(), _ -> new LinkedHashSet<>());
+      } else if (!fact.getGroupPrefix().isEmpty()) {
+        addedIdsByPrefix
+            .computeIfAbsent(fact.getGroupPrefix(), _ -> new LinkedHashSet<>())
+            .add(fact.getRecordId());
+      }
+    }
+    var retractions = new ArrayList<Fact>();
+    addedIdsByPrefix.forEach((prefix, addedIds) -> {
+      RecordHolders group = addRecords(prefix, addedIds, entries);
+      findLatestHolder(group)
+          .ifPresent(holder -> {
+            for (String recordId : group.getGroupedRecordIdsList()) {
+              retractions.add(
+                  Fact.newBuilder()
+                      .setSourceId(facts.getFirst().getSourceId())
+                      .setPatientId(holder.getPatientId())
+                      .setRecordId(recordId)
+                      .setRevision(holder.getHighestRevision())
+                      .setStatus(Fact.Status.RETRACTED)
+                      .build());
+            }
+          });
+    });
+    entries.loadEntries(retractions.stream().map(Fact::getRecordId).toList());
+    // A prefix covers lower revisions only.
+    retractions.removeIf(retraction ->
+        findLatestHolder(entries.getEntry(retraction.getRecordId()))
+            .filter(holder -> holder.getHighestRevision() >= retraction.getRevision())
+            .isPresent());
+    return retractions;
+  }
+
+  private static RecordHolders addRecords(
+      String prefix, Collection<String> recordIds, RecordEntries entries) {
+    RecordHolders group = entries.getEntry(prefix);
+    var allIds = new LinkedHashSet<>(group.getGroupedRecordIdsList());
+    if (allIds.addAll(recordIds)) {
+      if (allIds.size() > MAX_RECORD_COUNT) {
+        throw new LedgerException(
+            LedgerException.Code.INVALID_REQUEST,
+            "groupPrefix '" + prefix + "' would have more than " + MAX_RECORD_COUNT + " records");
+      }
+      group = group.toBuilder().clearGroupedRecordIds().addAllGroupedRecordIds(allIds).build();
+      entries.putEntry(prefix, group);
+    }
+    return group;
+  }
+
+  private static Optional<RecordHolders.Holder> findLatestHolder(RecordHolders entry) {
+    return entry.getHoldersList().stream()
+        .max(Comparator.comparingLong(RecordHolders.Holder::getHighestRevision));
+  }
+}
