@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.BackupReplay;
@@ -48,7 +48,7 @@ public final class Backups implements AutoCloseable {
 
   private final NodeConfig config;
   private final ReplicatedLog log;
-  private final Cluster cluster;
+  private final LogWriter writer;
   private final StorageEngine engine;
   private final CheckpointSource checkpoints;
   private final ApplyContext context;
@@ -59,13 +59,13 @@ public final class Backups implements AutoCloseable {
   public Backups(
       NodeConfig config,
       ReplicatedLog log,
-      Cluster cluster,
+      LogWriter writer,
       StorageEngine engine,
       CheckpointSource checkpoints,
       ApplyContext context) {
     this.config = config;
     this.log = log;
-    this.cluster = cluster;
+    this.writer = writer;
     this.engine = engine;
     this.checkpoints = checkpoints;
     this.context = context;
@@ -149,7 +149,7 @@ public final class Backups implements AutoCloseable {
     for (int storeId = Replica.CATALOG_ID; storeId < config.partitionCount(); storeId++) {
       checkpoints.copyCheckpoint(storeId, stores);
     }
-    long index = cluster.commitBarrier().index();
+    long index = writer.commitBarrier().index();
     var manifest =
         new BackupManifest(config.clusterId(), config.partitionCount(), log.exportState(index));
     BackupReplay.replayThrough(index, stores, log, context);

@@ -25,19 +25,19 @@ public final class Controller {
 
   private final NodeConfig config;
   private final ReplicatedLog log;
-  private final LogCluster cluster;
+  private final LogWriter writer;
   private final LocalReplicas replicas;
   private final Reports reports;
 
   public Controller(
       NodeConfig config,
       ReplicatedLog log,
-      LogCluster cluster,
+      LogWriter writer,
       LocalReplicas replicas,
       Reports reports) {
     this.config = config;
     this.log = log;
-    this.cluster = cluster;
+    this.writer = writer;
     this.replicas = replicas;
     this.reports = reports;
   }
@@ -58,7 +58,7 @@ public final class Controller {
                     PlacementPlanner.planNext(topology, getIds(planned), reports), voterIds)
                 .raiseEngineVersion(reports::getEngineVersion);
     if (!next.equals(topology)) {
-      cluster.submitTopology(next);
+      writer.submitTopology(next);
     } else if (mayChangeVoters(topology, voterIds)) {
       reconcileVoters(planned, voterIds);
     }

@@ -21,12 +21,12 @@ public final class Membership {
   private static final int MAX_ATTEMPT_COUNT = 20;
 
   private final ReplicatedLog log;
-  private final LogCluster cluster;
+  private final LogWriter writer;
   private final LocalReplicas replicas;
 
-  public Membership(ReplicatedLog log, LogCluster cluster, LocalReplicas replicas) {
+  public Membership(ReplicatedLog log, LogWriter writer, LocalReplicas replicas) {
     this.log = log;
-    this.cluster = cluster;
+    this.writer = writer;
     this.replicas = replicas;
   }
 
@@ -86,14 +86,14 @@ public final class Membership {
 
   private long changeTopology(UnaryOperator<Topology> change) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-      Position barrier = cluster.commitBarrier();
-      cluster.awaitCatalog(barrier.index());
+      Position barrier = writer.commitBarrier();
+      replicas.awaitCatalog(barrier.index());
       Topology current = replicas.getTopology();
       Topology next = change.apply(current);
       if (next.equals(current)) {
         return barrier.systemTime();
       }
-      Commit commit = cluster.submitTopology(next);
+      Commit commit = writer.submitTopology(next);
       if (commit.admitted()) {
         return commit.position().systemTime();
       }

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.ReadCodec;
@@ -62,9 +63,11 @@ public final class ReadRouter {
       long startNanos = System.nanoTime();
       if (reads.stream().allMatch(read -> isServedLocally(read.partition()))) {
         var results = localReader.readRows(index, reads, startNanos + getLocalWaitNanos());
-        return results != null ? results : new HedgedRead(index, reads, startNanos).run(false);
+        return results != null
+            ? results
+            : new HedgedRead(index, reads, startNanos).collectResults(false);
       }
-      return new HedgedRead(index, reads, startNanos).run(true);
+      return new HedgedRead(index, reads, startNanos).collectResults(true);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LedgerException(LedgerException.Code.UNAVAILABLE, "the node is stopping");
@@ -79,10 +82,10 @@ public final class ReadRouter {
 
   private boolean isServedLocally(int partition) {
     PartitionReplica replica = replicas.findPartition(partition);
-    return replica != null && replica.isServing() && !isLagging(nodeId);
+    return replica != null && replica.isServing() && !isStraggler(nodeId);
   }
 
-  private boolean isLagging(String candidateId) {
+  private boolean isStraggler(String candidateId) {
     return load.isStraggler(reports.getLast(candidateId));
   }
 
@@ -117,9 +120,9 @@ public final class ReadRouter {
       }
     }
 
-    /** Unless this is the {@code firstAttempt}, two replicas are asked at once. */
-    List<List<Row>> run(boolean firstAttempt) throws InterruptedException {
-      if (!firstAttempt) {
+    /** Unless {@code isFirstAttempt}, two replicas are asked at once. */
+    List<List<Row>> collectResults(boolean isFirstAttempt) throws InterruptedException {
+      if (!isFirstAttempt) {
         startAttempts(List.copyOf(unanswered.values()));
       }
       long delayNanos = latencies.getHedgeDelayNanos();
@@ -127,7 +130,10 @@ public final class ReadRouter {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new LedgerException(
               LedgerException.Code.UNAVAILABLE,
-              "no replica of partitions " + unanswered.keySet() + " has reached index " + index);
+              "no replica of "
+                  + PartitionNames.formatRanges(unanswered.keySet())
+                  + " has reached index "
+                  + index);
         }
         startAttempts(List.copyOf(unanswered.values()));
         collectAnswers(System.nanoTime() + delayNanos);
@@ -189,7 +195,7 @@ public final class ReadRouter {
         double score =
             (reports.isReachable(candidateId) ? 64 : 0)
                 + (reports.isServing(candidateId, group.partition()) ? 32 : 0)
-                + (isLagging(candidateId) ? 0 : 16)
+                + (isStraggler(candidateId) ? 0 : 16)
                 + (latencies.isSlow(candidateId) ? 0 : 8)
                 + (candidateId.equals(nodeId) ? 4 : 0)
                 + (zoneNodeIds.contains(candidateId) ? 2 : 0)
@@ -209,7 +215,7 @@ public final class ReadRouter {
       Runnable recordEnd = latencies.startRead(chosenId);
       CompletableFuture<List<List<Row>>> reply =
           chosenId.equals(nodeId)
-              ? CompletableFuture.supplyAsync(() -> readHere(batch), Thread::startVirtualThread)
+              ? CompletableFuture.supplyAsync(() -> readLocally(batch), Thread::startVirtualThread)
               : transport.sendRequest(
                   topology.findMember(chosenId).orElseThrow().address(),
                   PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch)),
@@ -221,7 +227,7 @@ public final class ReadRouter {
           });
     }
 
-    private @Nullable List<List<Row>> readHere(List<Read> batch) {
+    private @Nullable List<List<Row>> readLocally(List<Read> batch) {
       try {
         return localReader.readRows(index, batch, deadlineNanos);
       } catch (InterruptedException _) {

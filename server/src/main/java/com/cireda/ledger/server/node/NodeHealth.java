@@ -9,6 +9,7 @@ import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -145,7 +146,7 @@ final class NodeHealth {
             .boxed()
             .toList();
     if (!unserved.isEmpty()) {
-      problems.add("a serving replica of partitions " + unserved);
+      problems.add("a serving replica of " + PartitionNames.formatRanges(unserved));
     }
 
     return problems;

@@ -12,8 +12,8 @@ import com.cireda.ledger.server.cluster.ClusterLoad;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.DigestAudit;
 import com.cireda.ledger.server.cluster.LoadSignals;
-import com.cireda.ledger.server.cluster.LogCluster;
 import com.cireda.ledger.server.cluster.LogTruncation;
+import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.Membership;
 import com.cireda.ledger.server.cluster.PeerService;
 import com.cireda.ledger.server.cluster.ReadRouter;
@@ -60,7 +60,8 @@ final class NodeServices implements NodeRuntime {
   private final Reports reports;
   private final ClusterLoad load = new ClusterLoad();
   private final CpuLoad cpuLoad = new CpuLoad();
-  private final LogCluster cluster;
+  private final Cluster cluster;
+  private final Membership membership;
   private final ReplicaSupervisor supervisor;
   private final StorageMaintenance storage;
   private final DigestAudit audit;
@@ -81,10 +82,16 @@ final class NodeServices implements NodeRuntime {
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
     var router = new ReadRouter(nodeId, replicas, transport, reports, load);
-    cluster = new LogCluster(log, replicas, router);
+    var writer = new LogWriter(log, replicas);
+    cluster = new NodeCluster(writer, replicas, router);
+    membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.
+    // Idle threads load bundles too, so the cache must not start threads (see IdleThreads).
     LoadingCache<String, RuleBundle> bundles =
-        Caffeine.newBuilder().maximumSize(CACHED_BUNDLE_COUNT).build(RuleBundles::compile);
+        Caffeine.newBuilder()
+            .maximumSize(CACHED_BUNDLE_COUNT)
+            .executor(Runnable::run)
+            .build(RuleBundles::compile);
     ExecutorService applyThreads =
         resources.add(createThreadPool("apply-", Runtime.getRuntime().availableProcessors()));
     compactionThread = resources.add(createThreadPool("compaction-", 1));
@@ -96,7 +103,7 @@ final class NodeServices implements NodeRuntime {
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
     audit = new DigestAudit(nodeId, reports);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, load);
-    backups = resources.add(new Backups(config, log, cluster, engine, fetcher, context));
+    backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
     var peers =
@@ -104,7 +111,7 @@ final class NodeServices implements NodeRuntime {
     transport.listen(peers::handleRequest);
 
     var exchange = new ReportExchange(nodeId, log, replicas, transport, reports);
-    var controller = new Controller(config, log, cluster, replicas, reports);
+    var controller = new Controller(config, log, writer, replicas, reports);
     var tasks = resources.add(new BackgroundTasks());
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
     tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
@@ -122,7 +129,7 @@ final class NodeServices implements NodeRuntime {
           finishStartup();
         });
     // The first bundle is needed soon, and the log's election leaves time to compile it.
-    var _ = bundles.refresh(RuleBundles.readBundledSource());
+    var _ = applyThreads.submit(() -> bundles.get(RuleBundles.readBundledSource()));
   }
 
   private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
@@ -168,7 +175,7 @@ final class NodeServices implements NodeRuntime {
 
   @Override
   public Membership getMembership() {
-    return new Membership(log, cluster, replicas);
+    return membership;
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.nio.ByteBuffer;
 public final class EntryControls {
   /**
    * Raise it with any change to what applying an entry writes, and keep the earlier logic for
-   * entries that name an earlier version (docs/operations.md).
+   * entries that name an earlier version (docs/upgrades.md).
    */
   public static final int ENGINE_VERSION = 1;
 

@@ -14,6 +14,8 @@ public final class LocalReplicas {
   /** The leader commits a tick whenever the log is idle, so this silence means no leader. */
   private static final Duration MAX_LOG_SILENCE = Duration.ofSeconds(3);
 
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
+
   private final AtomicReferenceArray<@Nullable PartitionReplica> partitions;
   private volatile @Nullable Dispatcher dispatcher;
   private volatile Topology closedTopology = Topology.NONE;
@@ -48,9 +50,18 @@ public final class LocalReplicas {
     return current != null && System.nanoTime() - current.getLastEntryNanos() < interval.toNanos();
   }
 
-  /** Returns whether the catalog reached {@code index} before the deadline. */
-  public boolean awaitCatalog(long index, long deadlineNanos) throws InterruptedException {
-    return requireDispatcher().getRouter().awaitIndex(index, deadlineNanos);
+  /** Waits until the catalog has reached {@code index}, or throws {@code UNAVAILABLE}. */
+  public void awaitCatalog(long index) {
+    long deadlineNanos = System.nanoTime() + CATALOG_TIMEOUT.toNanos();
+    try {
+      if (requireDispatcher().getRouter().awaitIndex(index, deadlineNanos)) {
+        return;
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    throw new LedgerException(
+        LedgerException.Code.UNAVAILABLE, "this node has not reached index " + index);
   }
 
   /** Returns the latest topology that this process has seen. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -190,7 +191,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
         .collect(groupingBy(this::describeWait, TreeMap::new, toList()))
         .entrySet()
         .stream()
-        .map(group -> "partitions " + group.getValue() + " wait for " + group.getKey())
+        .map(group -> PartitionNames.formatRanges(group.getValue()) + " wait for " + group.getKey())
         .toList();
   }
 
@@ -200,7 +201,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
           PartitionReplica replica = replicas.findPartition(partition);
           return replica == null || !replica.isServing();
         })
-        .sorted()
         .toList();
   }
 

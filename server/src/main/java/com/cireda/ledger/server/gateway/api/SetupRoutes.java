@@ -28,12 +28,12 @@ public final class SetupRoutes {
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.postBatch("/v1/members", Access.ADMIN, this::enrolMembers),
+        Route.postBatch("/v1/members", Access.ADMIN, this::enrollMembers),
         Route.postBatch("/v1/visits", Access.ADMIN, this::putVisits),
         Route.post("/v1/admin/clock", Access.ADMIN, this::advanceClock));
   }
 
-  private Reply enrolMembers(Request request) {
+  private Reply enrollMembers(Request request) {
     List<Member> members =
         request.decodeBody(body ->
             body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::readMember));

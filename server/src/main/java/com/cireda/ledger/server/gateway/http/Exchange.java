@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.server.cluster.CommitScope;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.admission.Ticket;

@@ -1,4 +1,4 @@
-/** Ed25519 signatures of packages and the published key set. */
+/** The Ed25519 keys that sign packages. */
 @NullMarked
 package com.cireda.ledger.server.gateway.signing;
 

@@ -8,7 +8,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.server.cluster.LogCluster;
+import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.admission.LaneLimits;
@@ -16,6 +16,7 @@ import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
+import com.cireda.ledger.server.node.NodeCluster;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
@@ -259,7 +260,8 @@ class HttpsServerTest {
                 ReplicatedLog.class.getClassLoader(),
                 new Class<?>[] {ReplicatedLog.class},
                 (_, _, _) -> CompletableFuture.completedFuture(receipt));
-    var cluster = new LogCluster(log, new LocalReplicas(1), null);
+    var replicas = new LocalReplicas(1);
+    var cluster = new NodeCluster(new LogWriter(log, replicas), replicas, null);
     cluster.submitProposal(new Proposal());
     long index = cluster.getCatalog().getPosition().index();
     return Reply.ofJson(json -> json.put("index", index));

@@ -1,0 +1,70 @@
+package com.cireda.ledger.server.node;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.server.cluster.LogWriter;
+import com.cireda.ledger.server.cluster.ReadRouter;
+import com.cireda.ledger.server.gateway.http.CommitScope;
+import com.cireda.ledger.server.replica.LocalReader;
+import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.scheduling.BulkExecutor;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Implements the core's port by delegating to this node's components. */
+public final class NodeCluster implements Cluster {
+  private final LogWriter writer;
+  private final LocalReplicas replicas;
+  private final LocalReader localReader;
+  private final ReadRouter router;
+  private final BulkExecutor bulkExecutor = new BulkExecutor();
+
+  public NodeCluster(LogWriter writer, LocalReplicas replicas, ReadRouter router) {
+    this.writer = writer;
+    this.replicas = replicas;
+    this.router = router;
+    localReader = new LocalReader(replicas);
+  }
+
+  @Override
+  public Catalog getCatalog() {
+    return replicas.getCatalog().getCatalog();
+  }
+
+  @Override
+  public Commit submitProposal(Proposal proposal) {
+    return CommitScope.trackSubmission(
+        () -> LogWriter.awaitCommit(bulkExecutor.runTask(() -> writer.submitProposal(proposal))));
+  }
+
+  @Override
+  public @Nullable Recomputation prepareSyncMemo(String memberId) {
+    return localReader.prepareSyncMemo(memberId);
+  }
+
+  @Override
+  public <T> T runBulkComputation(Supplier<T> computation) {
+    return bulkExecutor.runTask(computation);
+  }
+
+  @Override
+  public Position commitBarrier() {
+    return writer.commitBarrier();
+  }
+
+  @Override
+  public void awaitCatalog(long index) {
+    replicas.awaitCatalog(index);
+  }
+
+  @Override
+  public List<List<Row>> readRows(long index, List<? extends Read> reads) {
+    return router.readRows(index, reads);
+  }
+}
