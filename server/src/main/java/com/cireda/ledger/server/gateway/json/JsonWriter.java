@@ -116,7 +116,8 @@ public final class JsonWriter {
 
   /** Writes a time with as many groups of three fractional digits as it needs. */
   public void putTime(String name, long micros) throws IOException {
-    putTime(name, micros, micros % 1_000_000 == 0 ? 0 : micros % 1000 == 0 ? 3 : 6);
+    long time = Times.clampTime(micros);
+    putTime(name, time, time % 1_000_000 == 0 ? 0 : time % 1000 == 0 ? 3 : 6);
   }
 
   public void putTimeOrNull(String name, boolean isPresent, long micros) throws IOException {

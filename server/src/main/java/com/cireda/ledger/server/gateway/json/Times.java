@@ -36,7 +36,9 @@ public final class Times {
   /** Parses an RFC 3339 time. Digits beyond microseconds are dropped. */
   public static long parseTime(String text) {
     try {
-      long micros = toMicros(ITU.parseDateTime(text).toInstant());
+      // ITU refuses -00:00, by which RFC 3339 states a time in UTC whose local offset is unknown.
+      String normalized = text.endsWith("-00:00") ? text.replace("-00:00", "Z") : text;
+      long micros = toMicros(ITU.parseDateTime(normalized).toInstant());
       if (micros < MIN_MICROS || micros > MAX_MICROS) {
         throw new InvalidValueException("must be within the years 0001 to 9999 in UTC");
       }
@@ -97,6 +99,11 @@ public final class Times {
   /** Formats with exactly six fractional digits, so that system times also sort as text. */
   public static String formatSystemTime(long micros) {
     return ITU.formatUtcMicro(toDateTime(micros));
+  }
+
+  /** Returns the nearest time in the years 0001 to 9999. A rule's timer can fall outside them. */
+  static long clampTime(long micros) {
+    return Math.clamp(micros, MIN_MICROS, MAX_MICROS);
   }
 
   static OffsetDateTime toDateTime(long micros) {
