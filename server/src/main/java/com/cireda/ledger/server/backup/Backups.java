@@ -116,8 +116,8 @@ public final class Backups implements AutoCloseable {
   }
 
   private Status runBackup(Path directory) {
-    // No backup's name starts with a dot, so this never deletes one.
-    Path incomplete = config.backupDir().resolve(".incomplete");
+    // No backup's name starts with a dot, so this never deletes one. Nodes may share backupDir.
+    Path incomplete = config.backupDir().resolve(".incomplete-" + config.node().id());
     try {
       try {
         StoreDirectory.deleteRecursively(incomplete);
@@ -137,7 +137,7 @@ public final class Backups implements AutoCloseable {
           State.FAILED,
           0,
           "the log exceeded twice logRetentionMiB during the backup; raise it or copyMiBPerSecond");
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException | Error e) {
       LOG.warn("Backup to {} failed", directory, e);
       return new Status(directory, State.FAILED, 0, e.toString());
     }

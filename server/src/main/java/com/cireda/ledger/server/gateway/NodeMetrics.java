@@ -27,7 +27,10 @@ final class NodeMetrics {
 
     // The status reads storage and the endpoint is public, so a scrape may reuse a recent one.
     Cache<Boolean, NodeStatus> statusCache =
-        Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
+        Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofSeconds(1))
+            .executor(Runnable::run)
+            .build();
     Supplier<NodeStatus> status = () -> statusCache.get(true, _ -> runtime.getStatus());
     Map.<String, Supplier<Number>>of(
             "cireda.ready", () -> runtime.isReady() ? 1 : 0,

@@ -43,7 +43,7 @@ final class BackgroundTasks implements AutoCloseable {
     } catch (LedgerException | ExecutionException | StoreException e) {
       // Routine while the log has no quorum or a store is replaced; the status reports both.
       LOG.debug("Task {} will retry: {}", name, e.toString());
-    } catch (Exception e) {
+    } catch (Exception | Error e) {
       if (!threads.isShutdown()) {
         LOG.warn("Task {} failed", name, e);
         Thread.sleep(FAILURE_DELAY);
