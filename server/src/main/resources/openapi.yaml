@@ -3,7 +3,8 @@ info:
   title: Cireda Ledger
   version: "1"
   description: |
-    Every node serves this API. Every write is atomic, idempotent and answers with its `systemTime`.
+    Every node serves this API. Every write to the ledger is atomic and answers with its
+    `systemTime`, and all but `advanceClock` are idempotent.
     The roles that may call an operation are listed in its security requirement; a device or a
     source may only name itself in a path.
 
@@ -17,6 +18,8 @@ paths:
       operationId: sync
       summary: Upload actions; receive verdicts, signed packages and recalls
       security: [token: [device]]
+      parameters:
+        - $ref: "#/components/parameters/prefer"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}}
@@ -688,14 +691,19 @@ components:
     changeId: {name: changeId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     deviceId: {name: deviceId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     memberId: {name: memberId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
-    name: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
-    nodeId: {name: nodeId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$"}}
+    nodeId: {name: nodeId, in: path, required: true, schema: {$ref: "#/components/schemas/NodeName"}}
     patientId: {name: patientId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     quarantineId: {name: quarantineId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     sourceId: {name: sourceId, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
     packageId: {name: packageId, in: path, required: true, schema: {type: string}}
     recommendationId: {name: recommendationId, in: path, required: true, schema: {type: string}}
     reviewId: {name: reviewId, in: path, required: true, schema: {type: string}}
+    prefer:
+      name: Prefer
+      in: header
+      description: On a first attempt only. A busy node then answers 503 instead of queueing the sync.
+      schema: {enum: [fail-fast]}
     asOf:
       name: asOf
       in: query
@@ -756,11 +764,14 @@ components:
       description: |
         429 and 503 carry `Retry-After`: this attempt applied nothing and never will. After 500, 504
         or no reply a write may have committed; resend it unchanged.
+      headers:
+        Retry-After: {description: In seconds., schema: {type: integer, minimum: 1}}
       content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
 
   schemas:
     Id: {type: string, minLength: 1, maxLength: 128, description: At most 128 bytes of UTF-8 without control characters.}
-    Time: {type: string, format: date-time}
+    NodeName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}
+    Time: {type: string, format: date-time, description: "In the years 0001 to 9999, with at most nine fractional digits and no leap second."}
     SystemTime: {type: string, format: date-time, pattern: '\.\d{6}Z$'}
     TimeOrDate:
       type: string
@@ -915,7 +926,7 @@ components:
       required: [memberId, identifiers]
       properties:
         memberId: {$ref: "#/components/schemas/Id"}
-        identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}}
+        identifiers: {type: array, items: {$ref: "#/components/schemas/Identifier"}, description: "At most 1,000 in a request."}
     MemberBatch:
       type: object
       required: [members]
@@ -990,14 +1001,14 @@ components:
             and no copy of this report (patientId, validFrom, value and comparator) below that retraction. If only the active
             revision is missing, the ledger opens a quarantine item. Ignored for claims sources.
         type: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}
-        system: {type: string}
-        code: {type: string}
+        system: {type: string, minLength: 1, maxLength: 256}
+        code: {type: string, minLength: 1, maxLength: 256}
         display: {type: string}
         value: {type: [number, string]}
         unit: {type: string}
         comparator: {enum: ["<", "<=", "=", ">=", ">"]}
         negated: {type: boolean}
-        daysSupply: {type: integer}
+        daysSupply: {type: integer, minimum: 0, maximum: 36500}
         qualifiers: {type: array, maxItems: 32, items: {type: string}}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
@@ -1432,7 +1443,7 @@ components:
         id: {type: string}
         zone: {type: string}
         url: {type: string}
-        state: {type: string}
+        state: {enum: [active, draining, removing]}
         voter: {type: boolean}
         reachable: {type: boolean}
         ready: {type: boolean}
@@ -1443,11 +1454,11 @@ components:
       type: object
       required: [zone, host, httpPort, logPort, peerPort]
       properties:
-        zone: {type: string}
+        zone: {$ref: "#/components/schemas/NodeName"}
         host: {type: string}
-        httpPort: {type: integer}
-        logPort: {type: integer}
-        peerPort: {type: integer}
+        httpPort: {type: integer, minimum: 1, maximum: 65535}
+        logPort: {type: integer, minimum: 1, maximum: 65535}
+        peerPort: {type: integer, minimum: 1, maximum: 65535}
     Vouched:
       type: object
       required: [vouched]
@@ -1478,12 +1489,13 @@ components:
         services: {type: array, items: {$ref: "#/components/schemas/CdsService"}}
     CdsService:
       type: object
-      required: [id, hook, title, description]
+      required: [id, hook, title, description, usageRequirements]
       properties:
         id: {type: string}
         hook: {enum: [patient-view]}
         title: {type: string}
         description: {type: string}
+        usageRequirements: {type: string}
     CdsRequest:
       type: object
       required: [hook, hookInstance, context]
@@ -1536,8 +1548,17 @@ components:
         card: {type: string}
         outcome: {enum: [accepted, overridden]}
         outcomeTimestamp: {$ref: "#/components/schemas/Time"}
-        acceptedSuggestions: {type: array}
-        overrideReason: {type: object}
+        acceptedSuggestions: {type: array, description: "Ignored, because a card has one suggestion."}
+        overrideReason: {$ref: "#/components/schemas/CdsOverrideReason"}
+    CdsOverrideReason:
+      type: object
+      properties:
+        reason:
+          description: Saved as the action's overrideReason, in the form SYSTEM|CODE.
+          type: object
+          required: [code]
+          properties: {system: {type: string}, code: {type: string}}
+        userComment: {type: string, description: "Saved as the action's note."}
     CdsFeedbackReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]

@@ -42,7 +42,7 @@ class CdsHooksTest {
     String feedback =
         formatFeedback(
             node.post(SERVICE, token, formatCall("overridden")),
-            "'outcome': 'overridden', 'overrideReason': {'reason': {'code': 'known'}, 'userComment': 'Dose reduced'}");
+            "'outcome': 'overridden', 'overrideReason': {'reason': {'system': 'urn:reasons', 'code': 'known'}, 'userComment': 'Dose reduced'}");
     Stream.generate(() ->
             CompletableFuture.runAsync(
                 () -> node.post(SERVICE + "/feedback", token, feedback),
@@ -55,7 +55,7 @@ class CdsHooksTest {
     Response actions = node.get("/v1/members/overridden/actions", ADMIN);
     assertThat(actions.listTexts("/actions", "outcome")).containsExactly("applied");
     assertThat(actions.json().at("/actions/0").toString())
-        .contains("dismiss", "known", "Dose reduced");
+        .contains("dismiss", "urn:reasons|known", "Dose reduced");
     assertThat(node.post(SERVICE, token, formatCall("overridden")).listTexts("/cards", "indicator"))
         .doesNotContain("critical");
   }

@@ -61,6 +61,9 @@ public final class CdsHooksRoutes {
               json.put(
                   "description",
                   "A member's open recommendations, with their evidence and freshness.");
+              json.put(
+                  "usageRequirements",
+                  "Calls need a Cireda Ledger bearer token, and context.patientId must be a member id.");
             }));
   }
 
@@ -149,9 +152,13 @@ public final class CdsHooksRoutes {
 
   private static Action.Builder readOverrideReason(JsonFields fields, Action.Builder action) {
     fields.ignoreUnknownFields().find("userComment", Texts::checkNote).ifPresent(action::setNote);
-    fields
-        .findObject("reason", coding -> coding.ignoreUnknownFields().get("code", Texts::checkLabel))
-        .ifPresent(action::setOverrideReason);
+    fields.findObject("reason", CdsHooksRoutes::readCoding).ifPresent(action::setOverrideReason);
     return action;
+  }
+
+  /** Returns {@code SYSTEM|CODE}. Reasons are the client's own, so a code alone has no meaning. */
+  private static String readCoding(JsonFields coding) {
+    String code = coding.ignoreUnknownFields().get("code", Texts::checkLabel);
+    return coding.find("system", Texts::checkLabel).map(system -> system + "|" + code).orElse(code);
   }
 }
