@@ -94,6 +94,8 @@ test("a package verifies only unaltered, under a published key and for its devic
     /crit/,
   );
   await assert.rejects(verifyPackage(signed, [], "d-1"), /not a published key/);
+  const otherCurve = keys.map((key) => Object.assign({}, key, { crv: "X25519" }));
+  await assert.rejects(verifyPackage(signed, otherCurve, "d-1"), /not a published key/);
   await assert.rejects(verifyPackage(signed, keys, "d-2"), /issued to device d-1/);
 });
 

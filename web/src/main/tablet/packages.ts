@@ -26,7 +26,7 @@ export async function verifyPackage(
   if (header.alg !== "EdDSA" || header.b64 !== false || JSON.stringify(header.crit) !== '["b64"]') {
     throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
   }
-  const key = keys.find(({ kid }) => kid === header.kid);
+  const key = keys.find(({ kid, crv }) => kid === header.kid && crv === "Ed25519");
   if (!key) {
     throw new Error(`A package's kid ${header.kid} is not a published key`);
   }

@@ -5,6 +5,7 @@ import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
+import com.fasterxml.jackson.databind.JsonNode;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
@@ -37,6 +38,7 @@ public final class DeviceClient {
   }
 
   public KeySet fetchKeys() {
-    return transport.execute(Request.get("/.well-known/jwks.json", null)).parseBody(KeySet.class);
+    return KeySet.readJwkSet(
+        transport.execute(Request.get("/.well-known/jwks.json", null)).parseBody(JsonNode.class));
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
@@ -51,15 +50,15 @@ final class StubLedger {
   synchronized void handleRequest(HttpServerRequest request, byte[] body) {
     if (request.path().endsWith("jwks.json")) {
       byte[] encoded = keyPair.getPublic().getEncoded();
-      sendJson(
-          request,
-          200,
-          new KeySet(
-              List.of(
-                  new KeySet.Key(
-                      "k" + keyGeneration,
-                      encodeBase64(
-                          Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length))))));
+      String kid = "k" + keyGeneration;
+      String x = encodeBase64(Arrays.copyOfRange(encoded, encoded.length - 32, encoded.length));
+      // A verifier must skip the first two.
+      var keys =
+          List.of(
+              Map.of("kty", "RSA"),
+              Map.of("kty", "OKP", "crv", "X25519", "kid", kid, "x", encodeBase64(new byte[32])),
+              Map.of("kty", "OKP", "crv", "Ed25519", "kid", kid, "x", x));
+      sendJson(request, 200, Map.of("keys", keys));
       return;
     }
     SyncRequest sync = Json.decode(body, SyncRequest.class);

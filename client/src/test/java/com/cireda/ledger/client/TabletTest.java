@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
+import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.FileTabletStorage;
@@ -23,7 +25,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -195,6 +199,15 @@ class TabletTest {
             PackageVerifier.verifyPackage(
                 ledger.signPackage(), keys, "d-1", StubLedger.START.plus(Duration.ofDays(4))))
         .hasMessageContaining("expired");
+  }
+
+  @Test
+  void refusesAHeaderWhoseB64IsNotABoolean() {
+    byte[] header = Json.encode(Map.of("alg", "EdDSA", "b64", "false", "crit", List.of("b64")));
+    var signed = new SignedPackage(Base64.getUrlEncoder().encodeToString(header), "{}", "");
+    assertThatThrownBy(() ->
+            PackageVerifier.verifyPackage(signed, new KeySet(List.of()), "d-1", StubLedger.START))
+        .hasMessageContaining("b64 false");
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SignedPackage;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Base64;
@@ -53,7 +54,7 @@ public final class PackageVerifier {
     JsonNode header = Json.decode(base64.decode(signed.protectedHeader()), JsonNode.class);
     // RFC 7515 requires refusing a critical extension that the verifier does not implement.
     if (!header.path("alg").asText().equals("EdDSA")
-        || header.path("b64").asBoolean(true)
+        || !header.path("b64").equals(BooleanNode.FALSE)
         || !header.path("crit").toString().equals("[\"b64\"]")) {
       throw new InvalidPackageException(
           "the protected header must have alg EdDSA, b64 false and crit [b64]");
