@@ -34,12 +34,29 @@ From the Javadoc in the source archive of `rocksdbjni`. The C++ source of this r
 
 ## JWS
 
+From the English text of the RFCs, as the translation project `tex2e/rfc-translater` holds it at commit `010b2134` beside its
+Japanese. It was not compared with the RFC Editor's files, and errata were not read. Debian's `doc-rfc` packages were not available.
+
+| RFC | File | Sections read |
+|---|---|---|
+| 7515 | `data/7000/rfc7515-trans.json` | 4 to 7, without the end of 4.1.9 and most of 4.1.10 |
+| 7517 | `data/7000/rfc7517-trans.json` | 4 to 4.6, and 5 to 7 without the opening paragraph of 5 |
+| 7797 | `html/rfc7797.html` | 3, and 5 to 8 |
+| 8037 | `data/8000/rfc8037-trans.json` | 1 to 4 |
+
 | Assumption | Source | Result |
 |---|---|---|
-| A verifier refuses an unknown `crit` | RFC 7515 §4.1.11, quoted | The Java verifier did. **The web tablet did not; fixed.** |
-| The signing input is the encoded header, a period and the raw payload; `b64` is protected and critical | RFC 7797, quoted | Holds. The `jose` library verifies a package against the published keys. |
-| Keys are `OKP` with `crv` and `x` | RFC 8037 §2, quoted | Holds |
-| An unencoded payload may hold any text | RFC 7797 §5.3, quoted | **It excludes unassigned code points, and `jose` refused a package with one in a member's name; fixed** by writing them as JSON escapes. |
+| A flattened JWS needs only `protected`, `payload` and `signature` | 7515 §7.2.2 | Holds |
+| A verifier refuses an unknown `crit` | 7515 §4.1.11 | The Java verifier did. **The web tablet did not; fixed.** |
+| Either JSON parser may read the header | 7515 §4 | Holds: both keep the last of repeated names, which is allowed |
+| The platform's base64 decoders suffice | 7515 §5.2 | A deviation, kept: the Java verifier accepts padding, and the browser also whitespace. The header is signed as text, so only a signature's spelling can vary. |
+| The signing input is the encoded header, a period and the raw payload; `b64` is protected and critical | 7797 §3, §6 | Holds. The `jose` library verifies a package against the published keys. |
+| `b64` may be any value that converts to false | 7797 §3 | **It is a JSON boolean, and the Java verifier also took a string or a number; fixed.** |
+| The signed bytes are the payload string after unescaping, in UTF-8 | 7797 §5.3 | Holds |
+| An unencoded payload may hold any text | 7797 §5.3 | **It excludes unassigned code points, and `jose` refused a package with one in a member's name; fixed** by writing them as JSON escapes. |
+| Keys are `OKP` with `crv` and `x` and no `d`; a thumbprint covers `crv`, `kty` and `x` in that order | 8037 §2 | Holds |
+| A `kid` suffices to choose a key | 8037 §4; 7517 §4.5, §5 | **The curve must be checked and unusable keys ignored. Neither verifier checked it, and the Java one threw at a key without `kid`; fixed.** Nodes publish no such keys. |
+| The key set may also state `generation` | 7517 §5 | Holds: readers must ignore unknown members |
 
 ## FHIR R4
 
@@ -65,15 +82,21 @@ Code definitions are from HAPI's generated R4 model, and the manifest from the B
 | MSH-11, MSH-15 and MSH-16 can be ignored | §2.9.2 and §2.9.3, quoted | A deviation, documented and kept: a sender in enhanced mode gets `AA` where it expects `CA` or nothing. Four of the 18 sample files are marked as training. |
 | A truncated frame is never delivered | HAPI's `MllpDecoderState` | Holds. A byte between frames also closes the connection, after every complete frame was answered. |
 
-## CDS Hooks
+## CDS Hooks 2.0
 
-From the specification's source in its continuous build, which follows 2.0; the 2.0 text itself was not available.
+From the source of the published release, `docs/2.0/index.md` in `HL7/cds-hooks-hl7-site` at commit `66d70e7f`, read from its start
+into "Hook Maturity Model"; and that repository's `patient-view` 1.1 (`docs/hooks/patient-view/STU1`, commit `2f51bcba`), read in full.
 
-| Assumption | Result |
-|---|---|
-| Discovery needs `hook`, `description` and `id`; a call has `hook`, `hookInstance` and `context` | Holds |
-| A summary has under 140 characters, `detail` is Markdown, `suggestions` need `selectionBehavior` | Holds |
-| 412 means that the service lacks the data; other 4xx and 5xx are allowed | Holds. The build also recommends an OperationOutcome body; ours is a problem document. |
-| Feedback may be repeated, and needs a card's `uuid` | Holds |
-| A `uuid` must be in UUID format | It need only be a unique string. The docs wrongly listed ours as a deviation. |
-| Clients authenticate with a signed JWT | A deviation, documented and kept |
+| Assumption | Section | Result |
+|---|---|---|
+| Discovery needs `hook`, `description` and `id` | Discovery | Holds. Preconditions belong in `usageRequirements`; added. |
+| A call has `hook`, `hookInstance` and `context`, with `userId` and `patientId`; other fields can be ignored | Calling a CDS Service; `patient-view` | Holds |
+| `patientId` is a member id | `patient-view` | **It is the client's FHIR `Patient.id`.** A deviation, kept, and now stated in discovery and in the docs. |
+| A summary has under 140 characters, `detail` is Markdown, `suggestions` need `selectionBehavior` and no `actions` | Card Attributes; Suggestion | Holds |
+| A `uuid` must be in UUID format | Card Attributes | It need only be a unique string |
+| 412 means that the service lacks the data; other 4xx and 5xx are allowed, with any body | CDS Service Response | Holds |
+| Replies may hold empty values | Use of JSON | They may not, except `cards`. Cards have none. Repeated feedback gets empty `results`; kept, because no reply to feedback is specified. |
+| Feedback may be repeated, and needs a card's `uuid` | Feedback | Holds |
+| `acceptedSuggestions` can be ignored | Feedback | Clients must send it. It is not checked, because a card has one suggestion. |
+| An override reason is its `code` | Coding; OverrideReason | **A code has meaning only with its `system`, which was dropped; fixed.** |
+| Clients authenticate with a signed JWT; browsers need CORS | Security and Safety | Deviations, documented and kept |
