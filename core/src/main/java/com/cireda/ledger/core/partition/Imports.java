@@ -41,7 +41,8 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
     var actions = new ArrayList<AppliedAction>();
     for (MemberUpdate.Import source : update.getImportsList()) {
       facts.addAll(
-          Timeline.of(answers.next(), systemTime - 1).listRevisions(source.getIdentifiersList()));
+          Timeline.of(Row.getFirstValue(answers.next()), systemTime - 1)
+              .listRevisions(source.getIdentifiersList()));
       parseActions(source, answers, systemTime).stream()
           .distinct()
           .filter(action ->

@@ -107,7 +107,7 @@ public final class RuleService {
         }
         Member member = members.get(i);
         cursor = member.getMemberId();
-        Timeline timeline = Timeline.of(charts.get(i), snapshot.asOf());
+        Timeline timeline = Timeline.of(Row.getFirstValue(charts.get(i)), snapshot.asOf());
         var freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
         var before = listFindings(oldRules, member, timeline, freshness);
         var after = listFindings(newRules, member, timeline, freshness);

@@ -99,8 +99,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   byte @Nullable [] readChart(String holder) {
-    List<Row> rows = readRows(planChartRead(holder));
-    return rows.isEmpty() ? null : rows.getFirst().value();
+    return Row.getFirstValue(readRows(planChartRead(holder)));
   }
 
   Timeline readTimeline(String holder) {

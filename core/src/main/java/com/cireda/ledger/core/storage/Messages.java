@@ -44,7 +44,7 @@ public final class Messages {
   }
 
   public static <T> @Nullable T parseFirst(Parser<T> parser, List<Row> rows) {
-    return rows.isEmpty() ? null : parse(parser, rows.getFirst().value());
+    return parseNullable(parser, Row.getFirstValue(rows));
   }
 
   public static <T> List<T> parseAll(Parser<T> parser, List<Row> rows) {

@@ -5,7 +5,6 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.storage.Row;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -38,20 +37,12 @@ public final class Timeline {
     return timeline;
   }
 
-  /** Reads the result of a point lookup of a chart. */
-  public static Timeline of(List<Row> rows, long asOf) {
-    return of(rows.isEmpty() ? null : rows.getFirst().value(), asOf);
-  }
-
-  public static Identifier getIdentifier(Fact fact) {
-    return Identifier.newBuilder()
-        .setSourceId(fact.getSourceId())
-        .setPatientId(fact.getPatientId())
-        .build();
-  }
-
   public static boolean isFrom(Fact fact, Collection<Identifier> identifiers) {
-    return identifiers.contains(getIdentifier(fact));
+    return identifiers.contains(
+        Identifier.newBuilder()
+            .setSourceId(fact.getSourceId())
+            .setPatientId(fact.getPatientId())
+            .build());
   }
 
   public static boolean isValidAt(Fact fact, long validTime) {
