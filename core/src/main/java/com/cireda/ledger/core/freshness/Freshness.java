@@ -37,6 +37,10 @@ public record Freshness(List<Source> sources, long systemTime, int behindKindBit
     return !source.hasWatermark() || systemTime > getStaleAt(source);
   }
 
+  public boolean isBehind(Source.Kind kind) {
+    return (behindKindBits & getBit(kind)) != 0;
+  }
+
   /** Returns the time after which a source that has a watermark is behind. */
   public static long getStaleAt(Source source) {
     return source.getWatermark() + source.getMaxLagMicros();
@@ -45,7 +49,7 @@ public record Freshness(List<Source> sources, long systemTime, int behindKindBit
   public Set<Source.Kind> getBehindKinds() {
     var kinds = EnumSet.noneOf(Source.Kind.class);
     for (Source.Kind kind : KINDS) {
-      if ((behindKindBits & getBit(kind)) != 0) {
+      if (isBehind(kind)) {
         kinds.add(kind);
       }
     }

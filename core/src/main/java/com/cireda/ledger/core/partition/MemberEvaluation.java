@@ -110,7 +110,8 @@ final class MemberEvaluation {
 
   /**
    * An unknown outcome withdraws nothing, unless what the version rests on is known to be gone: a
-   * supporting record is withdrawn, or corrected so that not even fresh sources would make it fire.
+   * supporting record is withdrawn, or corrected so that the rule would not fire even if absence
+   * were known.
    */
   private boolean isStillFounded(int ruleIndex, List<Fact> relevantFacts) {
     if (previous.getIdentityVersion() != member.getIdentityVersion()) {
@@ -130,13 +131,15 @@ final class MemberEvaluation {
   }
 
   private Assessment evaluateRules(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
+    // A silent pharmacy hides refills, whatever behindKinds assumes about other absence.
+    boolean retainsFills = freshness.isBehind(Source.Kind.PHARMACY);
     var input =
         new RuleInput(
             member.getDemographics(),
             relevantFacts,
             freshness.systemTime(),
             behindKinds,
-            this::listStandingSupport);
+            retainsFills ? this::listStandingSupport : _ -> List.of());
     Assessment assessment = environment.rules().evaluate(input);
     validUntil = Math.min(validUntil, assessment.nextChangeAt());
     return assessment;

@@ -6,10 +6,10 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.timeline.RecordKey;
 import dev.cel.runtime.CelUnknownSet;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,14 +94,9 @@ record CompiledRule(
 
   /** Reads outside CEL, which would turn one replica's storage failure into an outcome. */
   private Map<RecordKey, Fact> readRetainedFacts(RuleInput input, EvaluationContext context) {
-    if (!context.hasFill() || !input.behindKinds().contains(Source.Kind.PHARMACY)) {
-      return Map.of();
-    }
-    var factsByRecord = new HashMap<RecordKey, Fact>();
-    input
-        .currentSupporting()
-        .apply(rule.id())
-        .forEach(fact -> factsByRecord.put(RecordKey.of(fact), fact));
-    return factsByRecord;
+    List<Fact> facts = context.hasFill() ? input.retainedEvidence().apply(rule.id()) : List.of();
+    return facts.isEmpty()
+        ? Map.of()
+        : facts.stream().collect(Collectors.toMap(RecordKey::of, fact -> fact, (_, last) -> last));
   }
 }

@@ -49,6 +49,8 @@ final class RuleFunctions {
               INT_ARG,
               (codes, grace) -> Selectors.selectTaking(codes, grace, 0)),
           defineFunction(CODES, "takingDaysAgo", INT_ARG, INT_ARG, Selectors::selectTaking),
+          defineFunction(
+              CODES, "takingByAnyRoute", FACTS, INT_ARG, Selectors::selectTakingByAnyRoute),
           defineFunction(CODES, "diagnoses", FACTS, Selectors::selectDiagnoses),
           defineFunction(CODES, "allergies", FACTS, Selectors::selectAllergies),
           defineFunction(CODES, "results", FACTS, Selectors::selectResults),

@@ -13,12 +13,12 @@ import java.util.function.Function;
  * @param facts the effective, active, relevant facts, in order of their records' first arrival
  * @param now the system time in microseconds
  * @param behindKinds kinds with a source that is behind, or with no source for this member
- * @param currentSupporting by rule id, the supporting evidence of the standing recommendation, or
- *     an empty list; each call reads the store
+ * @param retainedEvidence by rule id, the facts among which a fill counts even after its supply has
+ *     run out; a call may read the store
  */
 public record RuleInput(
     Demographics demographics,
     List<Fact> facts,
     long now,
     Set<Source.Kind> behindKinds,
-    Function<String, List<Fact>> currentSupporting) {}
+    Function<String, List<Fact>> retainedEvidence) {}

@@ -42,6 +42,15 @@ final class Selectors {
   }
 
   static FactList selectTaking(FactList codes, long graceDays, long daysAgo) {
+    return selectCurrentMedications(codes, graceDays, daysAgo, /* includesTopical= */ false);
+  }
+
+  static FactList selectTakingByAnyRoute(FactList codes, long graceDays) {
+    return selectCurrentMedications(codes, graceDays, 0, /* includesTopical= */ true);
+  }
+
+  private static FactList selectCurrentMedications(
+      FactList codes, long graceDays, long daysAgo, boolean includesTopical) {
     long grace = TimeFilters.convertDaysToMicros(graceDays);
     long shift = TimeFilters.convertDaysToMicros(daysAgo);
     if (codes.isEmpty()) {
@@ -52,7 +61,8 @@ final class Selectors {
         selectAffirmed(codes, IndexedFact::isMedication),
         /* newestFirst= */ true,
         fact -> {
-          if (fact.hasQualifier("topical") || context.isBefore(fact.start() + shift)) {
+          if ((!includesTopical && fact.hasQualifier("topical"))
+              || context.isBefore(fact.start() + shift)) {
             return false;
           }
           if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {

@@ -448,10 +448,10 @@ rules:
       - drugClass: >-
           drugsAndAllergies.sharingCode(drugsAndAllergies.ofType('allergy').active()).excluding(opioid)
         graceDays: 30
-        allergen: drugsAndAllergies.sharingCode(drugClass.taking(graceDays))
+        allergen: drugsAndAllergies.sharingCode(drugClass.takingByAnyRoute(graceDays))
     let:
       allergies: allergen.allergies()
-      drugs: drugClass.taking(graceDays)
+      drugs: drugClass.takingByAnyRoute(graceDays)
     when: allergies.exists() && drugs.exists()
     findings:
       - severity: critical

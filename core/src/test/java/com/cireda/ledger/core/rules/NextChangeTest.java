@@ -86,6 +86,6 @@ class NextChangeTest {
 
   private static RuleInput copyInput(RuleInput input, long now, Set<Source.Kind> behindKinds) {
     return new RuleInput(
-        input.demographics(), input.facts(), now, behindKinds, input.currentSupporting());
+        input.demographics(), input.facts(), now, behindKinds, input.retainedEvidence());
   }
 }

@@ -139,6 +139,7 @@ final class MemberModel {
             behindKinds,
             ruleId ->
                 standing.containsKey(ruleId)
+                        && facts.listBehindKinds(identifiers, time).contains(Source.Kind.PHARMACY)
                     ? List.copyOf(standing.get(ruleId).content.supporting)
                     : List.of());
     return bundle.evaluate(input).outcomes();

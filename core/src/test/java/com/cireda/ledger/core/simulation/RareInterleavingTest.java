@@ -138,6 +138,56 @@ class RareInterleavingTest {
     assertOneRetractionReview();
   }
 
+  @Test
+  void anUnrelatedCorrectionKeepsAWarningWhoseFillLapsedWhileThePharmacyIsBehind() {
+    long day = TimeUnit.DAYS.toMicros(1);
+    for (Source.Kind kind : List.of(Source.Kind.LAB, Source.Kind.PHARMACY, Source.Kind.CLAIMS)) {
+      var source = Source.newBuilder().setSourceId(kind.name()).setKind(kind);
+      source.setMaxLagMicros(kind == Source.Kind.PHARMACY ? day : 365 * day);
+      Principal principal = ledger.getAccess().putSource(ROOT, source.build()).principal();
+      var heartbeat =
+          new IngestionService.Batch(
+              kind.name(), List.of(), OptionalLong.of(START_TIME), List.of(), List.of());
+      ledger.getIngestion().ingestBatch(principal, kind.name(), _ -> heartbeat);
+    }
+    Fact.Builder warfarinFill =
+        ORDER.toBuilder()
+            .setRecordId("fill")
+            .setType(Fact.Type.MEDICATION_DISPENSE)
+            .setSystem("http://www.nlm.nih.gov/research/umls/rxnorm")
+            .setCode("855332")
+            .setValidFrom(START_TIME - 59 * day)
+            .setDaysSupply(30);
+    Fact.Builder inr =
+        ORDER.toBuilder()
+            .setRecordId("inr")
+            .setType(Fact.Type.LAB)
+            .setSystem("http://loinc.org")
+            .setCode("6301-6")
+            .setValidFrom(START_TIME - 100 * day);
+    ingestFacts(OptionalLong.empty(), warfarinFill.build(), inr.build());
+    assertThat(listRuleIds(downloadPackage(device))).contains("inr-overdue");
+
+    ledger.getSetup().advanceClock(ROOT, 2 * day);
+    ledger.getSetup().grantUnscheduledAccess(device, "a", "follow-up");
+    ingestFacts(OptionalLong.empty(), inr.setRevision(2).setDisplay("INR").build());
+    assertThat(listRuleIds(downloadPackage(device))).contains("inr-overdue");
+
+    ingestFacts(OptionalLong.empty(), inr.setRevision(3).setValidFrom(START_TIME).build());
+    assertThat(listRuleIds(downloadPackage(device))).doesNotContain("inr-overdue");
+  }
+
+  private static List<String> listRuleIds(PackageView shown) {
+    return shown.advice().recommendations().stream().map(view -> view.id().ruleId()).toList();
+  }
+
+  private List<ReviewView> listOpenReviews() {
+    return ledger
+        .getReviews()
+        .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
+        .items();
+  }
+
   private void retractAllergy(int revision) {
     ingestFacts(
         OptionalLong.empty(),
@@ -145,11 +195,7 @@ class RareInterleavingTest {
   }
 
   private void assertOneRetractionReview() {
-    assertThat(
-            ledger
-                .getReviews()
-                .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
-                .items())
+    assertThat(listOpenReviews())
         .extracting(ReviewView::cause, review -> review.action().getMemberId())
         .containsExactly(tuple(ReviewItem.Cause.RETRACTION, "a"));
   }

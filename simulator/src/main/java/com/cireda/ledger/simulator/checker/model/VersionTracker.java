@@ -198,7 +198,7 @@ public final class VersionTracker {
       boolean isKept =
           evaluation.truth() == Truth.UNKNOWN
               && !step.isNewIdentity
-              && (current == null || isStillFounded(current, step));
+              && (current == null || isStillFounded(current, step, retained));
       step.collector.accept(isKept ? state : INACTIVE, range);
     } else if (next.equals(current) && !step.isNewIdentity) {
       step.collector.accept(state, range);
@@ -214,12 +214,12 @@ public final class VersionTracker {
   }
 
   /** While the outcome is unknown, only a retraction or a decisive correction ends a version. */
-  private boolean isStillFounded(Conclusion current, Step step) {
+  private boolean isStillFounded(Conclusion current, Step step, Set<Evidence> retained) {
     return listEvidence(step.chart).containsAll(current.supporting())
         || (current.supporting().stream()
                 .allMatch(item ->
                     step.chart.getFacts().stream().anyMatch(fact -> fact.isRevisionOf(item)))
-            && evaluateRule(step, Set.of(), Set.of()).truth() == Truth.TRUE);
+            && evaluateRule(step, Set.of(), retained).truth() == Truth.TRUE);
   }
 
   private Rule.Evaluation evaluateRule(Step step, Set<String> behindKinds, Set<Evidence> retained) {
@@ -227,10 +227,10 @@ public final class VersionTracker {
         new Input(
             step.chart,
             rule.isBehind(behindKinds),
-            behindKinds.contains("pharmacy") ? retained : Set.of());
+            step.behindKinds.contains("pharmacy") ? retained : Set.of());
     Rule.Evaluation evaluation = evaluations.get(input);
     if (evaluation == null || evaluation.nextChangeTime() <= step.situation.time()) {
-      evaluation = rule.evaluate(step.chart, step.situation.time(), behindKinds, retained);
+      evaluation = rule.evaluate(step.chart, step.situation.time(), behindKinds, input.retained);
       evaluations.put(input, evaluation);
     }
     nextChangeTime = Math.min(nextChangeTime, evaluation.nextChangeTime());

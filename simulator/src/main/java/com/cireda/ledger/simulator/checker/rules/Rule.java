@@ -69,20 +69,15 @@ public enum Rule {
     return !Collections.disjoint(neededKinds, behindKinds);
   }
 
-  /** Evaluates the rule at {@code now}, given the supporting evidence of its current version. */
+  /** Evaluates the rule at {@code now}. The dispenses in {@code retained} do not expire. */
   public Evaluation evaluate(
-      Chart chart, long now, Set<String> behindKinds, Set<Evidence> currentSupporting) {
-    var terms =
-        new Terms(
-            chart,
-            now,
-            isBehind(behindKinds),
-            behindKinds.contains("pharmacy") ? currentSupporting : Set.of());
+      Chart chart, long now, Set<String> behindKinds, Set<Evidence> retained) {
+    var terms = new Terms(chart, now, isBehind(behindKinds), retained);
     Outcome outcome = terms.hasReached(chart.getDeceasedAt()) ? Outcome.CLEAR : logic.apply(terms);
     long nextChangeTime = terms.getNextChangeTime();
     Chart lateAlternative = chart.getLateAlternative();
     if (lateAlternative != null) {
-      Evaluation late = evaluate(lateAlternative, now, behindKinds, currentSupporting);
+      Evaluation late = evaluate(lateAlternative, now, behindKinds, retained);
       nextChangeTime = Math.min(nextChangeTime, late.nextChangeTime());
       if (late.truth() != outcome.truth()) {
         outcome = new Outcome(Truth.UNKNOWN, null);

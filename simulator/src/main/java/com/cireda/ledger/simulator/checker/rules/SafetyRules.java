@@ -171,7 +171,7 @@ final class SafetyRules {
         (drugClass, allergyClass) -> {
           List<Fact> allergies = terms.selectAllergies(allergyClass);
           List<Fact> drugs =
-              allergies.isEmpty() ? List.of() : terms.selectActiveMedications(drugClass);
+              allergies.isEmpty() ? List.of() : terms.selectActiveMedicationsOfAnyRoute(drugClass);
           if (!drugs.isEmpty()) {
             supporting.addAll(allergies);
             supporting.addAll(drugs);

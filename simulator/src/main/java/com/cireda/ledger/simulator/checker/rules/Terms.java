@@ -88,14 +88,16 @@ final class Terms {
   }
 
   List<Fact> selectActiveMedications(ValueSet set) {
-    return selectTaken(chart.getFacts(set), 0);
+    return selectMedicationsActiveDaysAgo(set, 0);
   }
 
   List<Fact> selectMedicationsActiveDaysAgo(ValueSet set, int days) {
-    return selectTaken(chart.getFacts(set), days * DAY);
+    return selectTaken(
+        filterFacts(chart.getFacts(set), fact -> !fact.qualifiers().contains("topical")),
+        days * DAY);
   }
 
-  List<Fact> selectActiveMedications(List<Fact> drugClass) {
+  List<Fact> selectActiveMedicationsOfAnyRoute(List<Fact> drugClass) {
     return selectTaken(drugClass, 0);
   }
 
@@ -111,7 +113,7 @@ final class Terms {
       List<Fact> sameCode =
           filterFacts(chart.getFacts(), fact -> fact.getCodeKey().equals(allergy.getCodeKey()));
       if (!ValueSet.findAll(allergy).contains(ValueSet.OPIOID)
-          && !selectActiveMedications(sameCode).isEmpty()) {
+          && !selectActiveMedicationsOfAnyRoute(sameCode).isEmpty()) {
         drugClass.addAll(sameCode);
       }
     }
@@ -214,7 +216,6 @@ final class Terms {
             fact ->
                 fact.isMedication()
                     && !fact.negated()
-                    && !fact.qualifiers().contains("topical")
                     && hasReached(fact.validFrom() + timeShift)
                     && (!hasReached(getEndOfUse(fact) + timeShift) || isRetained(fact))),
         Fact::validFrom);
