@@ -112,6 +112,16 @@ final class Evaluator {
     return evaluateMember(head, timeline, facts, EnumSet.of(cause), context);
   }
 
+  /** Raises the reviews that an evaluation of the member would, and writes nothing else. */
+  void collectReviews(MemberStore.Head head, Timeline timeline, ApplyContext context) {
+    List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
+    Freshness freshness = context.getFreshness(head.member());
+    EvaluationResult result =
+        new MemberEvaluation(context.environment(), freshness, store, head, timeline, Set.of())
+            .run(facts);
+    context.reviews().addAfterRetractions(head, result.getState(), timeline);
+  }
+
   private MemberStore.Head evaluateMember(
       MemberStore.Head head,
       Timeline timeline,

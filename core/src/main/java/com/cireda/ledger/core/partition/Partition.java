@@ -19,6 +19,7 @@ import com.cireda.ledger.core.model.PackageRecord;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The deterministic state machine of one partition. One thread at a time applies slices, each after
@@ -92,6 +94,10 @@ public final class Partition {
     for (RecordUpdate update : slice.getRecordsList()) {
       writer.put(Table.RECORDS, update.getKey().toByteArray(), update.getHolders().toByteArray());
     }
+    for (Separation separation : slice.getSeparationsList()) {
+      MemberStore.Head merged = Objects.requireNonNull(store.getHead(separation.getMemberId()));
+      context.reviews().addAfterSplit(merged, separation.getIdentifiersList());
+    }
     Iterator<List<Row>> answers = imported.iterator();
     for (MemberUpdate update : slice.getMemberUpdatesList()) {
       updateMember(update, Imports.parse(update, answers, systemTime), context);
@@ -146,8 +152,8 @@ public final class Partition {
     Timeline timeline = store.getTimeline(memberId);
     MemberStore.Head before = store.getHead(memberId);
     if (before != null && update.getUnlinkedCount() > 0) {
-      // A retraction that no evaluation has seen may be about to leave this chart.
-      context.reviews().addAfterRetractions(before, before.state(), timeline);
+      // A correction that no evaluation has seen may be about to leave this chart.
+      evaluator.collectReviews(before, timeline, context);
     }
     var block =
         ChartBlock.newBuilder()

@@ -47,13 +47,13 @@ public final class Recommendations {
 
   /**
    * Returns whether a link change affects {@code version}: it belongs to the identity version that
-   * ended, or cites a fact that moved.
+   * ended, or cites a fact of {@code identifiers}.
    */
   public static boolean isAffected(
-      RecommendationVersion version, int endedIdentityVersion, List<Identifier> moved) {
+      RecommendationVersion version, int endedIdentityVersion, List<Identifier> identifiers) {
     return version.getIdentityVersion() == endedIdentityVersion
         || Stream.concat(
                 version.getSupportingList().stream(), version.getContradictingList().stream())
-            .anyMatch(fact -> Timeline.isFrom(fact, moved));
+            .anyMatch(fact -> Timeline.isFrom(fact, identifiers));
   }
 }

@@ -82,10 +82,13 @@ final class ReviewCollector {
             .toList());
   }
 
-  /** Raises the applied actions that a split undermines. {@code before} precedes the split. */
-  void addAfterSplit(MemberStore.Head before, List<Identifier> moved) {
+  /**
+   * Raises the applied actions that a split undermines. {@code before} precedes the split, which
+   * puts {@code separated} on its other side.
+   */
+  void addAfterSplit(MemberStore.Head before, List<Identifier> separated) {
     int endedVersion = before.member().getIdentityVersion();
-    listApplied(before, version -> Recommendations.isAffected(version, endedVersion, moved))
+    listApplied(before, version -> Recommendations.isAffected(version, endedVersion, separated))
         .forEach(action -> addApplied(before, ReviewItem.Cause.SPLIT, action));
   }
 

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import java.util.ArrayList;
@@ -77,6 +78,14 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
         moved,
         proposal);
     proposal.editCatalog().setIdentityChange(change);
+    for (Separation separation : Separations.listAll(snapshot, change)) {
+      String memberId = separation.getMemberId();
+      proposal.editSlice(snapshot.catalog().getPartition(memberId)).addSeparations(separation);
+      if (!memberId.equals(into.getMemberId())) {
+        // A concurrent split may restore it.
+        proposal.claimShared(ClaimKeys.hashMember(memberId));
+      }
+    }
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
     // Visits follow a merge, and return when a split restores the merged member.

@@ -2,10 +2,12 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
@@ -17,9 +19,11 @@ import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Derives a link change's trace from history, so it needs no index and never changes. */
 final class Tracer {
@@ -39,21 +43,29 @@ final class Tracer {
   }
 
   Trace computeTrace() {
-    for (String memberId : List.of(change.getFromMemberId(), change.getIntoMemberId())) {
+    List<Identifier> moved = change.getIdentifiersList();
+    var identifiersByMember = new LinkedHashMap<String, List<Identifier>>();
+    identifiersByMember.put(change.getFromMemberId(), moved);
+    identifiersByMember.put(change.getIntoMemberId(), moved);
+    for (Separation separation : Separations.listAll(before, change)) {
+      identifiersByMember.put(
+          separation.getMemberId(),
+          Stream.concat(moved.stream(), separation.getIdentifiersList().stream()).toList());
+    }
+    identifiersByMember.forEach((memberId, identifiers) -> {
       Member member = before.findMember(memberId);
       if (member != null) {
-        traceMember(memberId, member.getIdentityVersion());
+        traceMember(memberId, member.getIdentityVersion(), identifiers);
       }
-    }
-    List<Fact> facts =
-        before.readTimeline(change.getFromMemberId()).listRevisions(change.getIdentifiersList());
+    });
+    List<Fact> facts = before.readTimeline(change.getFromMemberId()).listRevisions(moved);
     return new Trace(change, facts, versions, traceRecalls(), actions);
   }
 
-  private void traceMember(String memberId, int endedVersion) {
+  private void traceMember(String memberId, int endedVersion, List<Identifier> identifiers) {
     var versionIds = new HashSet<VersionId>();
     for (RecommendationVersion version : before.readAllVersions(memberId)) {
-      if (Recommendations.isAffected(version, endedVersion, change.getIdentifiersList())) {
+      if (Recommendations.isAffected(version, endedVersion, identifiers)) {
         versions.add(version);
         versionIds.add(VersionId.of(version));
       }

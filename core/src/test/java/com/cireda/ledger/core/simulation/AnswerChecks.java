@@ -170,6 +170,8 @@ record AnswerChecks(Coverage coverage) {
     assertThat(trace.facts())
         .filteredOn(fact -> fact.getStatus() != Fact.Status.REASSIGNED)
         .containsExactlyInAnyOrderElementsOf(change.facts());
+    assertThat(change.versionsByMember().keySet())
+        .containsAll(trace.versions().stream().map(RecommendationVersion::getMemberId).toList());
     change
         .versionsByMember()
         .forEach((memberId, versions) ->

@@ -22,8 +22,10 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -32,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sequences that {@link SimulationTest}'s default seeds rarely reach. Member a has an alert. */
@@ -127,6 +130,19 @@ class RareInterleavingTest {
     assertOneRetractionReview();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reviewsADecisiveCorrectionThatAMergeMovesBeforeItsEvaluation(boolean isRefuted) {
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
+    ingestFacts(
+        OptionalLong.empty(), ALLERGY.toBuilder().setRevision(2).setNegated(isRefuted).build());
+    var merge = IdentityChange.newBuilder().setChangeId("merge");
+    ledger
+        .getIdentity()
+        .commitChange(ROOT, merge.setFromMemberId("a").setIntoMemberId("b").build());
+    assertThat(listOpenReviews()).hasSize(isRefuted ? 1 : 0);
+  }
+
   @Test
   void reviewsARetractionOnceWhenALaterRevisionRepeatsIt() {
     assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
@@ -136,6 +152,45 @@ class RareInterleavingTest {
     ingestFacts(OptionalLong.empty(), ORDER.toBuilder().setRecordId("another order").build());
     downloadPackage(device);
     assertOneRetractionReview();
+  }
+
+  /** Member a acted on a fact of identifier a, and was then merged into b, and b into c. */
+  @ParameterizedTest
+  @CsvSource({
+    "a, d, true, true",
+    "a, a, false, true",
+    "a, b, false, true",
+    "b, d, false, false",
+    "b, a, true, true",
+    "b, b, true, true"
+  })
+  void aSplitReviewsAndTracesTheActionsOfMergedMembers(
+      String movedPatientId, String intoMemberId, boolean isReviewed, boolean isTraced) {
+    assertThat(uploadAcceptance(device, 1, downloadPackage(device))).isEqualTo(Reason.APPLIED);
+    var change = IdentityChange.newBuilder();
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT, change.setChangeId("first").setFromMemberId("a").setIntoMemberId("b").build());
+    ledger
+        .getIdentity()
+        .commitChange(
+            ROOT, change.setChangeId("second").setFromMemberId("b").setIntoMemberId("c").build());
+    change
+        .setChangeId("split")
+        .setKind(IdentityChange.Kind.SPLIT)
+        .addIdentifiers(Identifier.newBuilder().setSourceId("clinic").setPatientId(movedPatientId));
+    ledger
+        .getIdentity()
+        .commitChange(ROOT, change.setFromMemberId("c").setIntoMemberId(intoMemberId).build());
+
+    assertThat(listOpenReviews())
+        .extracting(ReviewView::cause, review -> review.action().getMemberId())
+        .isEqualTo(isReviewed ? List.of(tuple(ReviewItem.Cause.SPLIT, "a")) : List.of());
+    Trace trace = ledger.getIdentity().traceChange(ROOT, "split", OptionalLong.empty()).value();
+    assertThat(trace.actions())
+        .extracting(ActionView::getMemberId)
+        .isEqualTo(isTraced ? List.of("a") : List.of());
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -123,28 +124,40 @@ final class ReferenceModel {
         new LinkChange(
             request, time, facts.listRevisions(moved), new TreeMap<>(), new ArrayList<>());
     changes.put(request.getChangeId(), change);
-    for (MemberModel member : List.of(from, into)) {
-      List<Version> affected = member.listAffectedVersions(moved);
+    for (MemberModel member : members.values()) {
+      List<MemberModel> mergeChain = listMergeChain(member);
+      var citable = new ArrayList<>(moved);
+      if (!isMerge && mergeChain.getLast() == from) {
+        var separated = new ArrayList<>(from.identifiers);
+        separated.removeIf(identifier -> moved.contains(identifier) == mergeChain.contains(into));
+        member
+            .listAffectedVersions(separated)
+            .forEach(version -> actionsUnderminedBySplit.addAll(member.listApplied(version)));
+        citable.addAll(separated);
+      } else if (member != from && member != into) {
+        continue;
+      }
+      List<Version> affected = member.listAffectedVersions(citable);
       change.versionsByMember.put(member.memberId, affected);
       member.packages.stream()
           .filter(issued ->
               issued.identityVersion() == member.identityVersion
                   || issued.shown().stream().anyMatch(affected::contains))
           .forEach(change.packages::add);
-      member.identityVersion++;
     }
-    if (!isMerge) {
-      change
-          .versionsByMember
-          .get(from.memberId)
-          .forEach(version -> actionsUnderminedBySplit.addAll(from.listApplied(version)));
-    }
+    from.identityVersion++;
+    into.identityVersion++;
     moved.forEach(from.identifiers::remove);
     into.identifiers.addAll(moved);
     from.mergedInto = isMerge ? into.memberId : "";
     into.mergedInto = "";
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
+  }
+
+  /** Lists {@code member} and those that it is merged into, the survivor last. */
+  private List<MemberModel> listMergeChain(MemberModel member) {
+    return Stream.iterate(member, Objects::nonNull, next -> members.get(next.mergedInto)).toList();
   }
 
   List<SavedAction> listDeviceActions(String deviceId) {
@@ -194,11 +207,7 @@ final class ReferenceModel {
           && !visit.getCancelled()
           && visit.getStart() >= time - TimeUnit.HOURS.toMicros(12)
           && visit.getStart() <= time + TimeUnit.HOURS.toMicros(72)) {
-        MemberModel member = members.get(visit.getMemberId());
-        while (!member.mergedInto.isEmpty()) {
-          member = members.get(member.mergedInto);
-        }
-        memberIds.add(member.memberId);
+        memberIds.add(listMergeChain(members.get(visit.getMemberId())).getLast().memberId);
       }
     }
     return memberIds;

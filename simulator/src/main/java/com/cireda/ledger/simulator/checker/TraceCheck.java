@@ -3,6 +3,8 @@ package com.cireda.ledger.simulator.checker;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.FactTimeline;
 import com.cireda.ledger.simulator.checker.model.IdentityChange;
+import com.cireda.ledger.simulator.checker.model.MemberState;
+import com.cireda.ledger.simulator.checker.model.Members;
 import com.cireda.ledger.simulator.checker.model.Row;
 import com.cireda.ledger.simulator.checker.model.VersionRange;
 import com.cireda.ledger.simulator.checker.rules.Conclusion;
@@ -10,6 +12,7 @@ import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.rules.Truth;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
+import com.cireda.ledger.simulator.checker.wire.Identifier;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Trace;
@@ -21,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -55,13 +59,19 @@ record TraceCheck(
 
     Set<Trace.Version> versions = Set.copyOf(trace.recommendationVersions());
     Map<String, Integer> endedIdentityVersions = new HashMap<>();
-    for (String memberId : change.getMemberIds()) {
-      catalog
-          .members()
-          .findState(memberId, change.time() - 1)
-          .ifPresent(state -> endedIdentityVersions.put(memberId, state.identityVersion()));
+    for (String memberId : catalog.members().getGroup(change.fromMemberId())) {
+      if (change.getMemberIds().contains(memberId) || isMergedIntoSplitMember(memberId)) {
+        catalog
+            .members()
+            .findState(memberId, change.time() - 1)
+            .ifPresent(state -> endedIdentityVersions.put(memberId, state.identityVersion()));
+      }
     }
-    checkVersions(versions, endedIdentityVersions, replays, movedFacts);
+    checkVersions(
+        versions,
+        endedIdentityVersions,
+        replays,
+        memberId -> isRestored(memberId) ? listFactsOfSplitMember(facts) : movedFacts);
     Set<String> packageIds =
         checkPackages(trace, packages, shown -> isAffected(shown, endedIdentityVersions, versions));
 
@@ -80,16 +90,39 @@ record TraceCheck(
         citing.stream().map(SentAction::getKey).collect(Collectors.toSet())::contains);
   }
 
+  private boolean isMergedIntoSplitMember(String memberId) {
+    Members members = catalog.members();
+    String fromId = change.fromMemberId();
+    return members.findSurvivor(fromId, change.time()).equals(fromId)
+        && members.findSurvivor(memberId, change.time() - 1).equals(fromId);
+  }
+
+  private boolean isRestored(String memberId) {
+    return isMergedIntoSplitMember(memberId)
+        && catalog.members().findSurvivor(memberId, change.time()).equals(change.intoMemberId());
+  }
+
+  private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
+    Set<Identifier> identifiers =
+        catalog
+            .members()
+            .findState(change.fromMemberId(), change.time() - 1)
+            .map(MemberState::identifiers)
+            .orElse(change.identifiers());
+    return selectEvidence(facts.listRecords(identifiers).flatMap(List::stream).toList(), _ -> true);
+  }
+
   /** Versions that no reply showed are bounded by the version numbers that the model allows. */
   private void checkVersions(
       Set<Trace.Version> listed,
       Map<String, Integer> endedIdentityVersions,
       Map<String, MemberReplay> replays,
-      Set<Evidence> movedFacts) {
+      Function<String, Set<Evidence>> listTracedFacts) {
     Set<Trace.Version> required = new HashSet<>();
     Set<Trace.Version> allowed = new HashSet<>();
     endedIdentityVersions.forEach((memberId, endedIdentityVersion) -> {
       MemberReplay replay = Objects.requireNonNull(replays.get(memberId));
+      Set<Evidence> tracedFacts = listTracedFacts.apply(memberId);
       for (Rule rule : Rule.values()) {
         String id = memberId + ":" + rule.getId();
         VersionRange start = replay.getModel().getRangeBeforeChange(rule, change.time() - 1);
@@ -106,7 +139,7 @@ record TraceCheck(
           var version = new Trace.Version(id, number);
           Truth isAffected =
               isAffected(
-                  replay.getObservedVersions().get(version), endedIdentityVersion, movedFacts);
+                  replay.getObservedVersions().get(version), endedIdentityVersion, tracedFacts);
           if (isAffected != Truth.FALSE) {
             (isAffected == Truth.TRUE || number > start.max() ? required : allowed).add(version);
           }
@@ -119,7 +152,7 @@ record TraceCheck(
   private static Truth isAffected(
       MemberReplay.@Nullable ObservedVersion observed,
       int endedIdentityVersion,
-      Set<Evidence> movedFacts) {
+      Set<Evidence> tracedFacts) {
     if (observed == null) {
       return Truth.UNKNOWN;
     }
@@ -131,8 +164,8 @@ record TraceCheck(
       return Truth.UNKNOWN;
     }
     Conclusion conclusion = content.conclusion();
-    return Collections.disjoint(conclusion.supporting(), movedFacts)
-            && Collections.disjoint(conclusion.contradicting(), movedFacts)
+    return Collections.disjoint(conclusion.supporting(), tracedFacts)
+            && Collections.disjoint(conclusion.contradicting(), tracedFacts)
         ? Truth.FALSE
         : Truth.TRUE;
   }
