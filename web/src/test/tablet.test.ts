@@ -138,3 +138,15 @@ test("a failed sync backs off exponentially, and a request waits for Retry-After
   assert.equal(await countAttemptsAfter(29_999), 3);
   assert.equal(await countAttemptsAfter(1), 4);
 });
+
+test("after a 429 a sync is retried within a second of its Retry-After", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  context.mock.method(Math, "random", () => 0.99);
+  const sync = context.mock.fn(() => Promise.reject(new ApiError(429, {}, 30_000)));
+  new SyncScheduler(sync, () => {}).requestSync();
+  for (const delayMs of [1, 31_000]) {
+    context.mock.timers.tick(delayMs);
+    await setImmediate();
+  }
+  assert.equal(sync.mock.callCount(), 2);
+});

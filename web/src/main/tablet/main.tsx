@@ -109,7 +109,9 @@ async function registerServiceWorker(): Promise<void> {
   }
 }
 
-addEventListener("unhandledrejection", (event) => showWarning(event.reason.message));
+addEventListener("unhandledrejection", (event) =>
+  showWarning(event.reason?.message ?? String(event.reason)),
+);
 addEventListener("hashchange", signInFromFragment);
 addEventListener("online", () => scheduler.requestSync());
 subscribeToState(loadView);

@@ -3,6 +3,7 @@ import { ApiError } from "../shared/http";
 const REFRESH_INTERVAL_MS = 300_000;
 const MIN_BACKOFF_MS = 1000;
 const MAX_BACKOFF_MS = 120_000;
+const MAX_TURN_JITTER_MS = 1000;
 
 export interface SyncStatus {
   isRunning: boolean;
@@ -53,7 +54,13 @@ export class SyncScheduler {
     const retryAfterMs = failure instanceof ApiError ? failure.retryAfterMs : 0;
     const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** this.#failureCount++);
     this.#retryAfterEndMs = performance.now() + retryAfterMs;
-    // Jitter spreads out the tablets that failed together.
-    this.#scheduleSync(Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2));
+    // Jitter spreads out the tablets that failed together. After a 429, Retry-After is this tablet's
+    // admission turn, which a longer delay would miss.
+    const hasTurn = failure instanceof ApiError && failure.status === 429 && retryAfterMs > 0;
+    this.#scheduleSync(
+      hasTurn
+        ? retryAfterMs + Math.random() * Math.min(retryAfterMs / 2, MAX_TURN_JITTER_MS)
+        : Math.max(backoffMs, retryAfterMs) * (1 + Math.random() / 2),
+    );
   }
 }

@@ -17,7 +17,10 @@ export function syncTablet(): Promise<void> {
         }
       } catch (error) {
         const { code, acknowledgedThrough } = error instanceof ApiError ? error.problem : {};
-        if (acknowledgedThrough === undefined) {
+        if (
+          acknowledgedThrough === undefined ||
+          (code !== "sequenceGap" && code !== "sequenceReused")
+        ) {
           throw error;
         }
         if (code === "sequenceGap") {
