@@ -16,8 +16,12 @@ public final class AtomicFiles {
   public static void writeFile(Path file, byte[] content) throws IOException {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
-    Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
     try (FileChannel channel = FileChannel.open(directory)) {
       channel.force(true);
     }

@@ -128,6 +128,18 @@ class TransportTest {
   }
 
   @Test
+  void aListenersExceptionFailsTheRequest() {
+    var options =
+        createOptions(startHealthyGateway())
+            .withListener(_ -> {
+              throw new IllegalStateException("listener failed");
+            });
+    try (var transport = new Transport(options)) {
+      assertThatThrownBy(() -> transport.execute(WRITE)).hasMessage("listener failed");
+    }
+  }
+
+  @Test
   void avoidsAGatewayAfterItFailed() {
     URI failing = stubs.startGateway((request, _) -> request.connection().close());
     try (var transport = new Transport(createOptions(failing, startHealthyGateway()))) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** Keeps {@code state.json} and one file per action appended since, in a private directory. */
+/**
+ * Keeps {@code state.json} and one file per action appended since, readable by their owner only.
+ */
 public final class FileTabletStorage implements TabletStorage {
   private final Path directory;
   private final Path stateFile;

@@ -116,7 +116,7 @@ final class Call {
             options.gateways().get(target.index),
             prefersFailFast,
             () -> claimSend(target))
-        .onSuccess(attempt -> finishAttempt(target, attempt));
+        .onComplete(attempt -> finishAttempt(target, attempt), result::completeExceptionally);
   }
 
   /** Of the attempts that are connecting at the same time, only the first to connect may send. */

@@ -44,7 +44,7 @@ final class Connector {
 
   /**
    * Reports the attempt to the listener and then succeeds, within {@code attemptTimeout}; a failure
-   * is part of the attempt.
+   * is part of the attempt. Only the listener's exception fails the future.
    *
    * @param maySend asked once the connection is open; false ends the attempt without sending
    */

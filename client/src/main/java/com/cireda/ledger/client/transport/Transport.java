@@ -76,7 +76,7 @@ public final class Transport implements AutoCloseable {
         .runOnContext(_ ->
             connector
                 .sendAttempt(request, 1, gateway, false, () -> true)
-                .onSuccess(result::complete));
+                .onComplete(result::complete, result::completeExceptionally));
     return result;
   }
 
