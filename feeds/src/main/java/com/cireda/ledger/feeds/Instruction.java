@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds;
 
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Something other than a fact that a record asks for or reports. */
@@ -34,6 +35,14 @@ public sealed interface Instruction {
       UNLINK
     }
   }
+
+  /**
+   * Retracts a record, whose id contains the patient id, under each id that the source has merged
+   * with {@code patientId}.
+   */
+  record MergedIdRetraction(
+      String patientId, UnaryOperator<String> recordIdFormatter, long revision)
+      implements Instruction {}
 
   /** Content of a type that the ledger does not store. It is counted, and holds nothing back. */
   record Unsupported(String type) implements Instruction {}

@@ -37,6 +37,14 @@ class DelimitedReaderTest {
         new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC), text);
   }
 
+  @Test
+  void aPlaceholderDateWithATimeIsNoDate() throws IOException {
+    String text =
+        "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD,DEATH_DT\np,Jo,Doe,1950-01-02,2,1000-01-01 00:00:00\n";
+    assertThat(translateText(text).instructions())
+        .containsExactly(new Instruction.Patient("p", "Jo Doe", "1950-01-02", "female", null));
+  }
+
   static Stream<String> listEquivalentFiles() {
     return Stream.of(
         "\ufeff" + CLEAN,

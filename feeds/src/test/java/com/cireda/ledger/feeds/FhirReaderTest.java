@@ -33,7 +33,7 @@ class FhirReaderTest {
 
   private static Translated translateText(String text, boolean lineDelimited) throws IOException {
     String json = text.replace('\'', '"');
-    var reader = new FhirReader(new References(), lineDelimited, false);
+    var reader = new FhirReader(new References(), lineDelimited, false, null);
     reader.indexReferences(new BufferedReader(new StringReader(json)));
     return Translated.translateText(reader, json);
   }
@@ -128,6 +128,27 @@ class FhirReaderTest {
     assertThat(order)
         .extracting(Observation::validTo, Observation::negated)
         .containsExactly(expectedEnd, expectedNegated);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"not-done,true", "stopped,"})
+  void onlyAProcedureThatNeverBeganIsNegated(String status, Boolean expectedNegated)
+      throws IOException {
+    String fields =
+        "'status': '%s', 'performedDateTime': '2026', 'code': %s".formatted(status, DRUG);
+    assertThat(readLines(createResource("Procedure", fields)).getSingleEffective().negated())
+        .isEqualTo(expectedNegated);
+  }
+
+  @Test
+  void resolvesAnAbsoluteMedicationReference() throws IOException {
+    Translated result =
+        readLines(
+            createResource(
+                "MedicationStatement",
+                "'status': 'active', 'dateAsserted': '2026', 'medicationReference': {'reference': 'https://ehr.example/fhir/Medication/m'}"),
+            "{'resourceType': 'Medication', 'id': 'm', 'code': " + DRUG + "}");
+    assertThat(result.getSingleEffective().code()).isEqualTo("860975");
   }
 
   @Test

@@ -65,6 +65,9 @@ class Hl7ReaderTest {
         "FHS|^~\\&\rBHS|^~\\&\r" + clean + "BTS|1\rFTS|1\r",
         clean.replace('|', '!').replace('^', '$'),
         clean.replace("|||F", "|||f").replace("^LN", "^ln"),
+        clean.replace("^6.2", "^6\rADD|.\rADD|2"),
+        clean + "OBX|2|CE|K^Potassium^L^2823-3^^LN||^Confirmed by repeat\r",
+        "BHS|^~\\&\rBTS|0\rBHS|^~\\&\r" + clean + "BTS|1\r",
         clean.replace("2.5.1", "2.9"));
   }
 
@@ -148,7 +151,11 @@ class Hl7ReaderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"NTE|1||Repeated~Specimen hemolyzed", "SPM|1|||||||||||||||||||||||COOL~HEM"})
+      strings = {
+        "NTE|1||Repeated~Specimen hemolyzed",
+        "SPM|1|||||||||||||||||||||||COOL~HEM",
+        "OBX|2|CE|K||^Repeated~^Specimen hemolyzed"
+      })
   void findsHemolysisInALaterRepetition(String segment) throws IOException {
     assertThat(
             translateMessages(createResult(9, "", "^6.2", "F") + segment)
@@ -193,6 +200,42 @@ class Hl7ReaderTest {
     assertThat(result.getSingleEffective())
         .extracting(Observation::code, Observation::validFrom, Observation::daysSupply)
         .containsExactly("00093104801", "2026-03-01", 30);
+  }
+
+  @Test
+  void aDailyDoseWithoutAUnitIsInTheDispensedUnits() throws IOException {
+    String fill = createMessage("RDS^O13", 1, "RXD|1|860975^^RXNORM|20260201|60|TAB||rx-1|||||2");
+    assertThat(translateMessages(fill).getSingleEffective().daysSupply()).isEqualTo(30);
+  }
+
+  @Test
+  void anInactiveAllergyEndsWhenItIsReported() throws IOException {
+    String allergy = createMessage("ADT^A60", 1, "IAM|1||7984^^RXNORM|||U|||||20200101||||||I");
+    assertThat(translateMessages(allergy).getSingleEffective())
+        .extracting(Observation::validFrom, Observation::validTo)
+        .containsExactly("2020-01-01", "2026-03-05T07:00:00Z");
+  }
+
+  @Test
+  void refusesASegmentThatContinuesInAnotherMessage() throws IOException {
+    Translated result = translateMessages(createResult(9, "", "^6.2", "F") + "ADD\rDSC|next\r");
+    assertThat(result.observations()).isEmpty();
+    assertThat(result.errors()).singleElement().asString().contains("another message");
+  }
+
+  @Test
+  void refusesABatchWithFewerMessagesThanItsCount() {
+    assertThatThrownBy(
+            () -> translateMessages("BHS|^~\\&\r", createResult(9, "", "^1", "F"), "BTS|2\r"))
+        .hasMessageContaining("BTS-1 is 2, but the batch has 1 messages");
+  }
+
+  @Test
+  void warnsOfAMessageThatIsNotProductionData() throws IOException {
+    assertThat(
+            translateMessages(createResult(9, "", "^1", "F").replace("|P|", "|T|")).instructions())
+        .contains(
+            new Instruction.Warning("messages whose MSH-11 marks them as training or test data"));
   }
 
   @Test

@@ -141,6 +141,25 @@ class Hl7ImportTest {
   }
 
   @Test
+  void aDeletedAllergyIsWithdrawnUnderMergedIdsButNotUnderLinkedOnes() throws IOException {
+    String allergy = "PID|1||%s\rIAM|1||7984^^RXNORM|||%s";
+    importMessages(
+        createMessage("ADT^A60", 1, allergy.formatted("@first", "A")),
+        createMessage("ADT^A60", 2, allergy.formatted("@linked", "A")),
+        createMessage("ADT^A40", 3, "PID|1||@second\rMRG|@first"),
+        createMessage("ADT^A40", 4, "PID|1||@\rMRG|@second"),
+        createMessage("ADT^A24", 5, "PID|1||@\rPID|2||@linked"),
+        createMessage("ADT^A60", 6, allergy.formatted("@", "D")));
+    assertThat(feed.readFactField("@", "patientId")).containsExactly(feed.sourceId + "linked");
+  }
+
+  @Test
+  void aBatchWithoutMessagesIsValidButAnEmptyFileIsNot() throws IOException {
+    importMessages("BHS|^~\\&\rBTS|0\r");
+    assertThat(feed.importText("empty.hl7", "").errorOutput()).contains("the file is empty");
+  }
+
+  @Test
   void anOrderCancellationWithdrawsResultsSentBeforeAMerge() throws IOException {
     importMessages(
         createResult("@old", "cancelled", POTASSIUM, "^6.2", "F"),

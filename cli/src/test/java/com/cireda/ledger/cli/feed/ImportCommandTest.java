@@ -135,6 +135,39 @@ class ImportCommandTest {
   }
 
   @Test
+  void aDeletionCoversEveryComponentButNotARecreatedResource() throws IOException {
+    String component = "{\"code\": {\"text\": \"answer\"}}";
+    String survey =
+        RESULT
+            .formatted("survey")
+            .replace(
+                "\"status\"",
+                "\"meta\": {\"lastUpdated\": \"%s\"}, \"component\": [%s], \"status\"");
+    feed.importText(
+            "first.ndjson",
+            survey.formatted("2026-03-05T00:00:00Z", (component + ",").repeat(11) + component))
+        .requireSuccess();
+    feed.writeFile(
+        "deletions",
+        """
+        {"resourceType": "Bundle", "type": "transaction", "entry": [{"request": {"method": "DELETE", "url": "Observation/survey"}}]}\
+        """);
+    feed.importText(
+            "manifest.json",
+            """
+            {"transactionTime": "%s", "output": [], "deleted": [{"url": "deletions"}]}\
+            """
+                .formatted(WATERMARK))
+        .requireSuccess();
+    assertThat(feed.readFacts("@")).isEmpty();
+
+    feed.importText("again.ndjson", survey.formatted("2026-03-07T00:00:00Z", component))
+        .requireSuccess();
+    assertThat(feed.readFactField("@", "recordId"))
+        .containsExactlyInAnyOrder("Observation/survey", "Observation/survey#1");
+  }
+
+  @Test
   void eitherSideOfAPatientLinkMergesOnce() throws IOException {
     String patient =
         """

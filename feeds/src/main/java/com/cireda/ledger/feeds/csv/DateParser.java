@@ -63,7 +63,7 @@ final class DateParser {
   }
 
   /** Returns an RFC 3339 time or a partial date, or null if the cell has no date. */
-  @Nullable String findTime(Header.Cell cell, List<String> row) {
+  @Nullable String findTime(Cell cell, List<String> row) {
     String text = cell.readValue(row);
     if (text.isEmpty()) {
       return null;
@@ -83,9 +83,11 @@ final class DateParser {
       try {
         TemporalAccessor parsed =
             format.parseBest(text, ZonedDateTime::from, LocalDateTime::from, LocalDate::from);
-        int year = parsed.get(ChronoField.YEAR);
-        if ((year >= 1850 && year <= 2200)
-            || NULL_DATES.contains(LocalDate.from(parsed).toString())) {
+        LocalDate date = LocalDate.from(parsed);
+        if (NULL_DATES.contains(date.toString())) {
+          return date.toString();
+        }
+        if (date.getYear() >= 1850 && date.getYear() <= 2200) {
           return switch (parsed) {
             case ZonedDateTime time -> time.toInstant().toString();
             case LocalDateTime time -> time.atZone(zone).toInstant().toString();

@@ -4,7 +4,6 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.ResultValue;
-import com.cireda.ledger.feeds.csv.Header.Cell;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -90,7 +89,7 @@ final class FactBinding {
   Observation readFact(List<String> row, String patientId, String recordId, long revision) {
     String factType = TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
     if (factType == null) {
-      throw createError(type, row, "one of " + new TreeSet<>(TYPES.values()));
+      throw type.createError(row, "one of " + new TreeSet<>(TYPES.values()));
     }
     String start = dates.findTime(validFrom, row);
     if (start == null) {
@@ -107,7 +106,7 @@ final class FactBinding {
     if (!daysSupply.readValue(row).isEmpty()) {
       Matcher days = DAYS.matcher(daysSupply.readValue(row));
       if (!days.matches()) {
-        throw createError(daysSupply, row, "a whole number of days");
+        throw daysSupply.createError(row, "a whole number of days");
       }
       fact.daysSupply(Integer.parseInt(days.group(1)));
     }
@@ -115,7 +114,7 @@ final class FactBinding {
         switch (negated.readValue(row).toLowerCase(Locale.ROOT)) {
           case "true", "yes", "y", "1" -> true;
           case "false", "no", "n", "0", "" -> false;
-          default -> throw createError(negated, row, "true or false");
+          default -> throw negated.createError(row, "true or false");
         });
     if (!qualifiers.readValue(row).isEmpty()) {
       Pattern.compile("[\\s,;]+")
@@ -129,7 +128,7 @@ final class FactBinding {
     String text = value.readValue(row);
     if (mapping.decimalComma() && text.matches("[<>=\\s+-]*[\\d.,]+")) {
       if (text.contains(".")) {
-        throw createError(value, row, "a decimal comma and no digit grouping");
+        throw value.createError(row, "a decimal comma and no digit grouping");
       }
       text = text.replace(',', '.');
     }
@@ -137,7 +136,7 @@ final class FactBinding {
     // "4.2 mmol/L" or "7%" as text would be stored, but never compared.
     if (result.value() instanceof String
         && text.matches("[^\\p{L}\\d]{0,3}\\d[\\d.,]*\\s*[^\\d\\s:/+-].*")) {
-      throw createError(value, row, "a number without its unit");
+      throw value.createError(row, "a number without its unit");
     }
     return result;
   }
@@ -147,24 +146,17 @@ final class FactBinding {
         mapping.systems() == null
             ? system.readValue(row)
             : mapping.systems().getOrDefault(system.readValue(row), system.readValue(row));
-    Coding coding =
-        Coding.of(systemName, RowTranslator.readIdentifier(code, row), display.readValue(row));
+    Coding coding = Coding.of(systemName, code.readIdentifier(row), display.readValue(row));
     if (coding.system().equals(Coding.NDC) && !Coding.isCanonicalNdc(coding.code())) {
-      throw createError(
-          code,
+      throw code.createError(
           row,
           "an NDC with 11 digits or with hyphens; a spreadsheet may have removed leading zeros");
     }
     if (coding.system().equals(Coding.RXNORM)
         || coding.system().equals(Coding.SNOMED)
         || coding.system().equals(Coding.CPT)) {
-      RowTranslator.requireNoDecimalPoint(code, row);
+      code.requireNoDecimalPoint(row);
     }
     return coding;
-  }
-
-  static InvalidRecordException createError(Cell cell, List<String> row, String expected) {
-    return new InvalidRecordException(
-        "%s is '%s'; expected %s".formatted(cell.name(), cell.readValue(row), expected));
   }
 }

@@ -10,15 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds mapping values to the columns of one file. Names ignore case, spaces and punctuation. */
 final class Header {
-  /** A column or a constant; {@code name} is for error messages. */
-  record Cell(String name, int index, String constant) {
-    static final Cell ABSENT = new Cell("", -1, "");
-
-    String readValue(List<String> row) {
-      return index < 0 ? constant : row.get(index).strip();
-    }
-  }
-
   private static final Pattern IGNORED = Pattern.compile("[^\\p{L}\\p{N}]");
 
   private final List<String> names;

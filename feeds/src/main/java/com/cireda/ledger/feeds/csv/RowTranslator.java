@@ -5,7 +5,6 @@ import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
-import com.cireda.ledger.feeds.csv.Header.Cell;
 import com.cireda.ledger.feeds.csv.Mapping.RowAction;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -16,14 +15,11 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A layout bound to the header of one file. Not thread-safe. */
 final class RowTranslator {
-  private static final Pattern SPREADSHEET_NUMBER =
-      Pattern.compile("-?\\d([.,]\\d+)?[eE]\\+\\d+|-?\\d{1,3}([,\u00a0\u202f ]\\d{3})+");
   private static final Map<String, String> SEXES =
       Map.of(
           "1", "male", "m", "male", "male", "male", "2", "female", "f", "female", "female",
@@ -112,7 +108,7 @@ final class RowTranslator {
       throw new InvalidRecordException(
           "the row has %d fields, but the header has %d".formatted(row.size(), columnCount));
     }
-    String patientKey = requireIdentifier(patientId, row);
+    String patientKey = patientId.requireIdentifier(row);
     if (patient != null) {
       String name =
           patient.name().stream()
@@ -181,10 +177,10 @@ final class RowTranslator {
 
   private String readRecordId(List<String> row) {
     if (recordIdParts.size() == 1) {
-      return requireIdentifier(recordIdParts.getFirst(), row);
+      return recordIdParts.getFirst().requireIdentifier(row);
     }
     return recordIdParts.stream()
-        .map(cell -> requireIdentifier(cell, row))
+        .map(cell -> cell.requireIdentifier(row))
         .collect(Collectors.joining("/"));
   }
 
@@ -193,8 +189,7 @@ final class RowTranslator {
     for (ActionColumn column : actionColumns) {
       RowAction action = column.actionsByValue().get(column.cell().readValue(row));
       if (action == null) {
-        throw FactBinding.createError(
-            column.cell(), row, "one of " + column.actionsByValue().keySet());
+        throw column.cell().createError(row, "one of " + column.actionsByValue().keySet());
       }
       strongest = action.compareTo(strongest) > 0 ? action : strongest;
     }
@@ -206,7 +201,7 @@ final class RowTranslator {
       try {
         return Long.parseUnsignedLong(revision.readValue(row));
       } catch (NumberFormatException e) {
-        throw FactBinding.createError(revision, row, "a whole number");
+        throw revision.createError(row, "a whole number");
       }
     }
     String time = dates.findTime(revisedAt, row);
@@ -219,32 +214,5 @@ final class RowTranslator {
           case ADJUSTMENT -> 2;
           case CANCELLATION -> 3;
         };
-  }
-
-  private static String requireIdentifier(Cell cell, List<String> row) {
-    String identifier = readIdentifier(cell, row);
-    if (identifier.isEmpty()) {
-      throw new InvalidRecordException(cell.name() + " is blank");
-    }
-    requireNoDecimalPoint(cell, row);
-    return identifier;
-  }
-
-  /** Refuses "123.0", which an export through floating point makes of the identifier "123". */
-  static void requireNoDecimalPoint(Cell cell, List<String> row) {
-    if (cell.readValue(row).endsWith(".0") && cell.readValue(row).matches("-?\\d+\\.0")) {
-      throw FactBinding.createError(cell, row, "an identifier without a decimal point");
-    }
-  }
-
-  static String readIdentifier(Cell cell, List<String> row) {
-    String identifier = cell.readValue(row);
-    if (!identifier.isEmpty()
-        && identifier.charAt(0) <= '9'
-        && SPREADSHEET_NUMBER.matcher(identifier).matches()) {
-      throw FactBinding.createError(
-          cell, row, "an identifier, which a spreadsheet seems to have formatted as a number");
-    }
-    return identifier;
   }
 }

@@ -70,6 +70,9 @@ final class ClinicalResources {
           fact,
           index == 0 ? result.getValue() : result.getComponent().get(index - 1).getValue(),
           translation);
+      if (index > 0) {
+        fact.groupPrefix(facts.recordId + "#");
+      }
       if (status.equals("registered")) {
         fact.qualifier(Qualifiers.PENDING);
       }
@@ -188,17 +191,19 @@ final class ClinicalResources {
       case "entered-in-error" -> facts.addRetraction("");
       case "preparation" -> facts.addUnsupported(status);
       default -> {
-        boolean notDone = status.equals("not-done") || status.equals("stopped");
+        // A stopped procedure was partly performed.
+        boolean notDone = status.equals("not-done");
+        boolean aborted = notDone || status.equals("stopped");
         facts.addFact(
             facts
                 .startFact(
-                    "procedure", notDone ? Stage.AMENDED : Stage.CURRENT, procedure.getCode())
+                    "procedure", aborted ? Stage.AMENDED : Stage.CURRENT, procedure.getCode())
                 .negated(notDone)
                 .validFrom(
                     getTime(
                         "performed[x]",
                         procedure.getPerformed(),
-                        notDone ? procedure.getMeta().getLastUpdatedElement() : null)));
+                        aborted ? procedure.getMeta().getLastUpdatedElement() : null)));
       }
     }
   }

@@ -13,8 +13,10 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Splits bundles and NDJSON into resources. HAPI reads a bundle whole, so Jackson streams it. */
 public final class FhirReader implements FeedReader {
@@ -37,11 +39,16 @@ public final class FhirReader implements FeedReader {
   /**
    * @param references shared by the files of one import
    * @param claimsSource whether the source is of kind claims, whose records cannot be found by id
+   * @param exportedAt the transactionTime of the manifest that lists the file, or null
    */
-  public FhirReader(References references, boolean lineDelimited, boolean claimsSource) {
+  public FhirReader(
+      References references,
+      boolean lineDelimited,
+      boolean claimsSource,
+      @Nullable Instant exportedAt) {
     this.references = references;
     this.lineDelimited = lineDelimited;
-    translator = new ResourceTranslator(claimsSource);
+    translator = new ResourceTranslator(claimsSource, exportedAt);
   }
 
   /** The first pass over a file: collects what other resources may refer to. */

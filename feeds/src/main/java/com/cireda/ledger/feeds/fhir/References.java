@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.Map;
+import org.hl7.fhir.r4.model.IdType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the references that a translation follows by rewriting the resource, so that a
@@ -41,7 +43,7 @@ public final class References {
     resolvePatient(resource.path("patient"));
     resource.path("link").forEach(link -> resolvePatient(link.path("other")));
     String medicationUrl = resource.path("medicationReference").path("reference").asText();
-    JsonNode code = medicationUrl.isEmpty() ? null : medicationCodesByUrl.get(medicationUrl);
+    JsonNode code = medicationUrl.isEmpty() ? null : findMedicationCode(medicationUrl);
     for (JsonNode contained : resource.path("contained")) {
       if (medicationUrl.equals("#" + contained.path("id").asText())) {
         code = contained.get("code");
@@ -51,6 +53,12 @@ public final class References {
       resource.remove("medicationReference");
       resource.set("medicationCodeableConcept", code);
     }
+  }
+
+  /** An export may write a reference as an absolute URL, or with a version. */
+  private @Nullable JsonNode findMedicationCode(String url) {
+    return medicationCodesByUrl.getOrDefault(
+        url, medicationCodesByUrl.get(new IdType(url).toUnqualifiedVersionless().getValue()));
   }
 
   private void resolvePatient(JsonNode reference) {

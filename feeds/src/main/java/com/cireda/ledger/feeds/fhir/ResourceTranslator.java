@@ -9,6 +9,7 @@ import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -32,13 +33,13 @@ import org.hl7.fhir.r4.model.Procedure;
 import org.hl7.fhir.r4.model.Property;
 import org.hl7.fhir.r4.model.Resource;
 import org.hl7.fhir.r4.model.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /** Parses one resource with HAPI and dispatches on its type. */
 final class ResourceTranslator {
   /** The patient id of a deletion, which names none. A higher revision moves a record by id. */
   private static final String DELETED_PATIENT_ID = "(deleted)";
 
-  private static final int DELETED_COMPONENT_COUNT = 8;
   private static final Set<String> MODIFIER_NAMES = Set.of("modifierExtension", "implicitRules");
   private static final FhirContext CONTEXT = createContext();
   private static final Set<String> RESOURCE_TYPES =
@@ -60,7 +61,14 @@ final class ResourceTranslator {
 
   private final boolean claimsSource;
 
-  ResourceTranslator(boolean claimsSource) {
+  private final long deletionRevision;
+
+  ResourceTranslator(boolean claimsSource, @Nullable Instant exportedAt) {
+    // A deletion has no time of its own. Outside an export it outranks every version.
+    deletionRevision =
+        exportedAt == null
+            ? ResourceFacts.FINAL_REVISION
+            : ResourceFacts.Stage.RETRACTED.toRevision(exportedAt.toEpochMilli());
     this.claimsSource = claimsSource;
   }
 
@@ -85,7 +93,6 @@ final class ResourceTranslator {
     }
   }
 
-  /** A deleted id is final, so its retraction outranks every version. */
   void translateDeletion(JsonNode request, Translation translation) {
     var id = new IdType(request.path("url").asText());
     if (!request.path("method").asText().equals("DELETE")
@@ -106,14 +113,12 @@ final class ResourceTranslator {
               + id
               + " names no patient; replay it as the resource with status entered-in-error");
     }
-    for (int component = 0;
-        component <= (type.equals("Observation") ? DELETED_COMPONENT_COUNT : 0);
-        component++) {
+    String recordId = type + "/" + id.getIdPart();
+    translation.addObservation(
+        Observation.ofRetraction(DELETED_PATIENT_ID, recordId, deletionRevision));
+    if (type.equals("Observation")) {
       translation.addObservation(
-          Observation.ofRetraction(
-              DELETED_PATIENT_ID,
-              type + "/" + id.getIdPart() + (component == 0 ? "" : "#" + component),
-              ResourceFacts.FINAL_REVISION));
+          Observation.ofPrefixRetraction(DELETED_PATIENT_ID, recordId + "#", deletionRevision));
     }
   }
 

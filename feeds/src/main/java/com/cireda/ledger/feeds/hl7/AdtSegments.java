@@ -2,11 +2,13 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /** Translates the visit, allergies, diagnoses and procedures of an ADT message. */
 final class AdtSegments {
@@ -16,21 +18,28 @@ final class AdtSegments {
   private AdtSegments() {}
 
   static void translateSegment(Hl7Segment segment, MessageContext context) {
+    Hl7Segment visit = context.getSegment("PV1");
+    Hl7Segment patient = context.getSegment("PID");
     switch (segment.name()) {
       case "PV1" -> translateVisit(segment, context);
-      case "AL1" -> translateListItem(segment, context, "allergy", "", 6, "");
+      case "AL1" -> translateListItem(segment, context, "allergy", _ -> "", 6, "");
       case "DG1" ->
           translateListItem(
-              segment, context, "condition", getVisitId(context), 5, segment.getCode(21));
+              segment,
+              context,
+              "condition",
+              patientId -> getVisitId(visit, patient, patientId),
+              5,
+              segment.getCode(21));
       case "PR1" ->
           translateListItem(
-              segment, context, "procedure", segment.getText(5), 5, segment.getCode(20));
+              segment, context, "procedure", _ -> segment.getText(5), 5, segment.getCode(20));
       case "IAM" ->
           translateListItem(
               segment,
               context,
               "allergy",
-              "",
+              _ -> "",
               11,
               segment.getCode(17).equals("E")
                   ? "D"
@@ -45,7 +54,7 @@ final class AdtSegments {
     if (Set.of("A05", "A28", "A31", "A60").contains(event) || visit.getCode(2).equals("N")) {
       return; // These describe the person or a planned visit.
     }
-    String visitId = getVisitId(context);
+    String visitId = getVisitId(visit, context.getSegment("PID"), context.getPatientId());
     if (visitId.isEmpty()) {
       throw new InvalidRecordException(
           "PV1-19, PID-18 and PV1-44 are blank, so the visit cannot be identified");
@@ -99,18 +108,28 @@ final class AdtSegments {
       Hl7Segment segment,
       MessageContext context,
       String type,
-      String scope,
+      UnaryOperator<String> scopeOfPatient,
       int timeField,
       String action) {
     Coding coding = segment.getCoding(3);
-    String recordId = String.join("/", type, context.getPatientId(), scope, coding.code());
+    UnaryOperator<String> recordIdFormatter =
+        patientId ->
+            String.join("/", type, patientId, scopeOfPatient.apply(patientId), coding.code());
+    String recordId = recordIdFormatter.apply(context.getPatientId());
     String recordedAt = context.getRecordedTime();
+    boolean inactive = segment.name().equals("IAM") && segment.getCode(17).equals("I");
+    if (action.equals("D") || inactive) {
+      context.translation.addInstruction(
+          new Instruction.MergedIdRetraction(
+              context.getPatientId(), recordIdFormatter, context.toRevision(1, recordedAt, 1)));
+    }
     if (action.equals("D")) {
       context.translation.addObservation(
           Observation.ofRetraction(
               context.getPatientId(), recordId, context.toRevision(1, recordedAt, 1)));
       return;
     }
+
     long revision =
         action.isEmpty()
             ? MessageContext.TIER - 1 - context.toSecond(recordedAt)
@@ -119,15 +138,14 @@ final class AdtSegments {
         coding
             .startObservation(type, context.getPatientId(), recordId, revision)
             .validFrom(segment.findTime(timeField).orElse(recordedAt))
+            .validTo(inactive ? recordedAt : null)
             .build());
   }
 
-  private static String getVisitId(MessageContext context) {
-    Hl7Segment visit = context.getSegment("PV1");
+  private static String getVisitId(Hl7Segment visit, Hl7Segment patient, String patientId) {
     // An account number or an admit time is unique only within the patient.
-    String fallback =
-        MessageContext.getFirstNonEmpty(context.getSegment("PID").getText(18), visit.getText(44));
+    String fallback = MessageContext.getFirstNonEmpty(patient.getText(18), visit.getText(44));
     return MessageContext.getFirstNonEmpty(
-        visit.getText(19), fallback.isEmpty() ? "" : context.getPatientId() + "/" + fallback);
+        visit.getText(19), fallback.isEmpty() ? "" : patientId + "/" + fallback);
   }
 }

@@ -65,9 +65,11 @@ final class DispenseSegments {
   private static @Nullable Integer findDaysSupply(Hl7Segment dispense, Hl7Segment timing) {
     double amount = parseQuantity(dispense.getText(4));
     double dailyDose = parseQuantity(dispense.getText(12));
+    // RXD-12 is defined in the dispensed units.
+    String doseUnit = dispense.getText(12, 2);
     if (amount > 0
         && dailyDose > 0
-        && dispense.getText(12, 2).equalsIgnoreCase(dispense.getText(5))) {
+        && (doseUnit.isEmpty() || doseUnit.equalsIgnoreCase(dispense.getText(5)))) {
       return (int) Math.ceil(amount / dailyDose);
     }
     double duration = parseQuantity(timing.getText(6));

@@ -9,6 +9,7 @@ import ca.uhn.hl7v2.parser.EncodingCharacters;
 import ca.uhn.hl7v2.parser.GenericModelClassFactory;
 import ca.uhn.hl7v2.parser.PipeParser;
 import ca.uhn.hl7v2.validation.impl.ValidationContextFactory;
+import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import java.time.ZoneId;
@@ -63,6 +64,10 @@ final class MessageTranslator {
       return;
     }
     requireSegment(segments, "PID");
+    if (Set.of("D", "N", "T", "V").contains(context.getSegment("MSH").getCode(11))) {
+      translation.addInstruction(
+          new Instruction.Warning("messages whose MSH-11 marks them as training or test data"));
+    }
     if (IdentitySegments.isIdentityEvent(event)) {
       IdentitySegments.translateEvent(segments, context);
       return;
@@ -112,7 +117,12 @@ final class MessageTranslator {
     var parent = new GenericMessage.V251(parser.getFactory());
     parent.setParser(parser);
     List<Hl7Segment> segments = new ArrayList<>();
-    for (String line : message.lines().toList()) {
+    // An ADD segment continues the one before it.
+    for (String line : message.replace("\rADD" + separator, "").lines().toList()) {
+      if (line.equals("ADD")) {
+        throw new InvalidRecordException(
+            "segment " + segments.size() + " continues in another message; join the fragments");
+      }
       String name = line.substring(0, Math.min(3, line.length()));
       if (!name.matches("[A-Z][A-Z0-9]{2}") || (line.length() > 3 && line.charAt(3) != separator)) {
         throw new InvalidRecordException(

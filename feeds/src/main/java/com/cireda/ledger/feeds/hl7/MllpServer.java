@@ -5,21 +5,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import ca.uhn.hl7v2.llp.LLPException;
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import ca.uhn.hl7v2.llp.MinLLPWriter;
+import com.cireda.ledger.feeds.hl7.Acknowledgements.Outcome;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
+import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import org.apache.commons.io.input.ProxyInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,11 +24,7 @@ public final class MllpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
   private static final int CONNECTION_COUNT_MAX = 64;
 
-  /** The length of MSA-3. */
-  private static final int TEXT_MESSAGE_LENGTH_MAX = 80;
-
-  private static final DateTimeFormatter TIME =
-      DateTimeFormatter.ofPattern("uuuuMMddHHmmssxx", Locale.ROOT).withZone(ZoneOffset.UTC);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Commits one frame. */
   public interface Handler {
@@ -84,7 +75,9 @@ public final class MllpServer implements AutoCloseable {
       var writer = new MinLLPWriter(socket.getOutputStream(), ISO_8859_1);
       for (String frame = reader.getMessage(); frame != null; frame = reader.getMessage()) {
         input.frameByteCount = 0;
-        writer.writeMessage(acknowledgeFrame(frame));
+        for (String reply : commitFrame(frame)) {
+          writer.writeMessage(reply);
+        }
       }
     } catch (LLPException e) {
       LOGGER.warn(
@@ -92,79 +85,33 @@ public final class MllpServer implements AutoCloseable {
     } catch (IOException e) {
       LOGGER.debug(
           "The connection from {} ended: {}", socket.getRemoteSocketAddress(), e.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     } finally {
       connections.remove(socket);
     }
   }
 
-  private String acknowledgeFrame(String frame) {
-    try {
-      List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
-      return causes.isEmpty()
-          ? createAcknowledgement(frame, "AA", "")
-          : createAcknowledgement(frame, "AE", "Quarantined: " + causes.getFirst());
-    } catch (IOException | RuntimeException e) {
-      LOGGER.warn("A message was not saved: {}", e.getClass().getSimpleName());
-      return createAcknowledgement(frame, "AR", "Not saved, resend: " + e.getMessage());
+  /** Returns the acknowledgements to send. */
+  private List<String> commitFrame(String frame) throws InterruptedException {
+    var acknowledgements = new Acknowledgements(frame);
+    while (true) {
+      try {
+        List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
+        return causes.isEmpty()
+            ? acknowledgements.formatReplies(Outcome.SAVED, "")
+            : acknowledgements.formatReplies(
+                Outcome.QUARANTINED, "Quarantined: " + causes.getFirst());
+      } catch (IOException | RuntimeException e) {
+        LOGGER.warn("A message was not saved: {}", e.getClass().getSimpleName());
+        if (acknowledgements.isAnyRequested() || serverSocket.isClosed()) {
+          return acknowledgements.formatReplies(
+              Outcome.NOT_SAVED, "Not saved, resend: " + e.getMessage());
+        }
+        // This sender cannot learn of the failure, so it would never resend.
+        Thread.sleep(RETRY_DELAY);
+      }
     }
-  }
-
-  /** Built from the raw header, because a message that cannot be parsed also needs an answer. */
-  private static String createAcknowledgement(String frame, String code, String text) {
-    String header =
-        frame
-            .substring(Math.max(0, frame.indexOf("MSH")))
-            .lines()
-            .findFirst()
-            .filter(line -> line.startsWith("MSH") && line.length() > 8)
-            .orElse("MSH|^~\\&|");
-    String separator = header.substring(3, 4);
-    String[] fields = (header + separator.repeat(12)).split(Pattern.quote(separator), -1);
-    String component = header.substring(4, 5);
-    String event = (fields[8] + component).split(Pattern.quote(component), -1)[1];
-    String version = MessageContext.getFirstNonEmpty(fields[11], "2.5.1");
-    // MSH-9 has a third component, the message structure, since version 2.3.1.
-    String structure = version.compareTo("2.3.1") >= 0 ? component + "ACK" : "";
-    String safeText = text.replaceAll("[^\\w ,.:'()-]", " ").replace(separator, " ");
-    // Since version 2.5 the cause belongs in ERR; code 207 is an application error.
-    String error =
-        text.isEmpty() || version.compareTo("2.5") < 0
-            ? ""
-            : String.join(
-                    separator,
-                    "ERR",
-                    "",
-                    "",
-                    String.join(component, "207", "", "HL70357"),
-                    "E",
-                    "",
-                    "",
-                    safeText)
-                + "\r";
-    String controlId = HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong());
-    return String.join(
-            separator,
-            "MSH",
-            fields[1],
-            fields[4],
-            fields[5],
-            fields[2],
-            fields[3],
-            TIME.format(Instant.now()),
-            "",
-            "ACK" + component + event + structure,
-            controlId,
-            MessageContext.getFirstNonEmpty(fields[10], "P"),
-            version)
-        + "\r"
-        + String.join(
-            separator,
-            "MSA",
-            code,
-            fields[9],
-            safeText.substring(0, Math.min(safeText.length(), TEXT_MESSAGE_LENGTH_MAX)))
-        + "\r"
-        + error;
   }
 
   @Override

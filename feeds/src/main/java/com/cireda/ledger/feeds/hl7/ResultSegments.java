@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Translates the OBR and OBX segments of one message. */
 final class ResultSegments {
@@ -43,7 +44,15 @@ final class ResultSegments {
       return;
     }
     Coding coding = result.getCoding(3);
-    String recordId = createRecordId(result, coding);
+    String key = formatResultKey(result, coding);
+    // Repeats of one code without a sub-id, such as the lines of a report, are numbered.
+    int occurrence = occurrenceCounts.merge(key, 1, Integer::sum);
+    String recordId = occurrence == 1 ? key : key + "#" + occurrence;
+    if (occurrence > 1 && result.getText(11).isEmpty()) {
+      // A repeat without a status is a further part of the first, such as its comments.
+      context.translation.addUnsupported("OBX that continues a result");
+      return;
+    }
     String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
     if (status.equals("N")
         || status.equals("O")
@@ -89,7 +98,7 @@ final class ResultSegments {
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
     }
-    if (isHemolyzed(following)) {
+    if (isHemolyzed(result, following)) {
       fact.qualifier(Qualifiers.HEMOLYZED);
     }
     context.translation.addObservation(fact.build());
@@ -134,8 +143,7 @@ final class ResultSegments {
     return "OBX/" + orderId + "/" + order.getText(4) + "/";
   }
 
-  /** Repeats of one code without a sub-id, such as the lines of a report, are numbered. */
-  private String createRecordId(Hl7Segment result, Coding coding) {
+  private String formatResultKey(Hl7Segment result, Coding coding) {
     String prefix =
         context.hasSegment("OBR")
             ? getOrderPrefix()
@@ -144,13 +152,10 @@ final class ResultSegments {
                 + "/"
                 + result.findTime(14).orElseGet(context::getRecordedTime)
                 + "/";
-    String recordId =
-        prefix
-            + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
-            + "/"
-            + result.getText(4);
-    int occurrence = occurrenceCounts.merge(recordId, 1, Integer::sum);
-    return occurrence == 1 ? recordId : recordId + "#" + occurrence;
+    return prefix
+        + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
+        + "/"
+        + result.getText(4);
   }
 
   private static Optional<ResultValue> readValue(Hl7Segment result, String valueType) {
@@ -182,15 +187,27 @@ final class ResultSegments {
   }
 
   /** Reads the comments on this result and the condition of its order's specimen. */
-  private static boolean isHemolyzed(List<Hl7Segment> following) {
+  private static boolean isHemolyzed(Hl7Segment result, List<Hl7Segment> following) {
     return following.stream()
-            .takeWhile(segment -> segment.name().equals("NTE"))
-            .flatMap(note -> note.streamRepetitions(3))
+            .takeWhile(segment ->
+                segment.name().equals("NTE")
+                    || (segment.name().equals("OBX")
+                        && segment.getText(11).isEmpty()
+                        && segment.getText(3).equals(result.getText(3))))
+            .flatMap(ResultSegments::streamComments)
             .anyMatch(Qualifiers::mentionsHemolysis)
         || following.stream()
             .takeWhile(segment -> !Set.of("OBR", "ORC", "PID").contains(segment.name()))
             .filter(segment -> segment.name().equals("SPM"))
             .flatMap(specimen -> specimen.streamRepetitions(24))
             .anyMatch("HEM"::equalsIgnoreCase);
+  }
+
+  /** A coded comment has its text in the second component. */
+  private static Stream<String> streamComments(Hl7Segment segment) {
+    int field = segment.name().equals("NTE") ? 3 : 5;
+    return IntStream.range(0, segment.countRepetitions(field))
+        .mapToObj(repetition ->
+            segment.getText(field, repetition, 1) + " " + segment.getText(field, repetition, 2));
   }
 }

@@ -1,7 +1,6 @@
 package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.api.Identifier;
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Instruction;
@@ -112,11 +111,8 @@ final class Enrolment {
     }
     String memberId = linkedMemberId != null ? linkedMemberId : patient.patientId();
     Member proposed = toMember(memberId, patient, getIdentifier(candidate));
-    Member existing =
-        session
-            .findMember(memberId)
-            .map(member -> Json.MAPPER.convertValue(member, Member.class))
-            .orElse(null);
+    Member existing = session.findMember(memberId).orElse(null);
+
     if (existing == null) {
       return Optional.of(new Change(candidate, proposed, true));
     }

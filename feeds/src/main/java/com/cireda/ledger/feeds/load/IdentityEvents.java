@@ -2,7 +2,6 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.transport.Request;
@@ -11,6 +10,7 @@ import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent.Kind;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -40,21 +40,10 @@ final class IdentityEvents {
     if (event.patientId().equals(event.otherPatientId())) {
       return false;
     }
-    String pair =
-        Stream.of(event.patientId(), event.otherPatientId())
-            .sorted()
-            .collect(Collectors.joining("\n"));
-    String prefix = "feed-" + LoadItem.computeDigest(session.sourceId() + "\n" + pair) + "-";
+    String prefix = formatChangePrefix(event.patientId(), event.otherPatientId());
     String changeId =
         String.format(Locale.ROOT, "%s%012d-%s", prefix, event.eventSecond(), event.kind());
-    // Within one second, the kinds sort as LINK, MERGE, RENAME, UNLINK.
-    JsonNode latest =
-        session
-            .admin()
-            .getAllPages(Request.formatPath("/v1/identity/changes?prefix=%s", prefix), "changes")
-            .stream()
-            .max(Comparator.comparing(change -> change.path("changeId").asText()))
-            .orElse(null);
+    JsonNode latest = findLatestChange(prefix);
     if (latest != null && latest.path("changeId").asText().compareTo(changeId) >= 0) {
       return false;
     }
@@ -71,6 +60,56 @@ final class IdentityEvents {
     }
     joinPatients(event, changeId, links.get(kept), links.get(other));
     return true;
+  }
+
+  /**
+   * Returns the ids that this source has merged with {@code patientId}, directly or through others.
+   * After a link or a steward's merge the source still keeps a record per id, so those do not
+   * count.
+   */
+  List<String> listMergedIds(String patientId) {
+    Identifier identifier = session.toIdentifier(patientId);
+    String memberId = session.admin().lookUpLinks(List.of(identifier)).get(identifier);
+    if (memberId == null) {
+      return List.of();
+    }
+    List<Identifier> candidates = listIdentifiers(memberId);
+    List<String> mergedIds = new ArrayList<>(List.of(patientId));
+    for (int index = 0; index < mergedIds.size(); index++) {
+      for (Identifier other : candidates) {
+        if (other.sourceId().equals(session.sourceId()) && !mergedIds.contains(other.patientId())) {
+          JsonNode change =
+              findLatestChange(formatChangePrefix(mergedIds.get(index), other.patientId()));
+          if (change != null && (hasKind(change, Kind.MERGE) || hasKind(change, Kind.RENAME))) {
+            mergedIds.add(other.patientId());
+          }
+        }
+      }
+    }
+    return mergedIds.subList(1, mergedIds.size());
+  }
+
+  private String formatChangePrefix(String patientId, String otherPatientId) {
+    String pair = Stream.of(patientId, otherPatientId).sorted().collect(Collectors.joining("\n"));
+    return "feed-" + LoadItem.computeDigest(session.sourceId() + "\n" + pair) + "-";
+  }
+
+  /** Within one second, the kinds sort as LINK, MERGE, RENAME, UNLINK. */
+  private @Nullable JsonNode findLatestChange(String prefix) {
+    return session
+        .admin()
+        .getAllPages(Request.formatPath("/v1/identity/changes?prefix=%s", prefix), "changes")
+        .stream()
+        .max(Comparator.comparing(change -> change.path("changeId").asText()))
+        .orElse(null);
+  }
+
+  private static boolean hasKind(JsonNode change, Kind kind) {
+    return change.path("changeId").asText().endsWith("-" + kind);
+  }
+
+  private List<Identifier> listIdentifiers(String memberId) {
+    return session.findMember(memberId).orElseThrow().identifiers();
   }
 
   /**
@@ -124,17 +163,14 @@ final class IdentityEvents {
 
   /** Returns every identifier that the link moved, including those of other sources. */
   private void undoLink(String changeId, @Nullable JsonNode link, String memberId) {
-    if (link == null || !link.path("changeId").asText().endsWith("-" + Kind.LINK)) {
+    if (link == null || !hasKind(link, Kind.LINK)) {
       throw new InvalidRecordException(
           "the patients were not joined by a link from this source, and an unlink does not undo a merge; a steward must decide whether to split member '"
               + memberId
               + "'");
     }
     String formerMemberId = link.required("fromMemberId").asText();
-    List<Identifier> current =
-        Json.MAPPER
-            .convertValue(session.findMember(memberId).orElseThrow(), Member.class)
-            .identifiers();
+    List<Identifier> current = listIdentifiers(memberId);
     List<Identifier> moved =
         link.required("identifiers")
             .valueStream()

@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param notes why a manifest promises nothing
  */
 public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, List<String> notes) {
-  /** {@code lineDelimited} marks FHIR NDJSON. */
-  public record InputFile(Path path, Format format, boolean lineDelimited) {}
+  /** {@code lineDelimited} marks FHIR NDJSON; {@code exportedAt} is its manifest's time. */
+  public record InputFile(
+      Path path, Format format, boolean lineDelimited, @Nullable Instant exportedAt) {}
 
   /** Checks every path, so that a mistyped one stops the import before it saves anything. */
   public static ImportPlan create(List<Path> paths, @Nullable Format format, Charset charset)
@@ -50,7 +52,9 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
           Stream.concat(
                   manifest.get().outputFiles().stream(), manifest.get().deletionFiles().stream())
               .toList()) {
-        files.put(listed.toRealPath(), new InputFile(listed, Format.FHIR, true));
+        files.put(
+            listed.toRealPath(),
+            new InputFile(listed, Format.FHIR, true, manifest.get().transactionTime()));
       }
       watermarks.add(manifest.get().transactionTime());
       if (manifest.get().incompleteReason() != null) {
@@ -106,7 +110,7 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
                         path
                             + ": the name does not show the format; pass --format fhir, hl7v2 or csv"));
     return new InputFile(
-        path, fileFormat, Set.of("ndjson", "jsonl").contains(Format.getExtension(path)));
+        path, fileFormat, Set.of("ndjson", "jsonl").contains(Format.getExtension(path)), null);
   }
 
   private static Optional<BulkManifest> readManifest(Path path, Charset charset)
@@ -114,7 +118,7 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
     try {
       return BulkManifest.read(path, charset);
     } catch (IOException | UncheckedIOException e) {
-      throw new IOException(path + ": " + Importer.describeFailure(e, charset), e);
+      throw new IOException(path + ": " + TextFiles.describeFailure(e, charset), e);
     }
   }
 }

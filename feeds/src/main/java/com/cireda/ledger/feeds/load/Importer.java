@@ -10,11 +10,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
-import java.util.Objects;
 import org.apache.commons.io.input.BoundedInputStream;
 
 /** Runs one import: streams its files into a source, reports progress and keeps a checkpoint. */
@@ -65,30 +61,13 @@ public final class Importer {
       try {
         importFile(file);
       } catch (IOException | UncheckedIOException e) {
-        messages.println(file.path() + ": " + describeFailure(e, options.charset()));
+        messages.println(file.path() + ": " + TextFiles.describeFailure(e, options.charset()));
         failedFileCount++;
       }
     }
     loader.flush();
     checkpoint.delete();
     return failedFileCount;
-  }
-
-  static String describeFailure(Exception failure, Charset charset) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof CharacterCodingException) {
-        return "not valid "
-            + charset
-            + " text; decompress it, or pass its --encoding, such as windows-1252 or UTF-16";
-      }
-    }
-    Throwable cause =
-        failure instanceof UncheckedIOException unchecked
-            ? Objects.requireNonNull(unchecked.getCause())
-            : failure;
-    return cause instanceof AccessDeniedException
-        ? "permission denied"
-        : String.valueOf(cause.getMessage());
   }
 
   private void indexReferences(InputFile file) {
@@ -121,8 +100,8 @@ public final class Importer {
                 }
               });
     }
-    // An export may have no rows or no resources of a type, but a bundle or message is never empty.
-    if (fileRecordCount == 0 && file.format() != Format.CSV && !file.lineDelimited()) {
+    // An export may have no resources of a type, but a bundle is never empty.
+    if (fileRecordCount == 0 && file.format() == Format.FHIR && !file.lineDelimited()) {
       throw new IOException("the file is empty");
     }
     if (fileRecordCount == 0) {
@@ -155,7 +134,8 @@ public final class Importer {
   }
 
   private FeedReader createReader(InputFile file) {
-    return options.createReader(file.format(), session, references, file.lineDelimited());
+    return options.createReader(
+        file.format(), session, references, file.lineDelimited(), file.exportedAt());
   }
 
   private void printQuarantined(QuarantineItem item) {

@@ -5,6 +5,7 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
+import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ final class Loader {
   private List<LoadItem> openItems = new ArrayList<>();
   private int openRowCount;
   private long openSizeBytes;
-  private long committedCount;
+  private long completedCount;
 
   Loader(
       SourceSession session,
@@ -54,6 +55,8 @@ final class Loader {
       sendOpenBatch();
       applyIdentityEvents(item, events);
     }
+    item.listInstructions(MergedIdRetraction.class)
+        .forEach(retraction -> addRetractions(item, retraction));
     openItems.add(item);
     openRowCount += Math.max(1, item.translation().getObservations().size());
     openSizeBytes += item.record().sizeBytes();
@@ -72,7 +75,7 @@ final class Loader {
 
   /** Returns how many of the first records added need nothing more. */
   long getCompletedCount() {
-    return committedCount;
+    return completedCount;
   }
 
   private void applyIdentityEvents(LoadItem item, List<IdentityEvent> events) {
@@ -90,6 +93,24 @@ final class Loader {
         }
         item.translation().addError("the identity change was refused: " + e.getMessage());
       }
+    }
+  }
+
+  private void addRetractions(LoadItem item, MergedIdRetraction retraction) {
+    try {
+      for (String mergedId : identityEvents.listMergedIds(retraction.patientId())) {
+        item.translation()
+            .addObservation(
+                Observation.ofRetraction(
+                    mergedId,
+                    retraction.recordIdFormatter().apply(mergedId),
+                    retraction.revision()));
+      }
+    } catch (ApiException e) {
+      if (!SourceSession.isRefusal(e)) {
+        throw e;
+      }
+      item.translation().addError("the patient's merged ids cannot be read: " + e.getMessage());
     }
   }
 
@@ -155,6 +176,6 @@ final class Loader {
         onQuarantined.accept(item.toQuarantineItem());
       }
     }
-    committedCount += batch.items().size();
+    completedCount += batch.items().size();
   }
 }

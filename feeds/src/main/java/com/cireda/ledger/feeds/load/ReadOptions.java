@@ -7,6 +7,7 @@ import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import java.nio.charset.Charset;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +18,15 @@ import org.jspecify.annotations.Nullable;
 public record ReadOptions(
     Charset charset, Mapping mapping, @Nullable String dateFormat, boolean enroll) {
   FeedReader createReader(
-      Format format, SourceSession session, References references, boolean lineDelimited) {
+      Format format,
+      SourceSession session,
+      References references,
+      boolean lineDelimited,
+      @Nullable Instant exportedAt) {
     return switch (format) {
       case FHIR ->
-          new FhirReader(references, lineDelimited, session.source().kind().equals("claims"));
+          new FhirReader(
+              references, lineDelimited, session.source().kind().equals("claims"), exportedAt);
       case HL7V2 -> new Hl7Reader(session.getZone());
       case CSV -> new DelimitedReader(mapping, dateFormat, session.getZone());
     };

@@ -4,6 +4,7 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.ApiException;
@@ -39,8 +40,10 @@ public record SourceSession(String sourceId, Source source, AdminClient admin, F
     return new Identifier(sourceId, patientId);
   }
 
-  Optional<JsonNode> findMember(String memberId) {
-    return admin.find(Request.formatPath("/v1/members/%s", memberId));
+  Optional<Member> findMember(String memberId) {
+    return admin
+        .find(Request.formatPath("/v1/members/%s", memberId))
+        .map(member -> Json.MAPPER.convertValue(member, Member.class));
   }
 
   public List<QuarantineItem> listQuarantine() {

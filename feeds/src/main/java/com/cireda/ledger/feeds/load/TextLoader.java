@@ -44,7 +44,7 @@ public final class TextLoader {
                   FeedRecord.ofInvalid(
                       1,
                       new String(frame, ISO_8859_1),
-                      Importer.describeFailure(e, options.charset()))));
+                      TextFiles.describeFailure(e, options.charset()))));
     }
     var counts = new LoadCounts();
     List<QuarantineItem> quarantined = commitItems(items, counts);
@@ -65,7 +65,7 @@ public final class TextLoader {
     try {
       items = readItems(item.file(), format.get(), content);
     } catch (IOException e) {
-      return List.of(Importer.describeFailure(e, options.charset()));
+      return List.of(TextFiles.describeFailure(e, options.charset()));
     }
     List<String> errors =
         items.stream().flatMap(read -> read.translation().getErrors().stream()).toList();
@@ -85,7 +85,7 @@ public final class TextLoader {
       throws IOException {
     List<LoadItem> items = new ArrayList<>();
     options
-        .createReader(format, session, new References(), false)
+        .createReader(format, session, new References(), false, null)
         .readRecords(text, record -> items.add(LoadItem.translateRecord(file, format, record)));
     if (items.isEmpty()) {
       throw new IOException("there is no record to load");
