@@ -15,7 +15,7 @@ preliminary and final pair).
 | OBR-22 | It is blank, or present in only one of two messages. |
 | Status, then time | A lab re-reports a corrected or deleted result as `F` with a later OBR-22, and is ignored. |
 | Tiers: pending, preliminary, undated final, the rest by time | An undated final follows a `D` or `W` under the same key. |
-| Tiers, and a reissue of new reports (chosen) | A deletion is the first version that the ledger sees, and an undated final follows. That cannot be told from a late original, so it stays withdrawn. |
+| Tiers, and a reissue of new reports (chosen) | A deletion is the first version that the ledger sees, and an undated final follows. That cannot be told from a resend, so it is quarantined (below). |
 
 No total order of single messages can work: an undated final must rank below a correction, a correction below a later
 deletion, and the deletion below a new final. Only the record's history tells a new final from a resend.
@@ -29,13 +29,37 @@ deletion, and the deletion below a new final. Only the record's history tells a 
 
 The gateway already reads the record's directory entry, serialized per source and across patients. The entry now keeps one
 copy of each distinct undated final, and the gateway adds a row at `reissueRevision` to the same log entry. Charts and apply
-are unchanged. `ReissueTest` runs 18 message sequences in every arrival order.
+are unchanged. `ReissueTest` runs 42 message sequences in every arrival order.
 
 A resend that overtakes its own original is reissued at too high a revision. At first that row was only retracted, and only if
 the original preceded the deletion, so it could outrank a second deletion or a newer report. The entry now also keeps the highest
 revision that was sent and the highest that was added, and the gateway stores the true latest version again above an added row
 that wrongly outranks it. A correction that arrives before every deletion and undated final of its record has no copy in the
 directory, so in that one case the gateway reads it from the chart.
+
+**A final after a deletion without an original.** At first it stayed withdrawn and the docs said so, which hid a result if it was new.
+Nothing in the two messages decides the case.
+
+| Option | Result |
+|---|---|
+| Take it as new | A resent final undoes its deletion. |
+| Refuse it, so that the importer quarantines the message | Depends on arrival order: if the final comes first the deletion is refused, and an original that is merely late, as in concurrent batches, needs a manual replay. |
+| Store it, and let the gateway open a quarantine item in the same entry (chosen) | The open items are a function of the set of messages, and close when an original, a correction or a later deletion arrives. The item has no content, and an MLLP sender is told only that the message is saved. |
+
+**Order cancellations.** OBR-25 `X` without OBX segments is a prefix retraction, which a chart applies to one patient id. It missed
+results sent before an A40, and the reissue logic never saw it.
+
+| Option | Result |
+|---|---|
+| Charts apply a prefix to all of a member's ids | Changes past answers, or needs an engine version. |
+| The importer repeats it for the member's ids | Misses a cancellation that arrives before the link. |
+| Each result also sends a prefix retraction at revision 0, so that the directory knows the order's patients | Needs no change to the ledger, but shows a retraction in the history of every order. |
+| Each result names its `groupPrefix`, and the directory lists the group's records (chosen) | One more directory entry per order; the cost was not measured. The cancellation becomes an ordinary retraction of each result. |
+
+FHIR components are a group too. A deletion used to retract the first eight and leave the rest.
+
+Allergies, diagnoses and procedures in ADT messages have no key without the patient id, so a group cannot serve them. The importer repeats their
+deletion for the ids that the source itself has merged. After a link or a steward's merge the source still has both records, and the other one stays.
 
 **Lists in ADT messages.** Every A08 repeats AL1 and DG1. With the message time as the revision, each repeat
 changes a recommendation's evidence, so offline actions would conflict for nothing. The revision falls

@@ -58,28 +58,61 @@ Japanese. It was not compared with the RFC Editor's files, and errata were not r
 | A `kid` suffices to choose a key | 8037 §4; 7517 §4.5, §5 | **The curve must be checked and unusable keys ignored. Neither verifier checked it, and the Java one threw at a key without `kid`; fixed.** Nodes publish no such keys. |
 | The key set may also state `generation` | 7517 §5 | Holds: readers must ignore unknown members |
 
-## FHIR R4
+## FHIR R4 and Bulk Data
 
-Code definitions are from HAPI's generated R4 model, and the manifest from the Bulk Data guide's `BulkDataManifest.fsh`.
+Opened:
+
+- FHIR 4.0.1's `valuesets.xml`, `profiles-resources.xml` and `profiles-types.xml`, from `hapi-fhir-validation-resources-r4` 9.0.0: the definitions
+  of the status, intent and link codes of the 11 resources that are read, their modifier flags, and the elements named below.
+- `HL7/bulk-data`: `input/pagecontent/export.md` at `0077a46` (the kick-off request as far as `_type`, and the complete status and file sections),
+  and `BulkDataManifest.fsh` at `9f0bfac`.
+
+FHIR's narrative pages (REST, JSON format) were not opened. The importer makes no HTTP request to a FHIR server, so polling and retries do not apply.
 
 | Assumption | Source | Result |
 |---|---|---|
-| Each status means what its mapping says | The status codes of Observation, Encounter, Procedure, Claim and the three medication resources | Holds. An order `entered-in-error` may have been partly taken; its fills are separate facts and stay. |
-| A merge appears as `replaced-by` | `Patient.link.type` | **The survivor's `replaces` states it too, and was ignored; fixed.** |
+| Each status means what its mapping says | The code systems | **A `stopped` procedure was partly performed, and was negated; fixed.** The others hold. An order `entered-in-error` may have been partly taken; its fills are separate facts and stay. |
+| Every modifier element is read | `isModifier` | Holds, except that `Patient.active` is ignored, and so is a death without any date. `unconfirmed`, `provisional` and `differential` problems count as present. |
+| A merge appears as `replaced-by` | `link-type` | **The survivor's `replaces` states it too, and was ignored; fixed.** |
 | `versionId` orders versions | `Meta.versionId` | It only changes with each version. A numeric one is the last resort, and **is no longer compared across resources.** |
-| An export without `error` files is complete through `transactionTime` | The manifest | **The current guide calls them `outcome`, so a partial export set a watermark; fixed.** |
+| A date as a period's end includes that day | `Period.end` | Holds |
+| An order without `boundsPeriod` ends with its `validityPeriod` | `dispenseRequest.validityPeriod` | A deviation, kept: that is the window for dispensing. Use after it rests on the fills. |
+| An export without `error` files is complete through `transactionTime` | The manifest | **The current guide calls them `outcome`, so a partial export set a watermark; fixed.** It is complete only for the resources that the request matched; documented. |
 | `deleted` holds transaction bundles of `DELETE` requests | The same | Holds |
+| A deletion is final | The same | **It describes the state at `transactionTime`, and a recreated resource stayed retracted; fixed.** |
+| References are relative | `export.md` | **They may be absolute, and such a Medication reference was quarantined; fixed.** |
+| `output` is present | Both | Required by `export.md`, optional in the newer model. A manifest without it is refused. |
 
 ## HL7 v2.5.1 and MLLP
 
+Opened:
+
+- The HTML edition of v2.5.1 in `HL7/v2-base` (`HL7-DB-Delivery/Versions/all/html/v251/std251`): §2.9.2 to §2.10.4, §3.3.20 to §3.3.23, §3.3.60,
+  §4.14.5.1 to §4.14.5.12, §7.4.1.1 to §7.4.1.9, §7.4.2.5 and §7.4.2.7 to §7.4.2.15.
+- Tables 0004, 0008, 0103, 0119, 0123, 0155, 0206, 0323, 0357 and 0438 in `hl7.terminology` 7.0.1, which has their current values, not those of v2.5.1.
+- HAPI 2.6.0's v2.5.1 segments.
+
+The sections on the other ADT events, merges included, and the field definitions of MSH, PID, PV1 and OBR-22 were not opened. Of the MLLP
+specification (release 2) only the preface was available; framing rests on HAPI's implementation.
+
 | Assumption | Source | Result |
 |---|---|---|
-| The positions and types of the fields that are read | HAPI 2.6.0's v2.5.1 segments | Hold. **SPM-24 and NTE-3 repeat, and hemolysis in a later repetition was missed; fixed.** |
+| The positions and types of the fields that are read | HAPI's segments | Hold. **SPM-24 and NTE-3 repeat, and hemolysis in a later repetition was missed; fixed.** |
 | PID-29 states a death | The same | **PID-30 may state it without a date, and was ignored; fixed.** |
-| OBX-11 values | Table 0085, quoted | Hold |
-| `AR` means resend, `AE` an error in the content; MSA-2 echoes MSH-10 | v2.5 §2.9.2.2, quoted | Holds |
+| `AR` means resend, `AE` an error in the content; MSA-2 echoes MSH-10 | §2.9.2.2 | Holds |
 | The cause fits in MSA-3 | HAPI's `MSA` and `ERR` | **MSA-3 has 80 characters and the cause belongs in ERR; fixed.** |
-| MSH-11, MSH-15 and MSH-16 can be ignored | §2.9.2 and §2.9.3, quoted | A deviation, documented and kept: a sender in enhanced mode gets `AA` where it expects `CA` or nothing. Four of the 18 sample files are marked as training. |
+| MSH-15 and MSH-16 can be ignored | §2.9.3, table 0155 | **A sender in enhanced mode got `AA` where it expects `CA` or nothing; fixed.** `CA` releases the sender from resending, so a quarantined message gets it and an unsaved one `CE`. |
+| Any message type and MSH-11 is accepted | §2.9.2.1 | The receiver decides what is acceptable. Other types are counted. Four of the 18 sample files are marked as training, so those are loaded, now with a warning. |
+| Each segment is whole | §2.10.2 | **ADD continues a segment, and was ignored; fixed.** Fragments of a message are not joined. |
+| A file has at least one message | §2.10.3.1 | **A batch may be empty, and failed the import; fixed.** BTS-1 is now checked too. |
+| A repeated list only adds | §2.10.4 | A deviation, kept: in snapshot mode, which sites agree on, an omitted item is deleted. The segment of nulls that deletes a list is quarantined. |
+| OBX-11 values | §7.4.2.11, table 0085 | Hold |
+| Every OBX has a status | §7.4.2.5 | **One that continues a result should have none, and was quarantined; fixed.** Repeats that have their own status are not replaced as a unit. |
+| OBR-25 `X` concerns one PID-3 | §7.4.1.3, table 0123 | **The filler's number alone identifies the order; [fixed](feeds.md#revisions).** |
+| RXD-12 names its unit | §4.14.5.12 | **It is in the dispensed units, and without a unit the days' supply was lost; fixed.** |
+| Only IAM-17 `E` changes an allergy | Table 0438 | **`I` is inactive, and stayed active; fixed.** |
+| A23 can be ignored | §3.3.23 | Holds: it purges old data, and errors use the cancel events. |
+| No MLLP commit block is sent | The preface of release 2 | Release 2 adds one for version 3 content; it is not implemented. |
 | A truncated frame is never delivered | HAPI's `MllpDecoderState` | Holds. A byte between frames also closes the connection, after every complete frame was answered. |
 
 ## CDS Hooks 2.0
