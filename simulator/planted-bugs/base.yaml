@@ -7,4 +7,5 @@ feeds:
     rowsPerSecond: 1000
     mix: {visitedShare: 0.8, changingShare: 0.2}
 readsPerSecond: 40
+workerProcesses: true
 events: {merges: null, split: null}

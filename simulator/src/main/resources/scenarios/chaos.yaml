@@ -15,6 +15,7 @@ clientFaults:
 feeds:
   backfill: {rowCount: 300000, batchRowCount: 1000, concurrency: 8}
   live: {rowsPerSecond: 2000, batchRowCount: 100, concurrency: 16}
+workerProcesses: true
 events:
   split: {atSeconds: 20, factCount: 400, versionCount: 90, deviceCount: 30}
   faults:

@@ -91,5 +91,8 @@ search:                       # Finds the highest rate that holds for syncs.seco
 
 readsPerSecond: 8
 watermarkIntervalSeconds: 5
+maxLostNodeCount: 0           # Nodes that may be down at the check, after a fault from outside.
 measureStorage: true          # Compacts every node after the run and reports bytesPerFact.
+workerProcesses: true         # If false, the workers are threads of the simulator. They start sooner,
+                              # but are not pinned, resume TLS sessions and report no CPU time.
 events: {}

@@ -7,4 +7,5 @@ syncs: {perSecond: 1000, seconds: 60, arrival: peak, warmupCount: 32000}
 feeds:
   backfill: {rowCount: 30000000}
   live: {rowsPerSecond: 10000}
+maxLostNodeCount: 1
 measureStorage: false

@@ -16,6 +16,7 @@ clientFaults:
 feeds:
   backfill: {rowCount: 3000, batchRowCount: 100, concurrency: 2}
   live: {rowsPerSecond: 100, batchRowCount: 20, concurrency: 4}
+workerProcesses: false
 events:
   merges: {type: merges, atSeconds: 1, perSecond: 1, mergedSeconds: 2}
   split: {type: identitySplit, atSeconds: 3, factCount: 40, versionCount: 9, deviceCount: 3}

@@ -46,7 +46,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    // Building the other subcommands by reflection would slow every start of a node or a worker.
+    System.exit(createCommandLine(arguments).execute(arguments));
+  }
+
+  /**
+   * Returns the parser that runs {@code arguments} in the calling process. It has only the
+   * subcommand that they name, if any: building the others by reflection would slow every start of
+   * a node.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
     List<Class<?>> named =
         SUBCOMMANDS.stream()
             .filter(type ->
@@ -54,17 +62,8 @@ public final class Main {
                     && arguments.length > 0
                     && type.getAnnotation(Command.class).name().equals(arguments[0]))
             .toList();
-    System.exit(createCommandLine(named.isEmpty() ? SUBCOMMANDS : named).execute(arguments));
-  }
-
-  /** Returns the parser with all subcommands, which also runs them in the calling process. */
-  public static CommandLine createCommandLine() {
-    return createCommandLine(SUBCOMMANDS);
-  }
-
-  private static CommandLine createCommandLine(List<Class<?>> subcommands) {
     var commandLine = new CommandLine(new Main());
-    subcommands.forEach(commandLine::addSubcommand);
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
     return commandLine
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)

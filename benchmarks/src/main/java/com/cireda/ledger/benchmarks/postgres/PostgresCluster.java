@@ -3,6 +3,7 @@ package com.cireda.ledger.benchmarks.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 
+import com.cireda.ledger.simulator.cluster.ChildProcesses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -138,13 +139,8 @@ final class PostgresCluster {
     }
     command.add(binDirectory.resolve(tool).toString());
     command.addAll(List.of(arguments));
-    var builder =
-        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
     builder.environment().put("PGPASSWORD", password);
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException(tool + " failed:\n" + output);
-    }
+    ChildProcesses.runProcess(builder);
   }
 }

@@ -1,6 +1,6 @@
 package com.cireda.ledger.cli.demo;
 
-import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.simulate.CommandLauncher;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Transport;
@@ -25,7 +25,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +46,10 @@ public final class DemoCommand implements Callable<Integer> {
   private static final long SEED = 1;
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(30);
 
+  /** Disables the optimizing compiler, which doubles the CPU time of so short a run. */
+  private static final CommandLauncher LAUNCHER =
+      new CommandLauncher(List.of("-XX:TieredStopAtLevel=1"));
+
   @Spec private CommandSpec command;
 
   @Option(names = "--exit", description = "Stops the cluster after the checks.")
@@ -62,7 +65,7 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
     PrintWriter output = command.commandLine().getOut();
     Scenario scenario = Scenarios.loadScenario("demo", Map.of());
-    try (var cluster = new TemporaryCluster(DemoCommand::createBuilder)) {
+    try (var cluster = new TemporaryCluster(LAUNCHER)) {
       Path directory = cluster.getDirectory();
       var options =
           new SimulationOptions(
@@ -73,9 +76,9 @@ public final class DemoCommand implements Callable<Integer> {
               null,
               null,
               EnumSet.allOf(SimulationOptions.Step.class),
-              new Slice(0, 1),
+              Slice.ALL,
               null);
-      Report report = Simulation.runScenario(options, DemoCommand::createBuilder).orElseThrow();
+      Report report = Simulation.runScenario(options, LAUNCHER).orElseThrow();
       output.printf("%s", DemoText.formatReport(report));
       if (report.hasViolation()) {
         return 1;
@@ -84,14 +87,6 @@ public final class DemoCommand implements Callable<Integer> {
       serveSampleData(scenario, directory, output);
       return 0;
     }
-  }
-
-  /** Disables the optimizing compiler, which doubles the CPU time of so short a run. */
-  private static ProcessBuilder createBuilder(List<String> jvmOptions, List<String> arguments)
-      throws IOException {
-    return JavaProcesses.createBuilder(
-        Stream.concat(Stream.of("-XX:TieredStopAtLevel=1"), jvmOptions.stream()).toList(),
-        arguments);
   }
 
   /** Returns only with {@code --exit}; otherwise a signal ends the process. */

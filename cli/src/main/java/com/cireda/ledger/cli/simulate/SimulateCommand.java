@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.simulate;
 
-import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.simulator.measure.Slice;
 import com.cireda.ledger.simulator.run.Report;
 import com.cireda.ledger.simulator.run.Simulation;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -121,7 +121,7 @@ public final class SimulateCommand implements Callable<Integer> {
       // Fails now instead of after the run.
       Files.createDirectories(reportFile.toAbsolutePath().resolveSibling(""));
     }
-    Report report = Simulation.runScenario(options, JavaProcesses::createBuilder).orElse(null);
+    Report report = Simulation.runScenario(options, new CommandLauncher(List.of())).orElse(null);
     if (report == null) {
       return 0;
     }

@@ -27,6 +27,7 @@ class SimulateCommandTest {
             """
             extends: smoke
             syncs: {seconds: 30, checkAllUpToPerSecond: 0, checkedShareAbove: 0.5}
+            workerProcesses: true
             events:
               faults:
                 type: randomFaults

@@ -57,7 +57,7 @@ final class Audit {
     this.findings = findings;
   }
 
-  void run(List<Operation> operations, Members members) {
+  void auditCluster(List<Operation> operations, Members members) {
     planWrites(operations, Route.SYNC, "/actions", Audit::listSyncMembers);
     planWrites(
         operations,
@@ -70,7 +70,19 @@ final class Audit {
       pathsForEveryNode.add(
           read.getRoute().query().containsKey("asOf") ? path : appendAsOf(path, read.getTime()));
     }
-    List<String> nodeIds = reader.getNodeIds();
+    ClusterReader.Nodes nodes = reader.probeNodes();
+    for (String nodeId : nodes.missingIds()) {
+      findings.reportViolation(
+          Violation.Kind.AUDIT_INCOMPLETE,
+          "node %s does not answer, and maxLostNodeCount does not allow that".formatted(nodeId));
+    }
+    findings.addCount("auditedNodes", nodes.answeringIds().size());
+    if (!nodes.answeringIds().isEmpty()) {
+      readPlannedPaths(nodes.answeringIds());
+    }
+  }
+
+  private void readPlannedPaths(List<String> nodeIds) {
     List<CompletableFuture<Void>> reads = new ArrayList<>();
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       for (String path : pathsForEveryNode) {

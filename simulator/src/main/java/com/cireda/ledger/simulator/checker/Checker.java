@@ -55,7 +55,8 @@ public final class Checker {
     try (History history = History.open(historyDirectory);
         var writer = new HistoryWriter(historyDirectory)) {
       List<Operation> operations = Operation.createAll(history);
-      new Audit(reader, writer, findings).run(operations, new Members(operations, population));
+      new Audit(reader, writer, findings)
+          .auditCluster(operations, new Members(operations, population));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot record the audit in " + historyDirectory, e);
     }

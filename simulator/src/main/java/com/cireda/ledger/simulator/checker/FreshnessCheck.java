@@ -1,6 +1,8 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Freshness;
+import com.cireda.ledger.simulator.checker.model.MemberState;
 import com.cireda.ledger.simulator.checker.model.SourceState;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
@@ -11,8 +13,28 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the watermarks and stale flags of a package or a recommendations reply. */
-record FreshnessCheck(ShownState subject, Freshness freshness, Findings findings) {
+/**
+ * Checks the watermarks and stale flags of a package or a recommendations reply.
+ *
+ * @param initialSources the sources that covered all members before this one had any version
+ */
+record FreshnessCheck(
+    ShownState subject, Freshness freshness, Freshness initialSources, Findings findings) {
+  static FreshnessCheck of(
+      ShownState subject, MemberState member, Catalog catalog, Findings findings) {
+    long startTime = catalog.members().getTimeline(subject.memberId()).firstKey();
+    long initialTime = startTime == Micros.MIN ? catalog.loadedAt() : startTime;
+    return new FreshnessCheck(
+        subject,
+        catalog.sources().getFreshness(member, subject.time()),
+        new Freshness(
+            initialTime,
+            catalog.sources().getStates(initialTime).stream()
+                .filter(SourceState::coversAll)
+                .toList()),
+        findings);
+  }
+
   void checkView(MemberView view) {
     view.recommendations().forEach(this::checkPinnedWatermarks);
     if (subject.isPackage()) {
@@ -68,6 +90,15 @@ record FreshnessCheck(ShownState subject, Freshness freshness, Findings findings
   }
 
   private void checkPinnedWatermarks(MemberView.Recommendation item) {
+    for (SourceState source :
+        initialSources.getNeededSources(Rule.parseRecommendationId(item.recommendationId()))) {
+      if (!item.watermarks().containsKey(source.sourceId())) {
+        findings.reportViolation(
+            Violation.Kind.FRESHNESS,
+            "%s pins %s to no watermark of %s"
+                .formatted(subject, item.recommendationId(), source.sourceId()));
+      }
+    }
     for (SourceState source : freshness.sources()) {
       Long pinned = item.watermarks().get(source.sourceId());
       if (pinned != null && pinned > source.highWatermark()) {

@@ -75,8 +75,7 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       default -> {
         MemberView view = Json.convert(read.loadAnswer(), MemberView.class);
         ShownState shown = ShownState.ofRead(view, read.getRoute().id(), read.getTime());
-        new FreshnessCheck(shown, catalog.sources().getFreshness(member, read.getTime()), findings)
-            .checkView(view);
+        FreshnessCheck.of(shown, member, catalog, findings).checkView(view);
         shownStates.add(shown);
       }
     }

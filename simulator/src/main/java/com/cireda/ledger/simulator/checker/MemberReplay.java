@@ -151,6 +151,11 @@ final class MemberReplay {
     if (shown.isPackage()) {
       packagesById.put(shown.packageId(), shown);
     }
+    if (shown.versions().stream().map(ShownState.Version::rule).distinct().count()
+        < shown.versions().size()) {
+      findings.reportViolation(
+          Violation.Kind.RECOMMENDATION_CONTENT, shown + " has two recommendations for one rule");
+    }
     if (model.getSituation().charts().isEmpty()) {
       findings.countUndecided();
     }

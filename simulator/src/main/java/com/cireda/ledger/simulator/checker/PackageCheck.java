@@ -101,8 +101,7 @@ final class PackageCheck {
           expectEqual(shown, "name", view.member().name(), member.demographics().name());
           expectEqual(
               shown, "birthDate", view.member().birthDate(), member.demographics().birthDate());
-          new FreshnessCheck(shown, catalog.sources().getFreshness(member, shown.time()), findings)
-              .checkView(view);
+          FreshnessCheck.of(shown, member, catalog, findings).checkView(view);
         });
     return shown;
   }

@@ -23,6 +23,8 @@ record Read(List<Operation> pages) {
   static final String ACTIONS = "GET /v1/members/{id}/actions";
   static final String SOURCES = "GET /v1/sources";
   static final String TRACE = "GET /v1/identity/changes/{id}/trace";
+  static final Set<String> MODELLED_TEMPLATES =
+      Set.of(FACTS, RECOMMENDATIONS, ACTIONS, SOURCES, TRACE);
 
   /** Joins pages through {@code next}, and drops the reads whose last page was not fetched. */
   static List<Read> collectAll(List<Operation> operations) {

@@ -28,8 +28,11 @@ record TimeCheck(Findings findings) {
       boolean isRead = operation.getAttempt().method().equals("GET");
       String asOf = operation.route().query().get("asOf");
       if (operation.systemTime() == Micros.MIN) {
-        if (operation.isSuccessful() && !isRead) {
-          findings.reportViolation(Violation.Kind.MALFORMED_REPLY, operation + " lacks systemTime");
+        if (operation.isSuccessful()
+            && (!isRead || Read.MODELLED_TEMPLATES.contains(operation.route().template()))) {
+          findings.reportViolation(
+              Violation.Kind.MALFORMED_REPLY,
+              operation + (isRead ? " lacks asOf" : " lacks systemTime"));
         }
       } else if (asOf != null) {
         findings.expectEqual(

@@ -35,10 +35,11 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(30);
 
-  /** Long, because the checker does not audit a node whose status timed out. */
+  /** Long, because a node whose status times out is a violation. */
   private static final Duration AUDIT_STATUS_TIMEOUT = Duration.ofMinutes(1);
 
   private final ClusterFile cluster;
+  private final int maxLostNodeCount;
   private final Transport transport;
 
   /** The fields of {@code GET /v1/status} that the simulator reads. */
@@ -52,6 +53,12 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
       long factBytes) {}
 
   public ClusterObserver(ClusterFile cluster) {
+    this(cluster, 0);
+  }
+
+  /** The audit accepts that up to {@code maxLostNodeCount} nodes do not answer. */
+  public ClusterObserver(ClusterFile cluster, int maxLostNodeCount) {
+    this.maxLostNodeCount = maxLostNodeCount;
     this.cluster = cluster;
     TransportOptions options = cluster.toTransportOptions();
     transport = new Transport(options.withTimeouts(SETTLE_TIMEOUT, SETTLE_TIMEOUT));
@@ -150,8 +157,17 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
   }
 
   @Override
-  public List<String> getNodeIds() {
-    return readStatuses(AUDIT_STATUS_TIMEOUT).stream().map(NodeStatus::nodeId).toList();
+  public Nodes probeNodes() {
+    List<String> answeringIds =
+        readStatuses(AUDIT_STATUS_TIMEOUT).stream().map(NodeStatus::nodeId).toList();
+    List<String> missingIds =
+        cluster.nodes().stream()
+            .map(ClusterFile.Node::id)
+            .filter(id -> !answeringIds.contains(id))
+            .toList();
+    return new Nodes(
+        answeringIds,
+        missingIds.size() > maxLostNodeCount || answeringIds.isEmpty() ? missingIds : List.of());
   }
 
   @Override

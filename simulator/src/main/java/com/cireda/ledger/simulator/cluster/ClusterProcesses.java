@@ -1,7 +1,5 @@
 package com.cireda.ledger.simulator.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
@@ -38,11 +36,20 @@ public final class ClusterProcesses implements AutoCloseable {
     return ports.getBasePort();
   }
 
+  /** Creates the cluster and waits until all nodes serve. */
+  public void createCluster(List<String> options) throws IOException, InterruptedException {
+    launcher.runCommand(createArguments("start", options));
+  }
+
+  public void stopCluster() throws IOException, InterruptedException {
+    launcher.runCommand(createArguments("stop", List.of()));
+  }
+
   /** Creates a cluster that is reachable only through a {@link PartitionProxy}, until closed. */
   public void startBehindProxy(List<String> options) throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(options);
     arguments.addAll(List.of("--no-wait", "--set=bindHost=" + PartitionProxy.BIND_HOST));
-    startNodes(arguments);
+    createCluster(arguments);
     proxy = new PartitionProxy(this);
     for (ClusterFile.Node node : ClusterFile.read(directory).nodes()) {
       proxy.addNode(Json.MAPPER.readTree(directory.resolve(node.id(), "node.json").toFile()));
@@ -54,13 +61,16 @@ public final class ClusterProcesses implements AutoCloseable {
     return Objects.requireNonNull(proxy, "the cluster was not started behind a proxy");
   }
 
-  /** Starts the nodes that are down and waits until all serve. */
+  /**
+   * Starts the nodes that are down and waits until all serve. Like {@link #stopNodes} it runs
+   * during a load, so it is a child process that cannot pause this one's timers.
+   */
   public void startNodes(List<String> options) throws IOException, InterruptedException {
-    runClusterCommand("start", options);
+    launcher.runChildCommand(createArguments("start", options));
   }
 
   public void stopNodes(List<String> options) throws IOException, InterruptedException {
-    runClusterCommand("stop", options);
+    launcher.runChildCommand(createArguments("stop", options));
   }
 
   /** Returns the processes of the nodes that run on this machine, by node id. */
@@ -91,7 +101,7 @@ public final class ClusterProcesses implements AutoCloseable {
 
   /** Sends the signal {@code name}, such as STOP, which Java has no API for. */
   public void signalNode(String nodeId, String name) throws IOException, InterruptedException {
-    runCommand(
+    ChildProcesses.runProcess(
         new ProcessBuilder(
             "sh", "-c", "kill -%s %d".formatted(name, getProcess(getNode(nodeId)).pid())));
   }
@@ -117,22 +127,11 @@ public final class ClusterProcesses implements AutoCloseable {
             () -> new IOException("node %s does not run on this machine".formatted(node.id())));
   }
 
-  private void runClusterCommand(String name, List<String> options)
-      throws IOException, InterruptedException {
+  private List<String> createArguments(String subcommand, List<String> options) {
     List<String> arguments =
-        new ArrayList<>(List.of("cluster", name, "--dir", directory.toString()));
+        new ArrayList<>(List.of("cluster", subcommand, "--dir", directory.toString()));
     arguments.addAll(options);
-    // The command is too short to gain from the optimizing compiler.
-    runCommand(launcher.createBuilder(List.of("-XX:TieredStopAtLevel=1"), arguments));
-  }
-
-  private static void runCommand(ProcessBuilder builder) throws IOException, InterruptedException {
-    Process process = builder.redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IOException(
-          "%s failed: %s".formatted(String.join(" ", builder.command()), output.strip()));
-    }
+    return arguments;
   }
 
   @Override

@@ -2,7 +2,7 @@ package com.cireda.ledger.simulator.measure;
 
 import java.io.IOException;
 
-/** The load of one worker process. Its constructor does the untimed preparation. */
+/** The load of one worker. Its constructor does the untimed preparation. */
 public interface Worker extends AutoCloseable {
   /** Offers this worker's part of the load and returns when all of it is acknowledged. */
   void runPhase(Phase phase, Meter meter) throws IOException, InterruptedException;

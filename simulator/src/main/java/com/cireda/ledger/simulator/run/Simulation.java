@@ -80,7 +80,8 @@ public final class Simulation {
     if (!exists) {
       startCluster(cpus);
     }
-    try (var observer = new ClusterObserver(ClusterFile.read(clusterDirectory))) {
+    try (var observer =
+        new ClusterObserver(ClusterFile.read(clusterDirectory), scenario.maxLostNodeCount())) {
       if (options.steps().contains(SimulationOptions.Step.LOAD) && files.readLoaded().isEmpty()) {
         files.writeLoaded(options.shard(), new LoadStep(options, createPlan(0)).loadPopulation());
       }
@@ -104,7 +105,7 @@ public final class Simulation {
     if (scenario.hasPartition()) {
       processes.startBehindProxy(arguments);
     } else {
-      processes.startNodes(arguments);
+      processes.createCluster(arguments);
     }
   }
 

@@ -5,7 +5,6 @@ import com.cireda.ledger.simulator.cluster.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ public final class TemporaryCluster implements AutoCloseable {
   public void stopNodes() throws IOException, InterruptedException {
     if (Files.exists(directory.resolve("definition.json"))) {
       try (var processes = new ClusterProcesses(launcher, directory)) {
-        processes.stopNodes(List.of());
+        processes.stopCluster();
       }
     }
   }

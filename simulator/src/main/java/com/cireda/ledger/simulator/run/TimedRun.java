@@ -42,7 +42,7 @@ final class TimedRun implements AutoCloseable {
   private final EventContext context;
   private final SimulationOptions options;
   private final Scenario scenario;
-  private final List<WorkerProcess> workers = new ArrayList<>();
+  private final List<WorkerHandle> workers = new ArrayList<>();
   private final Map<String, EventRunner> eventRunners = new LinkedHashMap<>();
   private final List<PhaseResult> results = new ArrayList<>();
 
@@ -72,8 +72,8 @@ final class TimedRun implements AutoCloseable {
   }
 
   private void finishWorkers() throws IOException, InterruptedException {
-    for (WorkerProcess worker : workers) {
-      worker.finish();
+    for (WorkerHandle worker : workers) {
+      worker.finishWork();
     }
   }
 
@@ -105,15 +105,17 @@ final class TimedRun implements AutoCloseable {
             event.getKey(), EventRunner.prepare(event.getKey(), event.getValue(), context));
       }
     }
-    TaskGroup.runForEach(workers, workers.size(), WorkerProcess::readReply);
+    TaskGroup.runForEach(workers, workers.size(), WorkerHandle::awaitPrepared);
   }
 
   private void startWorkers(Launcher launcher, CpuLayout cpus, @Nullable String feedName, int count)
       throws IOException {
     for (int index = 0; index < count; index++) {
-      var task =
-          new WorkerMain.Task(context.plan(), feedName, options.shard().selectPart(index, count));
-      workers.add(new WorkerProcess(launcher, cpus, task));
+      var task = new WorkerTask(context.plan(), feedName, options.shard().selectPart(index, count));
+      workers.add(
+          scenario.workerProcesses()
+              ? new WorkerProcess(launcher, cpus, task)
+              : new WorkerThread(task));
     }
   }
 
@@ -134,7 +136,7 @@ final class TimedRun implements AutoCloseable {
     var cpuSampler = new CpuSampler(context.processes(), meter);
     var loadEnd = new CountDownLatch(workers.size());
     try (var tasks = new TaskGroup()) {
-      for (WorkerProcess worker : workers) {
+      for (WorkerHandle worker : workers) {
         tasks.startTask(() -> {
           parts.add(worker.runPhase(phase));
           loadEnd.countDown();
@@ -213,6 +215,6 @@ final class TimedRun implements AutoCloseable {
 
   @Override
   public void close() {
-    workers.forEach(WorkerProcess::kill);
+    workers.forEach(WorkerHandle::abortWork);
   }
 }

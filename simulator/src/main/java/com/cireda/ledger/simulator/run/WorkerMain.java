@@ -3,14 +3,10 @@ package com.cireda.ledger.simulator.run;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.simulator.feeds.FeedWorker;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
-import com.cireda.ledger.simulator.measure.RunPlan;
-import com.cireda.ledger.simulator.measure.Slice;
 import com.cireda.ledger.simulator.measure.Worker;
-import com.cireda.ledger.simulator.tablets.TabletWorker;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,18 +15,14 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The body of a worker process. It exchanges one JSON document per line with its parent: it reads a
- * {@link Task}, answers with an empty {@link Measurement} when prepared, then answers each {@link
- * Phase} with its measurement, and exits at the end of its input.
+ * {@link WorkerTask}, answers with an empty {@link Measurement} when prepared, then answers each
+ * {@link Phase} with its measurement, and exits at the end of its input.
  */
 public final class WorkerMain {
   private WorkerMain() {}
-
-  /** A slice of the feed {@code feedName}, or of the tablets if that is null. */
-  record Task(RunPlan plan, @Nullable String feedName, Slice slice) {}
 
   public static void runWorker(InputStream input, PrintStream output)
       throws IOException, InterruptedException {
@@ -41,11 +33,8 @@ public final class WorkerMain {
           var _ = parent.onExit().thenRun(() -> Runtime.getRuntime().halt(1));
         });
     var lines = new BufferedReader(new InputStreamReader(input, UTF_8));
-    Task task = Json.MAPPER.readValue(lines.readLine(), Task.class);
-    try (Worker worker =
-        task.feedName() == null
-            ? new TabletWorker(task.plan(), task.slice())
-            : new FeedWorker(task.plan(), task.feedName(), task.slice())) {
+    WorkerTask task = Json.MAPPER.readValue(lines.readLine(), WorkerTask.class);
+    try (Worker worker = task.prepareWorker()) {
       writeLine(Measurement.merge(List.of()), output);
       for (String line; (line = lines.readLine()) != null; ) {
         Phase phase = Json.MAPPER.readValue(line, Phase.class);

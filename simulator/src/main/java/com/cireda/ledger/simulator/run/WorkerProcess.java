@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** The parent's end of a {@link WorkerMain}. */
-final class WorkerProcess {
+final class WorkerProcess implements WorkerHandle {
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+PerfDisableSharedMem",
@@ -38,10 +38,10 @@ final class WorkerProcess {
           // A heap that still grows in the timed part also adds page faults to the waits.
           "-XX:SoftMaxHeapSize=" + Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30));
 
-  private final WorkerMain.Task task;
+  private final WorkerTask task;
   private final Process process;
 
-  WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerMain.Task task) throws IOException {
+  WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerTask task) throws IOException {
     this.task = task;
     List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
     jvmOptions.addAll(
@@ -59,12 +59,18 @@ final class WorkerProcess {
     WorkerMain.writeLine(task, process.getOutputStream());
   }
 
-  Measurement runPhase(Phase phase) throws IOException {
+  @Override
+  public void awaitPrepared() throws IOException {
+    readReply();
+  }
+
+  @Override
+  public Measurement runPhase(Phase phase) throws IOException {
     WorkerMain.writeLine(phase, process.getOutputStream());
     return readReply();
   }
 
-  Measurement readReply() throws IOException {
+  private Measurement readReply() throws IOException {
     String line = process.inputReader(UTF_8).readLine();
     if (line == null) {
       throw createFailure();
@@ -72,15 +78,16 @@ final class WorkerProcess {
     return Json.MAPPER.readValue(line, Measurement.class);
   }
 
-  /** Lets the worker complete its history file and exit. */
-  void finish() throws IOException, InterruptedException {
+  @Override
+  public void finishWork() throws IOException, InterruptedException {
     process.getOutputStream().close();
     if (process.waitFor() != 0) {
       throw createFailure();
     }
   }
 
-  void kill() {
+  @Override
+  public void abortWork() {
     process.destroyForcibly();
   }
 

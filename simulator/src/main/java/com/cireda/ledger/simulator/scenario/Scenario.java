@@ -23,7 +23,9 @@ public record Scenario(
     Search search,
     double readsPerSecond,
     double watermarkIntervalSeconds,
+    int maxLostNodeCount,
     boolean measureStorage,
+    boolean workerProcesses,
     Map<String, Event> events) {
 
   public Scenario {

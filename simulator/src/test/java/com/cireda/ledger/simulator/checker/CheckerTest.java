@@ -2,8 +2,13 @@ package com.cireda.ledger.simulator.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.history.Attempt;
+import com.cireda.ledger.testing.ReservedPort;
+import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +41,7 @@ class CheckerTest {
       textBlock =
           """
           MALFORMED_REPLY         | visit                  | systemTime                             | time
+          MALFORMED_REPLY         | facts                  | asOf                                   | time
           REAL_TIME_ORDER         | correction             | 00:00:30                               | 00:00:25
           REAL_TIME_ORDER         | withdrawn              | "00:00:31(?=[^']*'}])"                 | 00:00:29
           STALE_READ              | facts after correction | 00:00:32                               | 00:00:29
@@ -65,11 +71,13 @@ class CheckerTest {
           RECOMMENDATION_CONTENT  | download d2            | 'version':1                            | 'version':2
           RECOMMENDATION_CONTENT  | download d2            | 'recordId':'order'                     | 'recordId':'other'
           RECOMMENDATION_CONTENT  | download d2            | "'watermarks':\\{'lab':'2027"          | "'watermarks':{'lab':'2026"
+          RECOMMENDATION_CONTENT  | recommendations        | "(?s)'recommendations':\\[(.*)]"       | "'recommendations':[$1,$1]"
           CONCLUSION_FROM_ABSENCE | silence                | "\\[]"                                 | "[{'recommendationId':'a:statin-gap','version':1,'severity':'info','disposition':'open'}]"
           FRESHNESS               | silence                | 'stale':true                           | 'stale':false
           FRESHNESS               | silence                | 'pharmacy'                             | 'lab'
           FRESHNESS               | download d1            | 'staleAt':'2027-01-08                  | 'staleAt':'2027-01-09
           FRESHNESS               | download d1            | "'watermarks':\\{'lab':'2027"          | "'watermarks':{'lab':'2028"
+          FRESHNESS               | recommendations        | 'watermarks'                           | 'other'
           DISPOSITION             | recommendations        | accepted                               | open
           RECALL                  | recall                 | 'recalls'                              | 'other'
           RECALL                  | trace                  | recalledAt                             | other
@@ -93,6 +101,26 @@ class CheckerTest {
     history.getStep("download d1").hasValidSignature = false;
 
     assertThat(listViolationKinds()).containsExactly(Violation.Kind.PACKAGE_SIGNATURE);
+  }
+
+  @Test
+  void detectsNodeThatDoesNotAnswerTheAudit() throws IOException {
+    try (var port = new ReservedPort();
+        var observer =
+            new ClusterObserver(
+                new ClusterFile(
+                    TestCertificate.create(directory.resolve("tls")).certFile().toString(),
+                    "token",
+                    List.of(
+                        new ClusterFile.Node(
+                            "n1",
+                            null,
+                            URI.create("https://127.0.0.1:" + port.getNumber()),
+                            ""))))) {
+      assertThat(history.checkHistory(directory, observer).violations())
+          .extracting(Violation::kind)
+          .containsExactly(Violation.Kind.AUDIT_INCOMPLETE);
+    }
   }
 
   @Test

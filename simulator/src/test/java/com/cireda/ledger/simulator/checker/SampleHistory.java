@@ -32,6 +32,8 @@ final class SampleHistory {
       List.of("lab", "pharmacy", "clinic", "claims", "adt", "home");
   private static final byte[] PRIVATE_KEY = new byte[Ed25519.SECRET_KEY_SIZE];
   private static final Base64.Encoder BASE64 = Base64.getUrlEncoder().withoutPadding();
+  private static final Population POPULATION =
+      new Population(new PopulationSpec(1, 0, new PopulationSize(6, 2, 1, 0, 0, 0, 0)));
   private static final int SILENT_SECOND = 50 * 86_400;
 
   private static final String ORDER =
@@ -69,6 +71,16 @@ final class SampleHistory {
   }
 
   CheckReport checkHistory(Path directory) throws IOException {
+    writeSteps(directory);
+    return Checker.checkHistory(directory, POPULATION, START);
+  }
+
+  CheckReport checkHistory(Path directory, ClusterReader reader) throws IOException {
+    writeSteps(directory);
+    return Checker.checkHistory(directory, POPULATION, START, reader);
+  }
+
+  private void writeSteps(Path directory) throws IOException {
     try (var writer = new HistoryWriter(directory, "clock")) {
       long nanos = 0;
       for (Step step : steps.values()) {
@@ -77,9 +89,6 @@ final class SampleHistory {
             new Exchange(attempt, Body.of(toJson(step.request)), Body.of(encodeReply(step))));
       }
     }
-    var population =
-        new Population(new PopulationSpec(1, 0, new PopulationSize(6, 2, 1, 0, 0, 0, 0)));
-    return Checker.checkHistory(directory, population, START);
   }
 
   private void addSetup() {
@@ -239,7 +248,7 @@ final class SampleHistory {
   private static String formatView(String disposition) {
     return """
     'stale':false,'staleAt':'%s','recommendations':[{'recommendationId':'a:metformin-renal','version':1,
-    'severity':'critical','disposition':'%s','staleAt':'%1$s','watermarks':{'lab':'%3$s'},
+    'severity':'critical','disposition':'%s','staleAt':'%1$s','watermarks':{'lab':'%3$s','pharmacy':'%3$s','clinic':'%3$s'},
     'supporting':[{'sourceId':'clinic','recordId':'order','revision':1},{'sourceId':'lab','recordId':'egfr','revision':1}]}]
     """
         .formatted(formatTime(86_400), disposition, formatTime(0));
