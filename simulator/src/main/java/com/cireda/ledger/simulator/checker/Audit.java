@@ -57,7 +57,7 @@ final class Audit {
     this.findings = findings;
   }
 
-  void auditCluster(List<Operation> operations, Members members) {
+  void readCluster(List<Operation> operations, Members members) {
     planWrites(operations, Route.SYNC, "/actions", Audit::listSyncMembers);
     planWrites(
         operations,
@@ -70,6 +70,7 @@ final class Audit {
       pathsForEveryNode.add(
           read.getRoute().query().containsKey("asOf") ? path : appendAsOf(path, read.getTime()));
     }
+    pathsForOneNode.removeAll(pathsForEveryNode);
     ClusterReader.Nodes nodes = reader.probeNodes();
     for (String nodeId : nodes.missingIds()) {
       findings.reportViolation(

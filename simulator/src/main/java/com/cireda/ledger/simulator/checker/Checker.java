@@ -44,32 +44,35 @@ public final class Checker {
     this.findings = findings;
   }
 
-  /**
-   * Audits the running cluster, adding those reads to the history, and then checks the history.
-   *
-   * @param loadedAt the system time by which all of {@code population} was acknowledged
-   */
+  /** Runs {@link #auditCluster} and then checks the history. */
   public static CheckReport checkHistory(
       Path historyDirectory, Population population, Instant loadedAt, ClusterReader reader) {
+    return checkHistory(
+        historyDirectory, population, loadedAt, auditCluster(historyDirectory, population, reader));
+  }
+
+  /** Reads the running cluster back, and adds those reads to the history. */
+  public static Findings auditCluster(
+      Path historyDirectory, Population population, ClusterReader reader) {
     var findings = new Findings();
     try (History history = History.open(historyDirectory);
         var writer = new HistoryWriter(historyDirectory)) {
       List<Operation> operations = Operation.createAll(history);
       new Audit(reader, writer, findings)
-          .auditCluster(operations, new Members(operations, population));
+          .readCluster(operations, new Members(operations, population));
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot record the audit in " + historyDirectory, e);
     }
-    return checkHistory(historyDirectory, population, loadedAt, findings);
+    return findings;
   }
 
-  /** Checks a history without a cluster; it must hold a read of the signing keys. */
+  /**
+   * Checks a history without a cluster; it must hold a read of the signing keys.
+   *
+   * @param loadedAt the system time by which all of {@code population} was acknowledged
+   * @param findings those of the audit, which the report includes
+   */
   public static CheckReport checkHistory(
-      Path historyDirectory, Population population, Instant loadedAt) {
-    return checkHistory(historyDirectory, population, loadedAt, new Findings());
-  }
-
-  private static CheckReport checkHistory(
       Path directory, Population population, Instant loadedAt, Findings findings) {
     try (History history = History.open(directory)) {
       List<Operation> operations = Operation.createAll(history);

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects violations and counts from every thread of a check. */
-final class Findings {
+public final class Findings {
   private static final int DETAILS_PER_KIND_MAX = 10;
 
   private final Map<String, AtomicLong> counts = new ConcurrentHashMap<>();

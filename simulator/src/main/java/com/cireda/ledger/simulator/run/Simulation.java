@@ -4,6 +4,7 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.simulator.checker.CheckReport;
 import com.cireda.ledger.simulator.checker.Checker;
+import com.cireda.ledger.simulator.checker.Findings;
 import com.cireda.ledger.simulator.cluster.ClusterObserver;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.cluster.Launcher;
@@ -183,16 +184,20 @@ public final class Simulation {
       LOG.info("Compacting");
       storage = StorageUse.compute(observer.compactNodes(), files, loaded);
     }
-    CheckReport check = null;
-    if (checks) {
-      LOG.info("Checking the history");
-      check =
-          Checker.checkHistory(
-              files.getHistoryDirectory(),
-              new Population(loaded.spec()),
-              loaded.loadedAt(),
-              observer);
+    return new Report(results, storage, checks ? checkHistory(observer, loaded) : null);
+  }
+
+  private CheckReport checkHistory(ClusterObserver observer, SimulationDirectory.Loaded loaded)
+      throws IOException, InterruptedException {
+    var population = new Population(loaded.spec());
+    LOG.info("Reading the cluster back");
+    Findings findings = Checker.auditCluster(files.getHistoryDirectory(), population, observer);
+    if (options.clusterDirectory() == null) {
+      // The check needs the memory and the CPU time that idle nodes would use.
+      processes.stopCluster();
     }
-    return new Report(results, storage, check);
+    LOG.info("Checking the history");
+    return Checker.checkHistory(
+        files.getHistoryDirectory(), population, loaded.loadedAt(), findings);
   }
 }

@@ -72,7 +72,7 @@ final class SampleHistory {
 
   CheckReport checkHistory(Path directory) throws IOException {
     writeSteps(directory);
-    return Checker.checkHistory(directory, POPULATION, START);
+    return Checker.checkHistory(directory, POPULATION, START, new Findings());
   }
 
   CheckReport checkHistory(Path directory, ClusterReader reader) throws IOException {
