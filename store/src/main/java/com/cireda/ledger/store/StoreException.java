@@ -26,17 +26,25 @@ public final class StoreException extends RuntimeException {
   }
 
   static StoreException from(RocksDBException cause) {
-    Status status = cause.getStatus();
     String message = String.valueOf(cause.getMessage());
-    // RocksDB reports a missing CURRENT file or column family as an invalid argument. Any other
-    // one, such as a rejected option, would make every replica discard intact data.
-    boolean corrupt =
-        status != null
-            && (status.getCode() == Status.Code.Corruption
-                || (status.getCode() == Status.Code.InvalidArgument
-                    && (message.contains("does not exist")
-                        || message.contains("Column family not found"))));
+    Status status = cause.getStatus();
+    boolean corrupt = status != null && isCorruption(status.getCode(), message);
     return new StoreException(corrupt ? Reason.CORRUPT : Reason.IO_ERROR, message, cause);
+  }
+
+  /**
+   * RocksDB reports a missing CURRENT file or column family as an invalid argument, and a missing
+   * manifest as an I/O error. Any other one, such as a rejected option, would make every replica
+   * discard intact data.
+   */
+  private static boolean isCorruption(Status.Code code, String message) {
+    return switch (code) {
+      case Corruption -> true;
+      case InvalidArgument ->
+          message.contains("does not exist") || message.contains("Column family not found");
+      case IOError -> message.contains("MANIFEST-") && message.contains("No such file");
+      default -> false;
+    };
   }
 
   public Reason getReason() {
