@@ -36,7 +36,6 @@ final class Database implements AutoCloseable {
   private final ColumnFamilies families;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
 
   /** Held for reading by every native call, because one on a closed database crashes the JVM. */
@@ -61,8 +60,13 @@ final class Database implements AutoCloseable {
     return runNativeCall(() -> database.get(families.selectHandle(key), key));
   }
 
-  /** Returns, as puts, at most {@code limit} rows of one table with {@code from <= key < to}. */
-  List<Write> scan(byte[] from, byte[] to, long limit, boolean reverse) {
+  /**
+   * Returns, as puts, at most {@code limit} rows of one table with {@code from <= key < to}, or
+   * null if a batch after {@code sequence} was written before the scan began. Later ones are
+   * invisible.
+   */
+  @Nullable List<Write> scanAtSequence(
+      long sequence, byte[] from, byte[] to, long limit, boolean reverse) {
     return runNativeCall(() -> {
       try (var lower = new Slice(from);
           var upper = new Slice(to);
@@ -71,6 +75,9 @@ final class Database implements AutoCloseable {
               database.newIterator(
                   families.selectHandle(from),
                   bounds.setIterateLowerBound(lower).setIterateUpperBound(upper))) {
+        if (database.getLatestSequenceNumber() != sequence) {
+          return null;
+        }
         if (reverse) {
           iterator.seekToLast();
         } else {
@@ -124,7 +131,6 @@ final class Database implements AutoCloseable {
     return failure;
   }
 
-  /** Rewrites the store as one sorted run, which joins appended values and drops deleted ones. */
   void compact() {
     runNativeCall(() -> {
       for (ColumnFamilyHandle family : families.listHandles()) {

@@ -7,10 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -63,6 +61,7 @@ public final class StorageEngine implements AutoCloseable {
 
   private final int ringBytes;
   private final ExecutorService drainThreads;
+  private final BackgroundRunner background;
   private final long memoryBudgetBytes;
   private final Cache blockCache;
   private final Cache bufferCharges;
@@ -77,21 +76,19 @@ public final class StorageEngine implements AutoCloseable {
    * thread that loaded it (journal/storage-layout.md).
    *
    * @param maxStoreCount the open stores among which a share of the heap is divided
-   * @param backgroundThreads creates the threads that drain commits to RocksDB. The threads that
-   *     compact inherit their scheduling policy.
+   * @param background runs the drains of commits to RocksDB. The threads that compact inherit the
+   *     scheduling policy of its first task.
    * @param libraryDirectory receives the native library, of which a killed process would otherwise
    *     leave one copy per start in the temporary directory
    */
   public StorageEngine(
-      long memoryBudgetBytes,
-      int maxStoreCount,
-      ThreadFactory backgroundThreads,
-      Path libraryDirectory)
+      long memoryBudgetBytes, int maxStoreCount, BackgroundRunner background, Path libraryDirectory)
       throws IOException {
     NativeLibraryLoader.getInstance()
         .loadLibrary(Files.createDirectories(libraryDirectory).toString());
     RocksDB.loadLibrary();
     this.memoryBudgetBytes = memoryBudgetBytes;
+    this.background = background;
     blockCache = new HyperClockCache(memoryBudgetBytes / 4, 0, -1, false);
     // The Java API requires a cache to charge the buffers to. This one holds only those charges.
     bufferCharges = new LRUCache(memoryBudgetBytes / 2);
@@ -111,14 +108,15 @@ public final class StorageEngine implements AutoCloseable {
         Integer.highestOneBit(Math.clamp(heapShare, MIN_RING_BYTES, MAX_RING_BYTES))
             - ARRAY_HEADER_BYTES;
     int threadCount = Math.clamp(processorCount / 2, 1, 8);
-    drainThreads = Executors.newFixedThreadPool(threadCount, backgroundThreads);
+    drainThreads =
+        Executors.newFixedThreadPool(
+            threadCount, Thread.ofPlatform().name("store-drain-", 0).daemon().factory());
     Env.getDefault().setBackgroundThreads(Math.clamp(processorCount / 2, 1, 4), Priority.HIGH);
     // RocksDB would add any missing threads for the catalog's jobs with the opener's policy.
     int compactionThreadCount = Math.max(threadCount, CATALOG_JOB_COUNT - 1);
-    CompletableFuture.runAsync(
-            () -> Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW),
-            drainThreads)
-        .join();
+    var _ =
+        background.runTask(
+            () -> Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW));
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
@@ -160,7 +158,8 @@ public final class StorageEngine implements AutoCloseable {
               new ColumnFamilyDescriptor(ColumnFamilies.FACTS_NAME.getBytes(UTF_8), familyOptions));
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
       var families = new ColumnFamilies(handles.get(0), handles.get(1));
-      return new Store(new Database(database, families, resources), ringBytes, drainThreads);
+      return new Store(
+          new Database(database, families, resources), ringBytes, drainThreads, background);
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
       throw StoreException.from(e);

@@ -23,12 +23,12 @@ public final class Store implements KeyValueReader, AutoCloseable {
   private final WriteBuffer buffer;
   private final AtomicLong flushedIndex = new AtomicLong();
 
-  Store(Database database, int bufferBytes, Executor drainExecutor) {
+  Store(Database database, int bufferBytes, Executor drainExecutor, BackgroundRunner background) {
     this.database = database;
     try {
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
-      buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor);
+      buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor, background);
       flushedIndex.set(state.position().index());
     } catch (StoreException e) {
       database.close();

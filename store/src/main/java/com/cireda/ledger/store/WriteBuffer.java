@@ -1,5 +1,6 @@
 package com.cireda.ledger.store;
 
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.store.Write.Operation;
 import com.cireda.ledger.store.WriteRing.Range;
 import java.lang.invoke.VarHandle;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +16,10 @@ import org.jspecify.annotations.Nullable;
  * its writes to a ring. A background thread drains the ring in large sorted batches, which cost
  * RocksDB a fraction of small random ones and delay no sync (journal/storage-layout.md).
  *
- * <p>One thread at a time commits. Readers almost never wait, so a drain may run at idle priority.
+ * <p>One thread at a time commits. Readers take no lock, and a drain sorts without one, because
+ * either may be starved at idle priority (journal/storage-engine.md).
  */
 final class WriteBuffer {
-  private static final int MAX_OPTIMISTIC_READS = 4;
-
   /** The end of the latest commit in the ring, and the state after it. */
   private record Head(long end, StoreState state) {}
 
@@ -30,8 +29,12 @@ final class WriteBuffer {
    */
   private record Tail(long sequence, long start, long nextStart) {}
 
+  /** The combined writes from {@code from} to {@code to}, in key order. */
+  private record Batch(Tail from, Head to, List<Write> writes) {}
+
   private final Database database;
   private final Executor drainExecutor;
+  private final BackgroundRunner background;
   private final WriteRing ring;
   private final long drainThresholdBytes;
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
@@ -39,9 +42,15 @@ final class WriteBuffer {
   private volatile Tail tail;
   private StoreState drainedState;
 
-  WriteBuffer(Database database, StoreState state, int byteCount, Executor drainExecutor) {
+  WriteBuffer(
+      Database database,
+      StoreState state,
+      int byteCount,
+      Executor drainExecutor,
+      BackgroundRunner background) {
     this.database = database;
     this.drainExecutor = drainExecutor;
+    this.background = background;
     ring = new WriteRing(byteCount);
     // Partitions fill at the same rate, so equal thresholds would drain them all at once.
     drainThresholdBytes = ThreadLocalRandom.current().nextLong(byteCount / 3, byteCount / 2);
@@ -72,91 +81,121 @@ final class WriteBuffer {
 
   /** Writes every completed commit to the database. */
   synchronized void drainToDatabase() {
-    Head drained = head;
-    if (drained.end() > tail.start() || !drained.state().equals(drainedState)) {
-      writeBatch(ring.listWrites(new Range(tail.start(), drained.end())), drained);
+    if (head.end() > tail.start() || !head.state().equals(drainedState)) {
+      writeBatch(collectBatch());
     }
   }
 
+  /** Two tasks, so that the one that locks has normal priority if the first was starved. */
   private void drainInBackground() {
     try {
-      drainToDatabase();
+      Batch batch = background.runTask(this::collectBatch);
+      // Beside writeThrough, an empty range can have the previous commit's state.
+      if (batch.to().end() > batch.from().start()) {
+        var _ = background.runTask(() -> writeBatch(batch));
+      }
       drainScheduled.set(false);
     } catch (StoreException _) {
       // The database has recorded the failure, and a commit that finds the ring full throws it.
     }
   }
 
-  /** Bypasses the ring, which is empty, for a commit that is larger than it. */
+  /** Bypasses the ring, which is empty, for a commit that does not fit into it. */
   private synchronized void writeThrough(List<Write> writes, StoreState state) {
     var next = new Head(head.end(), state);
-    writeBatch(new ArrayList<>(writes.reversed()), next);
+    writeBatch(createBatch(tail, next, new ArrayList<>(writes.reversed())));
     head = next;
   }
 
-  private void writeBatch(List<Write> newestFirst, Head written) {
-    newestFirst.addFirst(new Write(Operation.PUT, StoreKeys.STATE, written.state().encode()));
-    List<Write> batch = Write.combineByKey(newestFirst);
-    tail = new Tail(tail.sequence(), tail.start(), written.end());
-    database.writeBatch(batch);
-    tail = new Tail(database.getSequence(), written.end(), written.end());
-    drainedState = written.state();
-    ring.releaseBefore(written.end());
+  private Batch collectBatch() {
+    Tail from = tail;
+    Head to = head;
+    return createBatch(from, to, ring.listWrites(new Range(from.start(), to.end())));
+  }
+
+  private static Batch createBatch(Tail from, Head to, List<Write> newestFirst) {
+    newestFirst.addFirst(new Write(Operation.PUT, StoreKeys.STATE, to.state().encode()));
+    return new Batch(from, to, Write.combineByKey(newestFirst));
+  }
+
+  /** Returns false, and writes nothing, if another batch was written after this one was begun. */
+  private synchronized boolean writeBatch(Batch batch) {
+    if (batch.from().sequence() != tail.sequence()) {
+      return false;
+    }
+    long end = batch.to().end();
+    tail = new Tail(tail.sequence(), tail.start(), end);
+    database.writeBatch(batch.writes());
+    tail = new Tail(database.getSequence(), end, end);
+    drainedState = batch.to().state();
+    ring.releaseBefore(end);
+    return true;
   }
 
   byte @Nullable [] get(byte[] key) {
-    return readConsistently(range -> {
-      List<Write> writes = ring.findWrites(key, range);
-      if (writes.isEmpty() || writes.getLast().operation() == Operation.APPEND) {
-        byte[] stored = database.get(key);
-        if (writes.isEmpty()) {
-          return stored;
-        } else if (stored != null) {
-          writes.add(new Write(Operation.PUT, key, stored));
-        }
-      }
-      Write combined = Write.combine(writes);
-      return combined.operation() == Operation.DELETE ? null : combined.value();
-    });
-  }
-
-  /** As {@link Database#scan}. */
-  List<Write> scan(byte[] from, byte[] to, int limit, boolean reverse) {
-    return readConsistently(range -> {
-      List<Write> writes = ring.findWrites(from, to, range);
-      if (writes.isEmpty()) {
-        return database.scan(from, to, limit, reverse);
-      }
-      // Each deletion can hide one stored row.
-      long storedLimit =
-          limit + writes.stream().filter(write -> write.operation() == Operation.DELETE).count();
-      writes.addAll(database.scan(from, to, storedLimit, reverse));
-      List<Write> rows = Write.combineByKey(writes);
-      return (reverse ? rows.reversed() : rows)
-          .stream().filter(row -> row.operation() != Operation.DELETE).limit(limit).toList();
-    });
+    long sequence = database.getSequence();
+    List<Write> writes = ring.findWrites(key, findUndrainedRange(sequence));
+    byte[] stored =
+        writes.isEmpty() || writes.getLast().operation() == Operation.APPEND
+            ? database.get(key)
+            : null;
+    VarHandle.acquireFence();
+    if (database.getSequence() != sequence) {
+      // A batch has moved writes from the ring to the database, which could apply an append twice.
+      List<Write> rows = scan(key, Keys.getSuccessor(key), 1, false);
+      return rows.isEmpty() ? null : rows.getFirst().value();
+    }
+    if (writes.isEmpty()) {
+      return stored;
+    }
+    if (stored != null) {
+      writes.add(new Write(Operation.PUT, key, stored));
+    }
+    Write combined = Write.combine(writes);
+    return combined.operation() == Operation.DELETE ? null : combined.value();
   }
 
   /**
-   * Runs {@code read} on the ring's range that complements the database, and again if a batch moved
-   * writes between the two meanwhile, which could apply an append twice.
+   * Returns, as puts or appends, at most {@code limit} whole rows with {@code from <= key < to}.
+   * Only a batch that is written while the ring is read causes a retry, and it leaves the ring
+   * nearly empty.
    */
-  private <T extends @Nullable Object> T readConsistently(Function<Range, T> read) {
-    long sequence = database.getSequence();
-    for (int attempt = 0; attempt < MAX_OPTIMISTIC_READS; attempt++) {
-      Tail current = tail;
-      long start = sequence > current.sequence() ? current.nextStart() : current.start();
-      T result = read.apply(new Range(start, head.end()));
+  List<Write> scan(byte[] from, byte[] to, int limit, boolean reverse) {
+    while (true) {
+      long sequence = database.getSequence();
+      List<Write> writes = ring.findWrites(from, to, findUndrainedRange(sequence));
       VarHandle.acquireFence();
-      long sequenceBefore = sequence;
-      sequence = database.getSequence();
-      if (sequence == sequenceBefore) {
-        return result;
+      // Each deletion can hide one stored row.
+      List<Write> stored =
+          database.scanAtSequence(sequence, from, to, limit + countDeletions(writes), reverse);
+      if (stored == null) {
+        continue;
       }
+      if (writes.isEmpty()) {
+        return stored;
+      }
+      writes.addAll(stored);
+      List<Write> rows = Write.combineByKey(writes);
+      return (reverse ? rows.reversed() : rows)
+          .stream().filter(row -> row.operation() != Operation.DELETE).limit(limit).toList();
     }
-    // A read that outlasts the interval between two drains would never finish beside them.
-    synchronized (this) {
-      return read.apply(new Range(tail.start(), head.end()));
+  }
+
+  private static long countDeletions(List<Write> writes) {
+    long count = 0;
+    for (Write write : writes) {
+      count += write.operation() == Operation.DELETE ? 1 : 0;
     }
+    return count;
+  }
+
+  /**
+   * Returns the ring's range that complements the database for as long as it is at {@code
+   * sequence}.
+   */
+  private Range findUndrainedRange(long sequence) {
+    Tail current = tail;
+    long start = sequence > current.sequence() ? current.nextStart() : current.start();
+    return new Range(start, head.end());
   }
 }

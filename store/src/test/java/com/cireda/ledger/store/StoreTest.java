@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +41,7 @@ class StoreTest {
   @BeforeEach
   void createStore() throws IOException {
     // With so many stores, each has the smallest ring.
-    engine = new StorageEngine(64 << 20, Integer.MAX_VALUE, Thread::new, directory);
+    engine = new StorageEngine(64 << 20, Integer.MAX_VALUE, Supplier::get, directory);
     store = engine.createStore(directory.resolve("store"));
   }
 
@@ -180,7 +183,7 @@ class StoreTest {
     store.commit(new Position(1, 1), writes);
     store.flush();
     store.close();
-    Path table = findFile(".sst");
+    Path table = findFile("\\d+\\.sst");
     byte[] content = Files.readAllBytes(table);
     content[content.length / 2] ^= 1;
     Files.write(table, content);
@@ -197,7 +200,9 @@ class StoreTest {
     store.flush();
     store.close();
 
-    Files.delete(findFile(".sst"));
+    Files.delete(findFile("\\d+\\.sst"));
+    assertFails(Reason.CORRUPT, this::reopenStore);
+    Files.delete(findFile("MANIFEST-\\d+"));
     assertFails(Reason.CORRUPT, this::reopenStore);
     Files.delete(findFile("CURRENT"));
     assertFails(Reason.CORRUPT, this::reopenStore);
@@ -262,6 +267,45 @@ class StoreTest {
     writer.join();
   }
 
+  @Test
+  void batchOfAStarvedDrainIsDiscardedAfterCommitsHaveDrainedTheRing() throws IOException {
+    var collected = new Semaphore(0);
+    var resumed = new Semaphore(0);
+    var taskCount = new AtomicInteger();
+    var starving =
+        new BackgroundRunner() {
+          @Override
+          public <T> T runTask(Supplier<T> task) {
+            T result = task.get();
+            // The first task starts the compaction threads.
+            if (taskCount.incrementAndGet() == 2) {
+              collected.release();
+              resumed.acquireUninterruptibly();
+            }
+            return result;
+          }
+        };
+    String value = "x".repeat(100);
+    var starvedEngine = new StorageEngine(64 << 20, Integer.MAX_VALUE, starving, directory);
+    try (starvedEngine;
+        Store starved = starvedEngine.createStore(directory.resolve("starved"))) {
+      int index = 0;
+      while (!collected.tryAcquire()) {
+        commitAppend(starved, ++index, value);
+      }
+      for (int count = 0; count < 1_000; count++) {
+        commitAppend(starved, ++index, value);
+      }
+      resumed.release();
+      // A later drain starts only after the starved one has ended.
+      while (taskCount.get() < 4) {
+        commitAppend(starved, ++index, value);
+      }
+
+      assertThat(starved.get(Table.CHARTS, KEY)).hasSize(index * value.length());
+    }
+  }
+
   private static byte[] createKey(Random random) {
     return Keys.encode("m" + random.nextInt(3), random.nextInt(20) - 10);
   }
@@ -283,9 +327,12 @@ class StoreTest {
     store = engine.openStore(directory.resolve("store"));
   }
 
-  private Path findFile(String suffix) throws IOException {
+  private Path findFile(String regex) throws IOException {
     try (var files = Files.list(directory.resolve("store"))) {
-      return files.filter(file -> file.toString().endsWith(suffix)).findFirst().orElseThrow();
+      return files
+          .filter(file -> file.getFileName().toString().matches(regex))
+          .findFirst()
+          .orElseThrow();
     }
   }
 

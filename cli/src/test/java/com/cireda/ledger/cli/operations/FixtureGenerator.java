@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,7 +48,8 @@ class FixtureGenerator {
 
   private static Set<Table> findEmptyTables(Path dataDirectory) throws IOException {
     Set<Table> emptyTables = EnumSet.allOf(Table.class);
-    try (var engine = new StorageEngine(64 << 20, 64, Thread::new, dataDirectory.resolve("lib"))) {
+    try (var engine =
+        new StorageEngine(64 << 20, 64, Supplier::get, dataDirectory.resolve("lib"))) {
       var stores = new StoreDirectory(dataDirectory.resolve("stores"), engine);
       for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
         try (Store store = stores.openStore(storeId)) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,7 +102,7 @@ class OperationsTest {
   @Test
   void divergedReplicaIsRebuiltBeforeItAnswers(@TempDir Path libraryDirectory) throws Exception {
     cluster.stopNode("n1");
-    try (var engine = new StorageEngine(64 << 20, 64, Thread::new, libraryDirectory);
+    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, libraryDirectory);
         Store store = engine.openStore(getStorePath("n1", "partition-0"))) {
       var writes = new WriteSet();
       List<Row> charts = store.scan(Table.CHARTS, Keys.FIRST, Keys.LAST, 100, false);

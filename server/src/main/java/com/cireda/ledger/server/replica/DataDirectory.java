@@ -2,7 +2,7 @@ package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.server.config.NodeConfig;
-import com.cireda.ledger.server.scheduling.IdleThreads;
+import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -54,7 +54,7 @@ public final class DataDirectory implements AutoCloseable {
     return new StorageEngine(
         (long) config.memoryBudgetMiB() << 20,
         config.partitionCount(),
-        IdleThreads.createFactory("store-drain-"),
+        new IdleExecutor("store-idle-")::runTask,
         root.resolve("lib"));
   }
 

@@ -19,14 +19,14 @@ import org.slf4j.LoggerFactory;
  * <p>A thread inherits its creator's policy and cannot leave this one without privileges. Tasks
  * must therefore start no thread, nor wake a virtual thread, which can start a carrier.
  */
-public final class IdleThreads {
+final class IdleThreads {
   private static final Logger LOG = LoggerFactory.getLogger(IdleThreads.class);
   private static final int SCHED_IDLE = 5;
   private static final int CALLING_THREAD = 0;
 
   private IdleThreads() {}
 
-  public static ThreadFactory createFactory(String namePrefix) {
+  static ThreadFactory createFactory(String namePrefix) {
     ThreadFactory factory = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
     return task ->
         factory.newThread(() -> {

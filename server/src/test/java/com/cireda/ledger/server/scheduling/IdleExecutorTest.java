@@ -14,16 +14,30 @@ import org.junit.jupiter.api.condition.OS;
 
 class IdleExecutorTest {
   private final AtomicLong nanos = new AtomicLong();
+  private final AtomicLong cpuNanos = new AtomicLong();
   private final IdleExecutor executor =
-      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get);
+      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get, cpuNanos::get);
 
   @Test
-  void runsTasksOnTheCallerForAsLongAsOneWasStarved() {
-    long starvedNanos = 2 * IdleExecutor.MAX_TASK_DURATION.toNanos();
+  void runsTasksOnTheCallerForAsLongAsASlowOneTook() {
+    long slowNanos = 2 * IdleExecutor.MAX_TASK_DURATION.toNanos();
     assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
-    executor.runTask(() -> nanos.addAndGet(starvedNanos));
+    executor.runTask(() -> nanos.addAndGet(slowNanos));
+    assertBypassedFor(slowNanos);
+  }
 
-    nanos.addAndGet(starvedNanos - 1);
+  @Test
+  void runsTasksOnTheCallerForLongerAfterAStarvedTaskThanAfterAnExpensiveOne() {
+    long slowNanos = IdleExecutor.MIN_STARVED_DURATION.toNanos();
+    executor.runTask(() -> nanos.addAndGet(slowNanos) + cpuNanos.addAndGet(slowNanos / 10));
+    assertBypassedFor(slowNanos);
+
+    executor.runTask(() -> nanos.addAndGet(slowNanos) + cpuNanos.addAndGet(slowNanos / 300));
+    assertBypassedFor(IdleExecutor.STARVED_BYPASS_FACTOR * slowNanos);
+  }
+
+  private void assertBypassedFor(long expectedNanos) {
+    nanos.addAndGet(expectedNanos - 1);
     assertThat(executor.runTask(Thread::currentThread)).isSameAs(Thread.currentThread());
     nanos.incrementAndGet();
     assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
