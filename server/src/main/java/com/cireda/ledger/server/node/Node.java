@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.node;
 
+import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -9,7 +10,11 @@ import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.replica.DataDirectory;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,12 +23,21 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+  /** What a voter needs, which also covers RocksDB's native library. */
+  private static final long MIN_DATA_BYTES = 64 << 20;
+
+  /** For the native libraries of TLS, signing and compression. */
+  private static final long MIN_TEMPORARY_BYTES = 32 << 20;
+
   private final Resources resources = new Resources();
   private final CountDownLatch terminated = new CountDownLatch(1);
 
   private Node() {}
 
-  /** Returns once the ports accept connections. The node becomes ready in the background. */
+  /**
+   * Returns once the ports accept connections, which waits while a disk is full. The node becomes
+   * ready in the background.
+   */
   public static Node start(NodeConfig config) throws IOException {
     var node = new Node();
     try {
@@ -36,11 +50,30 @@ public final class Node implements AutoCloseable {
   }
 
   private void openComponents(NodeConfig config) throws IOException {
-    DataDirectory data = resources.add(DataDirectory.lock(config.dataDir()));
+    DataDirectory data = lockDataDirectory(config.dataDir());
+    loadNativeLibraries();
     ReplicatedLog log = resources.add(RatisLog.open(createLogConfig(config, data)));
     NodeServices services = new NodeServices(config, data, log, resources);
     resources.add(Gateway.start(config, services));
     LOG.info("Node {} listens at {}", config.node().id(), config.node().toUrl());
+  }
+
+  private DataDirectory lockDataDirectory(Path root) throws IOException {
+    if (!Files.exists(root)) {
+      DiskSpace.awaitUsableBytes(root, MIN_DATA_BYTES);
+    }
+    DataDirectory data = resources.add(DataDirectory.lock(root));
+    // An unfinished copy of a store may be what has filled the disk.
+    StoreDirectory.deleteTemporaryFiles(data.getStoresPath());
+    DiskSpace.awaitUsableBytes(root, MIN_DATA_BYTES);
+    return data;
+  }
+
+  /** They would be extracted at their first use, and a failure then lasts until a restart. */
+  private static void loadNativeLibraries() throws IOException {
+    DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
+    Native.load();
+    var _ = AmazonCorrettoCryptoProvider.INSTANCE;
   }
 
   private static LogConfig createLogConfig(NodeConfig config, DataDirectory data)

@@ -18,17 +18,21 @@ import java.util.stream.Stream;
  * never leaves half of one under its name.
  */
 public final class StoreDirectory {
+  private static final String TEMPORARY_DIRECTORY = "tmp";
+
   private final Path root;
   private final Path temporary;
   private final StorageEngine engine;
 
-  /** Deletes the temporary files of an earlier process. */
   public StoreDirectory(Path root, StorageEngine engine) throws IOException {
     this.root = root;
     this.engine = engine;
-    temporary = root.resolve("tmp");
-    deleteRecursively(temporary);
-    Files.createDirectories(temporary);
+    temporary = Files.createDirectories(root.resolve(TEMPORARY_DIRECTORY));
+  }
+
+  /** Deletes the temporary files that an earlier process left among the stores in {@code root}. */
+  public static void deleteTemporaryFiles(Path root) throws IOException {
+    deleteRecursively(root.resolve(TEMPORARY_DIRECTORY));
   }
 
   public boolean contains(int storeId) {
