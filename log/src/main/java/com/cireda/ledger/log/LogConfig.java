@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param clusterId the same on all nodes; a restored cluster needs a new one
  * @param self this node; every node listens, so that it can become a voter later
- * @param bindHost the local address to listen on
+ * @param bindHost the local address to listen on and to connect from
  * @param initialVoters the voters at cluster creation. Later they only serve to find the current
  *     voters, which each node also persists in {@code directory}
  * @param initialState what the cluster starts from if every initial voter's directory is empty

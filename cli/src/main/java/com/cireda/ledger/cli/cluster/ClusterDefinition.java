@@ -12,13 +12,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * Everything from which the nodes' configuration files are generated.
  *
- * @param overrides values of optional configuration fields, by field name
+ * @param overrides values of optional configuration fields, by field name, or by node id, a period
+ *     and field name
  */
 record ClusterDefinition(
     List<NodeAddress> initialNodes,
@@ -34,6 +37,9 @@ record ClusterDefinition(
 
   private static final Set<String> GENERATED_FIELDS =
       Set.of("dataDir", "clusterSecret", "adminToken");
+  private static final Set<String> CLUSTER_FIELDS =
+      Set.of("clusterId", PARTITION_COUNT_FIELD, SIMULATED_CLOCK_FIELD);
+  private static final Pattern NODE_PREFIX = Pattern.compile("^n\\d+\\.");
   private static final int SECRET_BYTE_COUNT = 32;
 
   /** Defines a new cluster with random secrets. */
@@ -71,18 +77,33 @@ record ClusterDefinition(
                 clusterSecret,
                 adminToken)
             .withSetting("bindHost", node.host());
-    for (Map.Entry<String, String> override : overrides.entrySet()) {
-      try {
-        if (GENERATED_FIELDS.contains(override.getKey())) {
-          throw new IllegalArgumentException("the field is generated");
-        }
-        config = config.withSetting(override.getKey(), override.getValue());
-      } catch (IllegalArgumentException e) {
-        String reason = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-        throw new IllegalArgumentException("invalid setting " + override + ": " + reason, e);
-      }
+    // A node's own settings come last, so that they win.
+    for (String key :
+        overrides.keySet().stream()
+            .sorted(Comparator.comparing(NODE_PREFIX.asPredicate()::test))
+            .toList()) {
+      String field = NODE_PREFIX.matcher(key).replaceFirst("");
+      // Other nodes' settings are applied to a copy, so that an invalid one is refused at once.
+      NodeConfig changed = applyOverride(config, key, field);
+      config = key.equals(field) || key.equals(node.id() + "." + field) ? changed : config;
     }
     return config;
+  }
+
+  private NodeConfig applyOverride(NodeConfig config, String key, String field) throws IOException {
+    String value = Objects.requireNonNull(overrides.get(key));
+    try {
+      if (GENERATED_FIELDS.contains(field)) {
+        throw new IllegalArgumentException("the field is generated");
+      }
+      if (!key.equals(field) && CLUSTER_FIELDS.contains(field)) {
+        throw new IllegalArgumentException("the field must be the same on all nodes");
+      }
+      return config.withSetting(field, value);
+    } catch (IllegalArgumentException e) {
+      String reason = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      throw new IllegalArgumentException("invalid setting " + key + "=" + value + ": " + reason, e);
+    }
   }
 
   static void checkUnchanged(String setting, Object current, Object requested) {

@@ -101,8 +101,18 @@ class ConfigureCommandTest {
     assertThat(added.memoryBudgetMiB()).isEqualTo(512);
   }
 
+  @Test
+  void nodeSettingOverridesTheClusterSetting() throws IOException {
+    runConfigure("--set=n2.memoryBudgetMiB=256 --memory-budget-mib=512 a b c").requireSuccess();
+
+    assertThat(readConfig("n1").memoryBudgetMiB()).isEqualTo(512);
+    assertThat(readConfig("n2").memoryBudgetMiB()).isEqualTo(256);
+  }
+
   @ParameterizedTest
   @CsvSource({
+    "--set=n2.partitionCount=8 a b c, must be the same on all nodes",
+    "--set=n3.color=blue a b c, invalid setting n3.color=blue",
     "--partitions=8 a b c, partitionCount was fixed at 64",
     "--clock=simulated a b c, simulatedClock was fixed at false",
     "--set=color=blue a b c, invalid setting color=blue",

@@ -72,7 +72,9 @@ public final class RatisLog implements ReplicatedLog {
     RpcTransport transport = null;
     try {
       KnownVoters knownVoters = new KnownVoters(directory.getVotersFile(), config.initialVoters());
-      transport = new RpcTransport(config.clusterId(), config.self().nodeId(), config.tls());
+      transport =
+          new RpcTransport(
+              config.clusterId(), config.self().nodeId(), config.bindHost(), config.tls());
       RatisLog log = new RatisLog(config, directory, knownVoters, transport);
       log.start();
       return log;
@@ -185,7 +187,7 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private void start() throws IOException {
-    transport.listen(config.bindHost(), config.self().port(), new RequestDispatcher(voter, view));
+    transport.listen(config.self().port(), new RequestDispatcher(voter, view));
     submitter.start();
     scheduleTask(voter::superviseSession, TIMER_INTERVAL_MILLIS);
     scheduleTask(voter::performHousekeeping, HOUSEKEEPING_INTERVAL_MILLIS);

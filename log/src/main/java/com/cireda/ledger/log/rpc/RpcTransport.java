@@ -4,6 +4,8 @@ import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.TlsFiles;
 import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLParameters;
@@ -34,11 +36,15 @@ public final class RpcTransport implements AutoCloseable {
 
   private final String clusterId;
   private final String nodeId;
+  private final InetAddress bindAddress;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final EventLoopGroup eventLoops;
 
-  public RpcTransport(String clusterId, String nodeId, TlsFiles tls) throws IOException {
+  /** Connections are accepted at {@code bindHost} and, unless it is the wildcard, made from it. */
+  public RpcTransport(String clusterId, String nodeId, String bindHost, TlsFiles tls)
+      throws IOException {
+    bindAddress = InetAddress.getByName(bindHost);
     this.clusterId = clusterId;
     this.nodeId = nodeId;
     File certificate = tls.certFile().toFile();
@@ -63,7 +69,7 @@ public final class RpcTransport implements AutoCloseable {
     return new NioEventLoopGroup(threadCount, new DefaultThreadFactory(name, true));
   }
 
-  public void listen(String host, int port, RpcHandler handler) throws IOException {
+  public void listen(int port, RpcHandler handler) throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(eventLoops)
@@ -82,11 +88,16 @@ public final class RpcTransport implements AutoCloseable {
                             new RpcServerHandler(handler, Frames.formatHello(clusterId, nodeId)));
                   }
                 })
-            .bind(host, port)
+            .bind(bindAddress, port)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
       throw new IOException(
-          "cannot listen on " + host + ":" + port + ": " + Futures.describeFailure(bound.cause()),
+          "cannot listen on "
+              + bindAddress.getHostAddress()
+              + ":"
+              + port
+              + ": "
+              + Futures.describeFailure(bound.cause()),
           bound.cause());
     }
   }
@@ -115,6 +126,8 @@ public final class RpcTransport implements AutoCloseable {
                     connection.attachChannel(channel, createClientTlsHandler(channel, peer));
                   }
                 })
+            .localAddress(
+                bindAddress.isAnyLocalAddress() ? null : new InetSocketAddress(bindAddress, 0))
             .connect(peer.host(), peer.port())
             .addListener(connected -> {
               if (!connected.isSuccess()) {

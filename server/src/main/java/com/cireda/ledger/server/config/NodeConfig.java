@@ -17,7 +17,7 @@ import java.util.Objects;
  * A node's configuration file. Optional fields take their values from {@code node-defaults.json}.
  *
  * @param node this node; one that is absent from {@code initialNodes} waits until it is added
- * @param bindHost interface to listen on
+ * @param bindHost interface to listen on and to connect to other nodes from
  * @param initialNodes the members at cluster creation, identical on all of them; later membership
  *     changes are recorded in the log
  * @param initialVoters ids of the initial nodes that replicate the log

@@ -28,7 +28,8 @@ public final class PeerTransport implements AutoCloseable {
 
   public PeerTransport(NodeConfig config) throws IOException {
     this.config = config;
-    transport = new RpcTransport(config.clusterId(), config.node().id(), config.tls());
+    transport =
+        new RpcTransport(config.clusterId(), config.node().id(), config.bindHost(), config.tls());
     connections = new ConnectionPool(transport, TIMEOUT);
     bulkConnections = new ConnectionPool(transport, BULK_TIMEOUT);
   }
@@ -36,9 +37,7 @@ public final class PeerTransport implements AutoCloseable {
   /** Starts to pass requests to {@code handler}, which runs on an I/O thread. */
   public void listen(Function<PeerRequest, CompletableFuture<byte[]>> handler) throws IOException {
     transport.listen(
-        config.bindHost(),
-        config.node().peerPort(),
-        (_, body) -> handler.apply(PeerRequest.parseFrom(body)));
+        config.node().peerPort(), (_, body) -> handler.apply(PeerRequest.parseFrom(body)));
   }
 
   /** Sends a small request. The future completes on an I/O thread. */

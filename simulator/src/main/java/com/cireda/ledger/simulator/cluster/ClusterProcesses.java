@@ -46,11 +46,15 @@ public final class ClusterProcesses implements AutoCloseable {
   }
 
   /** Creates a cluster that is reachable only through a {@link PartitionProxy}, until closed. */
-  public void startBehindProxy(List<String> options) throws IOException, InterruptedException {
+  public void startBehindProxy(int nodeCount, List<String> options)
+      throws IOException, InterruptedException {
     List<String> arguments = new ArrayList<>(options);
-    arguments.addAll(List.of("--no-wait", "--set=bindHost=" + PartitionProxy.BIND_HOST));
+    arguments.add("--no-wait");
+    for (int number = 1; number <= nodeCount; number++) {
+      arguments.add("--set=n%d.bindHost=%s".formatted(number, PartitionProxy.getBindHost(number)));
+    }
     createCluster(arguments);
-    proxy = new PartitionProxy(this);
+    proxy = new PartitionProxy();
     for (ClusterFile.Node node : ClusterFile.read(directory).nodes()) {
       proxy.addNode(Json.MAPPER.readTree(directory.resolve(node.id(), "node.json").toFile()));
     }

@@ -104,7 +104,7 @@ public final class Simulation {
     arguments.add("--cpus-per-node=" + cpus.cpusPerNode());
     arguments.add("--first-cpu=" + cpus.firstCpu());
     if (scenario.hasPartition()) {
-      processes.startBehindProxy(arguments);
+      processes.startBehindProxy(scenario.cluster().nodeCount(), arguments);
     } else {
       processes.createCluster(arguments);
     }
