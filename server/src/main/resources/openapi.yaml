@@ -73,6 +73,8 @@ paths:
       operationId: putSource
       summary: Register or reconfigure a source
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SourceRequest"}}}
@@ -159,6 +161,8 @@ paths:
       operationId: enrolMembers
       summary: Create or update members; identifiers are added, never removed
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MemberBatch"}}}
@@ -291,6 +295,8 @@ paths:
       operationId: putVisits
       summary: Schedule, move or cancel visits
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/VisitBatch"}}}
@@ -302,6 +308,8 @@ paths:
       operationId: putDevice
       summary: Register a device, or assign it to another clinician
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DeviceRequest"}}}
@@ -315,6 +323,8 @@ paths:
       operationId: putUser
       summary: Register a user; a change of role ends the previous token
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/UserRequest"}}}
@@ -328,6 +338,8 @@ paths:
       operationId: revokeCredential
       summary: End a token; registering the id again issues a new one
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/RevocationRequest"}}}
@@ -500,6 +512,8 @@ paths:
       operationId: activateRules
       summary: Activate a bundle
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {$ref: "#/components/requestBodies/RuleBundle"}
       responses:
         "200": {$ref: "#/components/responses/Commit"}
@@ -520,6 +534,8 @@ paths:
       operationId: advanceClock
       summary: Advance a simulated clock; the only write that is not idempotent
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ClockRequest"}}}
@@ -699,6 +715,11 @@ components:
     packageId: {name: packageId, in: path, required: true, schema: {type: string}}
     recommendationId: {name: recommendationId, in: path, required: true, schema: {type: string}}
     reviewId: {name: reviewId, in: path, required: true, schema: {type: string}}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: Unique to a request, and the same in all its attempts. At most one is applied, and the others get its reply.
+      schema: {type: string}
     prefer:
       name: Prefer
       in: header

@@ -3,7 +3,9 @@ package com.cireda.ledger.client.transport;
 import io.vertx.core.Vertx;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +53,10 @@ final class Call {
   private final CompletableFuture<Reply> result;
   private final List<Target> targets;
   private final long startNanos = System.nanoTime();
+
+  /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
+  private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
+
   private int attemptCount;
   private long hedgeDelayMillis;
   private long hedgeAtMillis;
@@ -108,13 +114,16 @@ final class Call {
     target.inFlight = true;
     target.superseded = false;
     target.sent = false;
-    boolean prefersFailFast = attemptCount == 0 && targets.size() > 1;
+    Map<String, String> headers =
+        attemptCount == 0 && targets.size() > 1
+            ? Map.of("Idempotency-Key", idempotencyKey, "Prefer", "fail-fast")
+            : Map.of("Idempotency-Key", idempotencyKey);
     connector
         .sendAttempt(
             request,
             ++attemptCount,
             options.gateways().get(target.index),
-            prefersFailFast,
+            headers,
             () -> claimSend(target))
         .onComplete(attempt -> finishAttempt(target, attempt), result::completeExceptionally);
   }

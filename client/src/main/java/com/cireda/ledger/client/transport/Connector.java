@@ -16,6 +16,7 @@ import io.vertx.core.net.OpenSSLEngineOptions;
 import io.vertx.core.net.PemTrustOptions;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -49,9 +50,13 @@ final class Connector {
    * @param maySend asked once the connection is open; false ends the attempt without sending
    */
   Future<Attempt> sendAttempt(
-      Request request, int number, URI gateway, boolean prefersFailFast, BooleanSupplier maySend) {
+      Request request,
+      int number,
+      URI gateway,
+      Map<String, String> headers,
+      BooleanSupplier maySend) {
     Future<Attempt> attempt =
-        startExchange(request, number, gateway, prefersFailFast, maySend)
+        startExchange(request, number, gateway, headers, maySend)
             .andThen(result -> options.listener().accept(result.result()));
     inFlight.add(attempt);
     return attempt.onComplete(_ -> inFlight.remove(attempt));
@@ -63,7 +68,11 @@ final class Connector {
   }
 
   private Future<Attempt> startExchange(
-      Request request, int number, URI gateway, boolean prefersFailFast, BooleanSupplier maySend) {
+      Request request,
+      int number,
+      URI gateway,
+      Map<String, String> headers,
+      BooleanSupplier maySend) {
     long startNanos = System.nanoTime();
     Promise<Reply> outcome = Promise.promise();
     Future<Reply> bounded =
@@ -80,8 +89,8 @@ final class Connector {
                     "connected after attemptTimeout or after another attempt");
               }
               bounded.onFailure(_ -> httpRequest.reset());
-              return Future.succeededFuture(
-                  prefersFailFast ? httpRequest.putHeader("Prefer", "fail-fast") : httpRequest);
+              httpRequest.headers().addAll(headers);
+              return Future.succeededFuture(httpRequest);
             });
     opened.compose(httpRequest -> sendRequest(request, httpRequest)).onComplete(outcome);
     return bounded.transform(result ->

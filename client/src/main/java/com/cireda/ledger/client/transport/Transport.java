@@ -7,6 +7,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -75,7 +76,7 @@ public final class Transport implements AutoCloseable {
     chooseEventLoop()
         .runOnContext(_ ->
             connector
-                .sendAttempt(request, 1, gateway, false, () -> true)
+                .sendAttempt(request, 1, gateway, Map.of(), () -> true)
                 .onComplete(result::complete, result::completeExceptionally));
     return result;
   }

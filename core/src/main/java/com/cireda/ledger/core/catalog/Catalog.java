@@ -33,6 +33,7 @@ public final class Catalog {
   private final Credentials credentials;
   private final Quarantine quarantine;
   private final Environments environments;
+  private final AppliedRequests appliedRequests;
   private volatile Position position;
   private @Nullable CatalogChange unpublished;
 
@@ -50,6 +51,7 @@ public final class Catalog {
     schedule = new Schedule(reader, directory);
     credentials = new Credentials(reader);
     quarantine = new Quarantine(reader);
+    appliedRequests = new AppliedRequests(reader);
     environments = new Environments(reader, quarantine, compiler, position.systemTime());
   }
 
@@ -58,6 +60,7 @@ public final class Catalog {
     schedule.applyVisits(change.getVisitsList(), systemTime, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
+    appliedRequests.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
     for (HolderFacts facts :
@@ -116,6 +119,10 @@ public final class Catalog {
 
   public Quarantine getQuarantine() {
     return quarantine;
+  }
+
+  public AppliedRequests getAppliedRequests() {
+    return appliedRequests;
   }
 
   public Environments getEnvironments() {

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import java.util.Objects;
 import java.util.function.Function;
 
 /** Sources, devices, users and signing keys. */
@@ -132,6 +133,13 @@ public final class AccessService {
               proposal.editCatalog().setCredential(credential);
               return proposal;
             });
-    return new Registration(position.systemTime(), Principal.of(credential.build()));
+    // Read back, because another attempt of the request may have chosen the generation.
+    Credential stored =
+        transactions
+            .awaitSnapshot(position)
+            .catalog()
+            .getCredentials()
+            .get(credential.getKind(), credential.getId(), position.systemTime());
+    return new Registration(position.systemTime(), Principal.of(Objects.requireNonNull(stored)));
   }
 }

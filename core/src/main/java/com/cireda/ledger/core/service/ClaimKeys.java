@@ -38,6 +38,10 @@ final class ClaimKeys {
     return addText('c', changeId);
   }
 
+  static long hashRequest(String requestId) {
+    return addText('q', requestId);
+  }
+
   private static long addText(long seed, String text) {
     long hash = mixBits(seed);
     for (int index = 0; index < text.length(); index++) {

@@ -1,10 +1,13 @@
 package com.cireda.ledger.core.service;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The services of one gateway. They block, are thread-safe, and refuse with {@link
  * LedgerException}. The caller checks syntax and roles; they check against the ledger's state.
  */
 public final class Ledger {
+  private final Cluster cluster;
   private final SyncService sync;
   private final IngestionService ingestion;
   private final SetupService setup;
@@ -16,7 +19,8 @@ public final class Ledger {
   private final RuleService rules;
 
   public Ledger(Cluster cluster) {
-    var transactions = new Transactions(cluster);
+    this.cluster = cluster;
+    var transactions = new Transactions(cluster, null);
     sync = new SyncService(transactions);
     ingestion = new IngestionService(cluster, transactions);
     setup = new SetupService(transactions);
@@ -26,6 +30,23 @@ public final class Ledger {
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
     rules = new RuleService(transactions);
+  }
+
+  /**
+   * The services whose writes overwrite earlier values. An attempt that was delayed would undo
+   * later writes, unless its request has an id.
+   */
+  public record RequestServices(SetupService setup, AccessService access, RuleService rules) {}
+
+  /**
+   * Returns services for one write, which is applied at most once if {@code requestId} is given.
+   */
+  public RequestServices getRequestServices(@Nullable String requestId) {
+    var transactions = new Transactions(cluster, requestId);
+    return new RequestServices(
+        new SetupService(transactions),
+        new AccessService(transactions),
+        new RuleService(transactions));
   }
 
   public SyncService getSync() {

@@ -9,6 +9,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Optimistic transactions: plan an entry from a local snapshot, and plan again if the log voids it
@@ -18,10 +19,20 @@ final class Transactions {
   private static final int MAX_ATTEMPTS = 32;
   private static final long MAX_FUTURE_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
+  private sealed interface Plan {
+    record Pending(Proposal proposal) implements Plan {}
+
+    record Applied(Position position) implements Plan {}
+  }
+
   private final Cluster cluster;
 
-  Transactions(Cluster cluster) {
+  private final @Nullable String requestId;
+
+  /** With a {@code requestId}, at most one entry is ever admitted under that id. */
+  Transactions(Cluster cluster, @Nullable String requestId) {
     this.cluster = cluster;
+    this.requestId = requestId;
   }
 
   /** Returns this node's latest snapshot, which may lack acknowledged writes. */
@@ -49,18 +60,17 @@ final class Transactions {
     }
   }
 
-  /** Commits what {@code planner} proposes. It runs again after each void entry. */
+  /**
+   * Commits what {@code planner} proposes. It runs again after each void entry. If another attempt
+   * of the request was applied, returns its system time with an index that has reached it.
+   */
   Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      Proposal proposal =
-          runConfirmedCheck(snapshot -> {
-            snapshot.authenticatePrincipal(principal);
-            return planner
-                .apply(snapshot)
-                .setReadIndex(snapshot.index())
-                .requireUnchanged(Registers.EPOCH, snapshot.index());
-          });
-      Cluster.Commit commit = cluster.submitProposal(proposal);
+      Plan plan = runConfirmedCheck(snapshot -> createPlan(snapshot, principal, planner));
+      if (plan instanceof Plan.Applied(Position position)) {
+        return position;
+      }
+      Cluster.Commit commit = cluster.submitProposal(((Plan.Pending) plan).proposal());
       if (commit.admitted()) {
         return commit.position();
       }
@@ -68,6 +78,27 @@ final class Transactions {
     }
     throw new LedgerException(
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
+  }
+
+  private Plan createPlan(
+      Snapshot snapshot, Principal principal, Function<Snapshot, Proposal> planner) {
+    snapshot.authenticatePrincipal(principal);
+    OptionalLong appliedAt =
+        requestId == null
+            ? OptionalLong.empty()
+            : snapshot.catalog().getAppliedRequests().findSystemTime(requestId, snapshot.asOf());
+    if (appliedAt.isPresent()) {
+      return new Plan.Applied(new Position(snapshot.index(), appliedAt.getAsLong()));
+    }
+    Proposal proposal = planner.apply(snapshot);
+    if (requestId != null) {
+      proposal.editCatalog().setRequestId(requestId);
+      proposal.claimExclusive(ClaimKeys.hashRequest(requestId));
+    }
+    return new Plan.Pending(
+        proposal
+            .setReadIndex(snapshot.index())
+            .requireUnchanged(Registers.EPOCH, snapshot.index()));
   }
 
   /** Commits a read-modify-write of the state that {@code register} guards. */

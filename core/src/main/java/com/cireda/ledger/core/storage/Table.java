@@ -54,7 +54,9 @@ public enum Table {
   /** Catalog: source and quarantine id to a history of {@code QuarantineItem}. */
   QUARANTINE(42),
   /** Catalog: system time and partition to the {@code Slice} of facts that the catalog routed. */
-  ROUTED_FACTS(43);
+  ROUTED_FACTS(43),
+  /** Catalog: request id to the system time at which the request was applied. */
+  APPLIED_REQUESTS(44);
 
   private final byte id;
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
@@ -11,6 +12,7 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.IngestionService;
 import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReadService;
@@ -100,6 +102,36 @@ class ConcurrentWriterTest {
 
     assertThat(cluster.getCoverage().getCounts()).containsKey("facts routed by the catalog");
     assertThat(countFacts("c")).isEqualTo(1);
+  }
+
+  @Test
+  void anAttemptThatIsOvertakenByItsResendUndoesNoLaterWrite() {
+    Principal[] resent = new Principal[1];
+    Ledger delayed =
+        connectGateway(_ -> {
+          resent[0] =
+              other.getRequestServices("request").access().putDevice(ROOT, "d", "c").principal();
+          other.getAccess().revokeCredential(ROOT, resent[0].kind(), "d");
+        });
+
+    Principal late =
+        delayed.getRequestServices("request").access().putDevice(ROOT, "d", "c").principal();
+
+    assertThat(late).isEqualTo(resent[0]);
+    assertThatThrownBy(() -> delayed.getAccess().authenticatePrincipal(late))
+        .isInstanceOf(LedgerException.class);
+  }
+
+  /** The two attempts claim no common item, so only the request's own claim orders them. */
+  @Test
+  void concurrentAttemptsOfARequestHaveOneSystemTime() {
+    long[] resentAt = new long[1];
+    Ledger delayed =
+        connectGateway(_ ->
+            resentAt[0] = other.getRequestServices("request").setup().putVisits(ROOT, List.of()));
+
+    assertThat(delayed.getRequestServices("request").setup().putVisits(ROOT, List.of()))
+        .isEqualTo(resentAt[0]);
   }
 
   /** Connects to an up-to-date node. {@code beforeSubmit} gets each submission's number. */

@@ -49,7 +49,7 @@ public final class AccessRoutes {
     Source source =
         request.decodeBody(
             body -> SourceJson.readSource(body, request.getPathIdentifier("sourceId")));
-    return replyWithToken(ledger.getAccess().putSource(request.getCaller(), source));
+    return replyWithToken(getAccess(request).putSource(request.getCaller(), source));
   }
 
   private Reply putDevice(Request request) {
@@ -58,7 +58,7 @@ public final class AccessRoutes {
         request.decodeBody(fields ->
             new Body(fields.getIdentifier("deviceId"), fields.getIdentifier("clinicianId")));
     return replyWithToken(
-        ledger.getAccess().putDevice(request.getCaller(), body.deviceId(), body.clinicianId()));
+        getAccess(request).putDevice(request.getCaller(), body.deviceId(), body.clinicianId()));
   }
 
   private Reply putUser(Request request) {
@@ -67,7 +67,7 @@ public final class AccessRoutes {
         request.decodeBody(
             fields -> new Body(fields.getIdentifier("userId"), fields.get("role", ROLES::parse)));
     return replyWithToken(
-        ledger.getAccess().putUser(request.getCaller(), body.userId(), body.role()));
+        getAccess(request).putUser(request.getCaller(), body.userId(), body.role()));
   }
 
   private Reply revokeCredential(Request request) {
@@ -76,7 +76,7 @@ public final class AccessRoutes {
         request.decodeBody(
             fields -> new Body(fields.get("kind", KINDS::parse), fields.getIdentifier("id")));
     return Replies.ofCommit(
-        ledger.getAccess().revokeCredential(request.getCaller(), body.kind(), body.id()));
+        getAccess(request).revokeCredential(request.getCaller(), body.kind(), body.id()));
   }
 
   private Reply rotateSigningKeys(Request request) {
@@ -109,6 +109,10 @@ public final class AccessRoutes {
           json.putIfNotEmpty("memberId", audit.getMemberId());
           json.putIfNotEmpty("detail", audit.getDetail());
         });
+  }
+
+  private AccessService getAccess(Request request) {
+    return ledger.getRequestServices(request.computeRequestId()).access();
   }
 
   private Reply replyWithToken(AccessService.Registration registration) {

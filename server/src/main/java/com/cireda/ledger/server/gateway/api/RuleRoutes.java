@@ -20,9 +20,11 @@ import java.util.List;
 
 /** Rule bundles. A request's body is the bundle's YAML text. */
 public final class RuleRoutes {
+  private final Ledger ledger;
   private final RuleService rules;
 
   public RuleRoutes(Ledger ledger) {
+    this.ledger = ledger;
     rules = ledger.getRules();
   }
 
@@ -64,7 +66,11 @@ public final class RuleRoutes {
   }
 
   private Reply activateBundle(Request request) {
-    return Replies.ofCommit(rules.activateBundle(request.getCaller(), decodeText(request)));
+    return Replies.ofCommit(
+        ledger
+            .getRequestServices(request.computeRequestId())
+            .rules()
+            .activateBundle(request.getCaller(), decodeText(request)));
   }
 
   private static String decodeText(Request request) {

@@ -18,11 +18,11 @@ import java.util.concurrent.TimeUnit;
 
 /** Enrolment, visits and the simulated clock. */
 public final class SetupRoutes {
-  private final SetupService setup;
+  private final Ledger ledger;
   private final boolean hasSimulatedClock;
 
   public SetupRoutes(Ledger ledger, boolean hasSimulatedClock) {
-    this.setup = ledger.getSetup();
+    this.ledger = ledger;
     this.hasSimulatedClock = hasSimulatedClock;
   }
 
@@ -37,14 +37,14 @@ public final class SetupRoutes {
     List<Member> members =
         request.decodeBody(body ->
             body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::readMember));
-    return Replies.ofCommit(setup.enrollMembers(request.getCaller(), members));
+    return Replies.ofCommit(getSetup(request).enrollMembers(request.getCaller(), members));
   }
 
   private Reply putVisits(Request request) {
     List<Visit> visits =
         request.decodeBody(body ->
             body.getObjects("visits", ObservationJson.MAX_ROW_COUNT, MemberJson::readVisit));
-    return Replies.ofCommit(setup.putVisits(request.getCaller(), visits));
+    return Replies.ofCommit(getSetup(request).putVisits(request.getCaller(), visits));
   }
 
   private Reply advanceClock(Request request) {
@@ -54,6 +54,11 @@ public final class SetupRoutes {
           "The cluster was not started with --clock simulated");
     }
     return Replies.ofCommit(
-        setup.advanceClock(request.getCaller(), TimeUnit.MICROSECONDS.convert(advance)));
+        getSetup(request)
+            .advanceClock(request.getCaller(), TimeUnit.MICROSECONDS.convert(advance)));
+  }
+
+  private SetupService getSetup(Request request) {
+    return ledger.getRequestServices(request.computeRequestId()).setup();
   }
 }

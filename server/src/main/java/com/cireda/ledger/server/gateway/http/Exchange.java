@@ -41,6 +41,7 @@ final class Exchange implements Ticket.Task {
   private final MultiMap query;
   private final ContentCoding replyCoding;
   private final @Nullable Principal caller;
+  private final @Nullable String idempotencyKey;
   private final RequestBody body;
   private @Nullable Ticket ticket;
   private volatile boolean hasStarted;
@@ -55,6 +56,7 @@ final class Exchange implements Ticket.Task {
     path = routing.normalizedPath();
     pathParameters = routing.pathParams();
     query = routing.queryParams();
+    idempotencyKey = request.getHeader("Idempotency-Key");
     replyCoding = ContentCoding.negotiate(request.getHeader(HttpHeaders.ACCEPT_ENCODING));
     if (route.access().isPublic()) {
       caller = null;
@@ -126,7 +128,8 @@ final class Exchange implements Ticket.Task {
         route.access().checkRole(endpoint.node().authenticator().apply(caller));
       }
       byte[] content = body.decodeContent(this::reserveBytes);
-      Request authorized = new Request(path, pathParameters, query, caller, content);
+      Request authorized =
+          new Request(path, pathParameters, query, caller, idempotencyKey, content);
       Reply reply = commits.runRequest(() -> route.handler().handle(authorized));
       return endpoint.encoder().encodeReply(reply, replyCoding);
     } catch (RuntimeException | Error failure) {

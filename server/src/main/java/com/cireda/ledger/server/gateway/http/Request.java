@@ -1,5 +1,7 @@
 package com.cireda.ledger.server.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
@@ -7,6 +9,9 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import io.vertx.core.MultiMap;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** An authorized request with its complete, decompressed body. */
 public final class Request {
+  private static final int REQUEST_ID_BYTES = 16;
+
   private final String path;
   private final Map<String, String> pathParameters;
   private final MultiMap query;
   private final @Nullable Principal caller;
+  private final @Nullable String idempotencyKey;
   private final byte[] body;
 
   Request(
@@ -26,7 +34,9 @@ public final class Request {
       Map<String, String> pathParameters,
       MultiMap query,
       @Nullable Principal caller,
+      @Nullable String idempotencyKey,
       byte[] body) {
+    this.idempotencyKey = idempotencyKey;
     this.path = path;
     this.pathParameters = pathParameters;
     this.query = query;
@@ -37,6 +47,26 @@ public final class Request {
   /** Returns the bearer of the token. Public routes have none. */
   public Principal getCaller() {
     return Objects.requireNonNull(caller, "A public route has no caller");
+  }
+
+  /**
+   * Returns an id that all attempts of this request share, if it has an {@code Idempotency-Key}. It
+   * covers the caller and the content, so a key that is reused cannot suppress another write.
+   */
+  public @Nullable String computeRequestId() {
+    if (idempotencyKey == null) {
+      return null;
+    }
+    Principal principal = getCaller();
+    String head =
+        String.join("\n", principal.kind().name(), principal.id(), path, idempotencyKey, "");
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(head.getBytes(UTF_8));
+      return HexFormat.of().formatHex(digest.digest(body), 0, REQUEST_ID_BYTES);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   public String getPath() {

@@ -1,0 +1,32 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import java.util.OptionalLong;
+
+/** The requests with an idempotency key that have been applied (journal/late-attempts.md). */
+public final class AppliedRequests {
+  private final KeyValueReader reader;
+
+  AppliedRequests(KeyValueReader reader) {
+    this.reader = reader;
+  }
+
+  /** Returns when the request was applied, if that is not after {@code asOf}. */
+  public OptionalLong findSystemTime(String requestId, long asOf) {
+    byte[] value = reader.get(Table.APPLIED_REQUESTS, Keys.encode(requestId));
+    return value == null || Keys.decodeNumber(value) > asOf
+        ? OptionalLong.empty()
+        : OptionalLong.of(Keys.decodeNumber(value));
+  }
+
+  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+    if (!change.getRequestId().isEmpty()) {
+      writer.put(
+          Table.APPLIED_REQUESTS, Keys.encode(change.getRequestId()), Keys.encode(systemTime));
+    }
+  }
+}
