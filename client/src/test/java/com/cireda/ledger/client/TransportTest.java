@@ -203,6 +203,22 @@ class TransportTest {
   }
 
   @Test
+  void attemptsOfARequestShareAnIdempotencyKeyOfTheirOwn() {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    URI gateway =
+        stubs.startGateway((request, _) -> {
+          keys.add(request.getHeader("Idempotency-Key"));
+          sendJson(request, keys.size() == 1 ? 504 : 200, Map.of());
+        });
+    try (var transport = new Transport(createOptions(gateway))) {
+      transport.execute(WRITE);
+      transport.execute(WRITE);
+    }
+    assertThat(keys).hasSize(3).doesNotContainNull();
+    assertThat(keys.get(1)).isEqualTo(keys.get(0)).isNotEqualTo(keys.get(2));
+  }
+
+  @Test
   void resendsAfterAnUnknownOutcomeOnlyIfIdempotent() {
     var requestCount = new AtomicInteger();
     URI gateway =

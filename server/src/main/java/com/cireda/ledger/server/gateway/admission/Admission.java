@@ -79,7 +79,7 @@ public final class Admission {
           new LaneState(
               lane, limits.apply(lane), backpressure::isNodeImpaired, nanoClock.getAsLong()));
     }
-    syncShedder = new SyncShedder(getState(Lane.SYNC), backpressure);
+    syncShedder = new SyncShedder(getState(Lane.SYNC), backpressure, nanoClock.getAsLong());
     this.executors = executors;
     this.backpressure = backpressure;
     this.nanoClock = nanoClock;
@@ -140,6 +140,7 @@ public final class Admission {
   public synchronized void handleTick() {
     long now = nanoClock.getAsLong();
     lastTickNanos = now;
+    syncShedder.handleTick(now);
     lanes.values().forEach(lane -> lane.expireTickets(now));
     dispatchTickets();
   }
@@ -192,7 +193,7 @@ public final class Admission {
 
   private static void checkNotReleased(Ticket ticket) {
     if (ticket.phase == Phase.RELEASED) {
-      throw Problem.OVERLOADED.toException("A slow transfer was aborted");
+      throw Problem.OVERLOADED.toException("The transfer was aborted");
     }
   }
 }

@@ -48,7 +48,7 @@ final class FairQueue {
     return ticketsByAge.size();
   }
 
-  int countOf(Object client) {
+  int countTickets(Object client) {
     Deque<Ticket> tickets = ticketsByClient.get(client);
     return tickets == null ? 0 : tickets.size();
   }

@@ -103,7 +103,7 @@ final class LaneState {
     if (freeSlotCount == 0) {
       throw refuseForLoad("The node's " + lane + " queue is full", now);
     }
-    if (queue.countOf(client) >= freeSlotCount) {
+    if (queue.countTickets(client) >= freeSlotCount) {
       throw Problem.TOO_MANY_REQUESTS.toException(
           "This client's requests use its share of the node's " + lane + " queue");
     }

@@ -7,7 +7,7 @@ import java.time.Duration;
  * Refuses a sync before its queue is full, when waiting here would be the slower way to an answer
  * (journal/admission.md). Not thread-safe.
  */
-record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
+final class SyncShedder {
   /** Under overload a longer queue adds no throughput, and tablets would hedge their requests. */
   static final Duration MAX_QUEUE_DELAY_IN_OVERLOAD = Duration.ofMillis(100);
 
@@ -20,6 +20,32 @@ record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
   static final int INITIAL_CONCURRENCY = 2;
 
   static final int SYNCS_PER_CONCURRENCY_STEP = 32;
+
+  /** Longer than a collection pause and shorter than an election. */
+  static final Duration MIN_LOG_STALL = Duration.ofMillis(150);
+
+  /** After a stall of the log every node has a burst of syncs, so none is the faster one. */
+  static final Duration BURST_DURATION = Duration.ofSeconds(3);
+
+  private final LaneState lane;
+  private final Admission.Backpressure backpressure;
+  private long logAdvancedNanos;
+  private long burstEndNanos;
+
+  SyncShedder(LaneState lane, Admission.Backpressure backpressure, long now) {
+    this.lane = lane;
+    this.backpressure = backpressure;
+    logAdvancedNanos = now;
+    burstEndNanos = now;
+  }
+
+  void handleTick(long now) {
+    if (backpressure.isLogAdvancing()) {
+      logAdvancedNanos = now;
+    } else if (now - logAdvancedNanos > MIN_LOG_STALL.toNanos()) {
+      burstEndNanos = now + BURST_DURATION.toNanos();
+    }
+  }
 
   /** Throws a 429 or 503 problem unless a sync that arrives now should be admitted. */
   void checkArrival(boolean prefersFailFast, long now) {
@@ -45,7 +71,7 @@ record SyncShedder(LaneState lane, Admission.Backpressure backpressure) {
   }
 
   private boolean isBusy(long now) {
-    return isCongested(now)
+    return (isCongested(now) && now - burstEndNanos >= 0)
         || lane.getRunningCount()
             >= INITIAL_CONCURRENCY + lane.getFinishedCount() / SYNCS_PER_CONCURRENCY_STEP
         || backpressure.isNodeImpaired();

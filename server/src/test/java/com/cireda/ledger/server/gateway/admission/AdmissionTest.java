@@ -120,6 +120,23 @@ class AdmissionTest {
   }
 
   @Test
+  void burstAfterAnElectionIsQueuedAndNotSentElsewhere() {
+    for (int index = 0; index < 10 * SyncShedder.SYNCS_PER_CONCURRENCY_STEP; index++) {
+      submitRequest(Lane.SYNC, "warm-up");
+      started.getLast().complete();
+    }
+    prefersFailFast = true;
+    isLogAdvancing = false;
+    advanceClock(SyncShedder.MIN_LOG_STALL.multipliedBy(2));
+    isLogAdvancing = true;
+    IntStream.range(0, 4).forEach(index -> submitRequest(Lane.SYNC, "device-" + index));
+    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(2);
+
+    nowNanos += SyncShedder.BURST_DURATION.toNanos();
+    assertRefused(503, () -> submitRequest(Lane.SYNC, "late"));
+  }
+
+  @Test
   void overloadKeepsTheSyncQueueShortUntilTheRefusalsEnd() {
     IntStream.range(0, 10).forEach(index -> submitRequest(Lane.SYNC, "device-" + index));
     assertRefused(429, () -> submitRequest(Lane.SYNC, "late"));

@@ -1,0 +1,89 @@
+package com.cireda.ledger.cli.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.api.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.net.PemTrustOptions;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** An attempt reaches a node after its resend and a later write were acknowledged. */
+class LateAttemptTest {
+  @RegisterExtension final TestLedger ledger = new TestLedger();
+
+  private final Vertx vertx = Vertx.vertx();
+  private Instant start;
+
+  @AfterEach
+  void closeVertx() {
+    vertx.close().await();
+  }
+
+  @Test
+  void lateAttemptDoesNotRestoreACancelledVisit() throws IOException {
+    ledger.skipChecker();
+    start = ledger.readTime().plusSeconds(3600);
+    String memberId = ledger.enrollMember("own");
+    JsonNode resend = postVisit(0, "first", memberId, false);
+    // The same key with another body is another request.
+    postVisit(1, "first", memberId, true);
+
+    assertThat(postVisit(2, "first", memberId, false)).isEqualTo(resend);
+    assertThat(readVisits(memberId)).isEmpty();
+
+    assertThat(postVisit(2, "second", memberId, false)).isNotEqualTo(resend);
+    assertThat(readVisits(memberId)).hasSize(1);
+  }
+
+  private JsonNode readVisits(String memberId) {
+    return ledger.getAdmin().get("/v1/members/" + memberId).required("visits");
+  }
+
+  private JsonNode postVisit(int nodeIndex, String key, String memberId, boolean cancelled)
+      throws IOException {
+    ClusterFile cluster = ledger.getClusterFile();
+    var visit =
+        Map.of(
+            "visitId",
+            memberId,
+            "clinicianId",
+            "late",
+            "memberId",
+            memberId,
+            "start",
+            start,
+            "cancelled",
+            cancelled);
+    var options =
+        new RequestOptions()
+            .setMethod(HttpMethod.POST)
+            .setAbsoluteURI(cluster.nodes().get(nodeIndex).url() + "/v1/visits")
+            .putHeader("Authorization", "Bearer " + cluster.adminToken())
+            .putHeader("Idempotency-Key", key);
+    var trust = new PemTrustOptions().addCertPath(cluster.caFile().toString());
+    var client = vertx.createHttpClient(new HttpClientOptions().setTrustOptions(trust));
+    Buffer reply =
+        client
+            .request(options)
+            .compose(request ->
+                request
+                    .send(Buffer.buffer(Json.encode(Map.of("visits", List.of(visit)))))
+                    .compose(HttpClientResponse::body))
+            .await();
+    client.close().await();
+    return Json.MAPPER.readTree(reply.getBytes()).required("systemTime");
+  }
+}
