@@ -14,6 +14,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,6 +87,18 @@ final class EmbeddedCluster implements AutoCloseable {
 
   JsonNode waitForStatus(String nodeId, Predicate<JsonNode> condition) throws IOException {
     return waitForReply(nodeId, "/v1/status", condition);
+  }
+
+  double readGauge(String nodeId, String name) throws IOException {
+    URI url = URI.create(readConfig(nodeId).node().toUrl());
+    byte[] metrics =
+        transport.sendOnce(Request.get("/metrics", null), url).join().reply().decodeBody();
+    return new String(metrics, StandardCharsets.UTF_8)
+        .lines()
+        .filter(line -> line.startsWith(name + " "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(name.length())))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Repeats a GET on one node until it succeeds with a body that satisfies {@code condition}. */

@@ -122,6 +122,9 @@ class OperationsTest {
     // store.
     writer.assertFacts(cluster, "n1", asOf);
     assertThat(quarantined).exists();
+    // Another gateway learns of it with the node's report, and drops its cached versions.
+    cluster.waitForStatus("n2", status -> status.at("/nodes/0/ready").asBoolean());
+    assertThat(cluster.readGauge("n2", "cireda_divergences")).isPositive();
   }
 
   @Test

@@ -29,6 +29,7 @@ public final class DigestAudit {
     long caughtUpCommitIndex;
     long caughtUpNanos;
     boolean isConfirmed;
+    boolean isDisputed;
 
     Audit(Replica replica) {
       votes = new DigestVotes(replica.getDigests());
@@ -39,6 +40,7 @@ public final class DigestAudit {
   private final Reports reports;
 
   private final Map<Replica, Audit> audits = new WeakHashMap<>();
+  private long divergenceCount;
 
   public DigestAudit(String nodeId, Reports reports) {
     this.nodeId = nodeId;
@@ -58,6 +60,11 @@ public final class DigestAudit {
     }
   }
 
+  /** Returns how often a replica of this node has come into dispute. */
+  public long getDivergenceCount() {
+    return divergenceCount;
+  }
+
   private Trust auditReplica(Replica replica, Topology.Placement placement) {
     int storeId = replica.getStoreId();
     Audit audit = audits.computeIfAbsent(replica, Audit::new);
@@ -72,7 +79,10 @@ public final class DigestAudit {
           new ReplicaException(
               ReplicaException.Reason.DIVERGED, "its digest differs from the majority's"));
     }
-    if (finding != DigestVotes.Finding.NO_DIFFERENCE) {
+    boolean wasDisputed = audit.isDisputed;
+    audit.isDisputed = finding != DigestVotes.Finding.NO_DIFFERENCE;
+    if (audit.isDisputed) {
+      divergenceCount += wasDisputed ? 0 : 1;
       return Trust.DISPUTED;
     }
     audit.isConfirmed =

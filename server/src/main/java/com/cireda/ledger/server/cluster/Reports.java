@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Reports implements Liveness {
   private record Contact(NodeReport report, boolean connected, long silentSinceNanos) {}
 
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
+  private final AtomicLong divergenceCount = new AtomicLong();
   private final Duration deadNodeTimeout;
   private final LongSupplier nanoClock;
 
@@ -31,7 +33,17 @@ public final class Reports implements Liveness {
   }
 
   void recordReport(NodeReport report) {
+    long newCount = report.getDivergenceCount();
+    // A restarted node counts from 0 again.
+    if (newCount > 0 && newCount != getLast(report.getNodeId()).getDivergenceCount()) {
+      divergenceCount.incrementAndGet();
+    }
     contacts.put(report.getNodeId(), new Contact(report, true, nanoClock.getAsLong()));
+  }
+
+  /** Returns how many reports have told of a replica that newly came into dispute. */
+  public long getDivergenceCount() {
+    return divergenceCount.get();
   }
 
   void recordFailure(String nodeId) {

@@ -36,6 +36,7 @@ final class NodeMetrics {
             "cireda.ready", () -> runtime.isReady() ? 1 : 0,
             "cireda.apply.lag.seconds", () -> runtime.getLoad().applyLagMillis() / 1000.0,
             "cireda.bulk.credit.bytes", () -> runtime.getLoad().bulkCreditBytes(),
+            "cireda.divergences", runtime::getDivergenceCount,
             "cireda.applied.index", () -> status.get().appliedIndex(),
             "cireda.pending.recompute.members", () -> status.get().pendingRecomputeCount(),
             "cireda.stored.bytes", () -> status.get().storedBytes(),

@@ -17,7 +17,7 @@ import com.cireda.ledger.server.gateway.api.WebRoutes;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.cds.CdsHooksRoutes;
-import com.cireda.ledger.server.gateway.format.RecommendationJson;
+import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.runtime.NodeRuntime;
@@ -36,13 +36,13 @@ final class RoutingTable {
       Tokens tokens,
       PrometheusMeterRegistry meters) {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
-    RecommendationJson recommendations = new RecommendationJson();
+    VersionCache versionCache = new VersionCache(runtime::getDivergenceCount);
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
-            new SyncRoutes(ledger, keyRing, recommendations).getRoutes(),
+            new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
-            new MemberRoutes(ledger, recommendations).getRoutes(),
-            new ExplanationRoutes(ledger, recommendations).getRoutes(),
+            new MemberRoutes(ledger, versionCache).getRoutes(),
+            new ExplanationRoutes(ledger, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
             new IdentityRoutes(ledger).getRoutes(),

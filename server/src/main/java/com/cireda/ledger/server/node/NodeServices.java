@@ -144,6 +144,7 @@ final class NodeServices implements NodeRuntime {
         NodeReport.newBuilder()
             .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
+            .setDivergenceCount(audit.getDivergenceCount())
             .setStoragePressure(storage.getPressure())
             .setCpuLoad(cpuLoad.getShare())
             .setPinsLog(backups.isRunning()));
@@ -214,6 +215,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isLogAdvancing() {
     return replicas.hasReceivedEntryWithin(USUAL_TICK_GAP);
+  }
+
+  @Override
+  public long getDivergenceCount() {
+    return reports.getDivergenceCount();
   }
 
   @Override

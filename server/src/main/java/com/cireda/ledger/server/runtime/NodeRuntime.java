@@ -29,6 +29,9 @@ public interface NodeRuntime {
   /** Whether an entry has arrived within little more than one idle tick. Does not block. */
   boolean isLogAdvancing();
 
+  /** Rises after a replica on any node has stopped over its digest. Does not block. */
+  long getDivergenceCount();
+
   /** Returns the current load. Does not block. */
   LoadSignals getLoad();
 

@@ -133,6 +133,14 @@ class ReportDecisionsTest {
     assertThat(reports.isReachable("n2")).isFalse();
   }
 
+  @Test
+  void eachDivergenceIsCountedOnceAcrossRestartsOfItsNode() {
+    for (long count : new long[] {0, 1, 1, 2, 0, 1, 1}) {
+      reports.recordReport(createReport("n2", 0).setDivergenceCount(count).build());
+    }
+    assertThat(reports.getDivergenceCount()).isEqualTo(3);
+  }
+
   private static NodeReport.Builder createReport(String nodeId, long flushedIndex) {
     var store = StoreReport.newBuilder().setServing(true).setFlushedIndex(flushedIndex).build();
     return NodeReport.newBuilder()

@@ -10,6 +10,7 @@ import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.RecommendationJson;
 import com.cireda.ledger.server.gateway.format.VerdictJson;
+import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -21,11 +22,11 @@ import java.util.List;
 /** What a device was shown, why a version exists, and what changed between two times. */
 public final class ExplanationRoutes {
   private final ExplanationService explanations;
-  private final RecommendationJson recommendations;
+  private final VersionCache versionCache;
 
-  public ExplanationRoutes(Ledger ledger, RecommendationJson recommendations) {
+  public ExplanationRoutes(Ledger ledger, VersionCache versionCache) {
     this.explanations = ledger.getExplanations();
-    this.recommendations = recommendations;
+    this.versionCache = versionCache;
   }
 
   public List<Route> getRoutes() {
@@ -50,6 +51,7 @@ public final class ExplanationRoutes {
   }
 
   private Reply getPackage(Request request) {
+    AdviceWriter advice = versionCache.createWriter();
     return Replies.ofRead(
         explanations.getPackage(
             request.getCaller(),
@@ -58,7 +60,7 @@ public final class ExplanationRoutes {
             Queries.findAsOf(request)),
         (json, view) -> {
           OutputBuffer payload = new OutputBuffer(0);
-          new AdviceWriter(recommendations).renderPayload(view, payload);
+          advice.renderPayload(view, payload);
           json.putDocumentText("payload", payload);
         });
   }

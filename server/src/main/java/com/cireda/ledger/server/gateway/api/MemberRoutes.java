@@ -11,8 +11,8 @@ import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
-import com.cireda.ledger.server.gateway.format.RecommendationJson;
 import com.cireda.ledger.server.gateway.format.VerdictJson;
+import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -21,11 +21,11 @@ import java.util.List;
 /** As-of reads of members, their facts, recommendations and actions. */
 public final class MemberRoutes {
   private final ReadService reads;
-  private final RecommendationJson recommendations;
+  private final VersionCache versionCache;
 
-  public MemberRoutes(Ledger ledger, RecommendationJson recommendations) {
+  public MemberRoutes(Ledger ledger, VersionCache versionCache) {
     this.reads = ledger.getReads();
-    this.recommendations = recommendations;
+    this.versionCache = versionCache;
   }
 
   public List<Route> getRoutes() {
@@ -86,10 +86,11 @@ public final class MemberRoutes {
   }
 
   private Reply getAdvice(Request request) {
+    AdviceWriter advice = versionCache.createWriter();
     return Replies.ofRead(
         reads.getAdvice(
             request.getCaller(), request.getPathIdentifier("memberId"), Queries.findAsOf(request)),
-        new AdviceWriter(recommendations)::writeAdvice);
+        advice::writeAdvice);
   }
 
   private Reply listActions(Request request) {

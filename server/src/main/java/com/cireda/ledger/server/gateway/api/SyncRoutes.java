@@ -7,8 +7,8 @@ import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
-import com.cireda.ledger.server.gateway.format.RecommendationJson;
 import com.cireda.ledger.server.gateway.format.SyncJson;
+import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -26,12 +26,12 @@ public final class SyncRoutes {
 
   private final Ledger ledger;
   private final SigningKeyRing keyRing;
-  private final RecommendationJson recommendations;
+  private final VersionCache versionCache;
 
-  public SyncRoutes(Ledger ledger, SigningKeyRing keyRing, RecommendationJson recommendations) {
+  public SyncRoutes(Ledger ledger, SigningKeyRing keyRing, VersionCache versionCache) {
     this.ledger = ledger;
     this.keyRing = keyRing;
-    this.recommendations = recommendations;
+    this.versionCache = versionCache;
   }
 
   public List<Route> getRoutes() {
@@ -45,7 +45,7 @@ public final class SyncRoutes {
   }
 
   private Reply syncDevice(Request request) {
-    var advice = new AdviceWriter(recommendations);
+    AdviceWriter advice = versionCache.createWriter();
     SyncReply reply =
         ledger
             .getSync()

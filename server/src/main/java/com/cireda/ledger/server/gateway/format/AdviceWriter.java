@@ -2,9 +2,11 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
@@ -18,24 +20,25 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the packages or the recommendations of one reply. The members of a sync share their
  * freshness objects, so each is rendered once. Not thread-safe.
  */
 public final class AdviceWriter {
-  private final RecommendationJson recommendations;
+  private final ByteCache cachedVersions;
   private final IdentityHashMap<Object, JsonFragment> sharedFragments = new IdentityHashMap<>();
 
   private final Map<VersionId, JsonFragment> versionFragments = new HashMap<>();
 
-  public AdviceWriter(RecommendationJson recommendations) {
-    this.recommendations = recommendations;
+  AdviceWriter(ByteCache cachedVersions) {
+    this.cachedVersions = cachedVersions;
   }
 
   /** Returns whether the version must be read; if not, this writer now holds its rendered form. */
   public boolean needsContent(VersionId id) {
-    return versionFragments.computeIfAbsent(id, recommendations::findFragment) == null;
+    return versionFragments.computeIfAbsent(id, this::findCachedVersion) == null;
   }
 
   /** Replaces the content of {@code payload} with a package's payload, as it is signed. */
@@ -72,8 +75,7 @@ public final class AdviceWriter {
     json.put(
         "recommendationId", Recommendations.formatId(view.id().memberId(), view.id().ruleId()));
     json.putFragment(
-        versionFragments.computeIfAbsent(
-            view.id(), _ -> recommendations.renderFragment(view.version())));
+        versionFragments.computeIfAbsent(view.id(), _ -> renderVersion(view.version())));
     json.put("disposition", view.disposition());
     RecommendationState state = view.state();
     if (state.hasDecision()) {
@@ -84,6 +86,17 @@ public final class AdviceWriter {
           "previousDecision", _ -> ActionJson.writeDecision(json, state.getPreviousDecision()));
     }
     putShared(json, view.staleness(), AdviceWriter::writeStaleness);
+  }
+
+  private @Nullable JsonFragment findCachedVersion(VersionId id) {
+    byte[] cached = cachedVersions.get(id.encodeKey(), true);
+    return cached == null ? null : new JsonFragment(cached);
+  }
+
+  private JsonFragment renderVersion(RecommendationVersion version) {
+    JsonFragment fragment = RecommendationJson.renderFragment(version);
+    cachedVersions.put(VersionId.of(version).encodeKey(), fragment.getBytes());
+    return fragment;
   }
 
   private <T> void putShared(JsonWriter json, T value, JsonWriter.Encoder<T> encoder)

@@ -5,35 +5,20 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.partition.Recommendations;
-import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Writes recommendation versions. */
 public final class RecommendationJson {
   private static final int MAX_SHOWN_EVIDENCE_COUNT = 20;
-  private static final int CACHE_STRIPE_COUNT = 64;
 
-  // A version is immutable, and most of a package's bytes are its evidence and watermarks.
-  private final ByteCache fragments =
-      new ByteCache(Runtime.getRuntime().maxMemory() / 4, CACHE_STRIPE_COUNT);
-
-  /** Returns what {@link #renderFragment} returned for the version, if that is still cached. */
-  @Nullable JsonFragment findFragment(VersionId id) {
-    byte[] cached = fragments.get(id.encodeKey(), true);
-    return cached == null ? null : new JsonFragment(cached);
-  }
+  private RecommendationJson() {}
 
   /** Returns the fields that follow {@code recommendationId} in a package. */
-  JsonFragment renderFragment(RecommendationVersion version) {
-    var fragment =
-        JsonFragment.render(json -> writeContent(json, version, MAX_SHOWN_EVIDENCE_COUNT));
-    fragments.put(VersionId.of(version).encodeKey(), fragment.getBytes());
-    return fragment;
+  static JsonFragment renderFragment(RecommendationVersion version) {
+    return JsonFragment.render(json -> writeContent(json, version, MAX_SHOWN_EVIDENCE_COUNT));
   }
 
   /** Writes a version with all of its evidence and the reasons that it exists. */

@@ -1,0 +1,68 @@
+package com.cireda.ledger.server.gateway.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.core.view.Staleness;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class VersionCacheTest {
+  private static final RecommendationVersion VERSION =
+      RecommendationVersion.newBuilder().setMemberId("m").setRuleId("r").setVersion(1).build();
+
+  private long divergenceCount;
+  private final VersionCache cache = new VersionCache(() -> divergenceCount);
+
+  @Test
+  void contentFromBeforeADivergenceIsReadAgain() throws IOException {
+    AdviceWriter slowWriter = cache.createWriter();
+    renderVersion(cache.createWriter(), "diverged");
+    assertThat(needsContent()).isFalse();
+
+    divergenceCount++;
+    assertThat(needsContent()).isTrue();
+    renderVersion(slowWriter, "diverged");
+    assertThat(needsContent()).isTrue();
+
+    assertThat(renderVersion(cache.createWriter(), "rebuilt")).contains("rebuilt");
+    assertThat(needsContent()).isFalse();
+  }
+
+  private boolean needsContent() {
+    return cache.createWriter().needsContent(VersionId.of(VERSION));
+  }
+
+  private static String renderVersion(AdviceWriter writer, String summary) throws IOException {
+    var staleness = new Staleness(List.of(), List.of(), false, 0);
+    var view =
+        new RecommendationView(
+            VersionId.of(VERSION),
+            VERSION.toBuilder().setSummary(summary).build(),
+            RecommendationState.getDefaultInstance(),
+            RecommendationView.Disposition.OPEN,
+            staleness);
+    var advice =
+        new Advice(
+            Member.getDefaultInstance(),
+            new Freshness(List.of(), 0, 0),
+            staleness,
+            OptionalLong.empty(),
+            List.of(),
+            List.of(view));
+    var output = new OutputBuffer(0);
+    JsonWriter.writeDocument(output, json -> writer.writeAdvice(json, advice));
+    return output.toString(UTF_8);
+  }
+}
