@@ -247,6 +247,11 @@ final class AppendStream {
       case SUCCESS -> {
         if (probing) {
           probing = false;
+          // Only the reply to an entry raises the match index, and a new leader appends no further
+          // entry until its first has committed. So an uncommitted last entry is sent again.
+          if (nextIndex == log.getNextIndex() && sentCommitIndex < nextIndex - 1) {
+            nextIndex--;
+          }
           follower.setNextIndex(nextIndex); // Ratis keeps the segment at this index cached.
         }
         follower.updateCommitIndex(reply.getFollowerCommit());

@@ -12,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -47,11 +50,8 @@ class NetworkFaultTest {
   void entryInFlightCommitsOnceAfterEveryConnectionIsReset() throws Exception {
     List<TcpProxy> proxies = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
-      cluster.bindHost = PROXIED_HOST;
-      for (Peer peer : cluster.getPeers(0, 1, 2)) {
-        proxies.add(new TcpProxy(peer, PROXIED_HOST));
-      }
-      int leader = cluster.startAll().findLeader();
+      startBehindProxies(cluster, proxies);
+      int leader = cluster.findLeader();
       TcpProxy followerProxy = proxies.get((leader + 1) % 3);
       followerProxy.startDiscarding();
       proxies.get((leader + 2) % 3).startDiscarding();
@@ -60,9 +60,7 @@ class NetworkFaultTest {
       TestCluster.waitUntil(
           "the entry is lost in flight",
           () -> followerProxy.getDiscardedByteCount() > text.length());
-      for (TcpProxy proxy : proxies) {
-        proxy.resetConnections();
-      }
+      proxies.forEach(TcpProxy::resetConnections);
       assertThat(Map.of(text, receipt.join())).isEqualTo(readTexts(cluster.getLog(3), 1));
 
       try (Workload workload = new Workload(cluster.getLog(0), cluster.getLog(3))) {
@@ -78,6 +76,48 @@ class NetworkFaultTest {
         proxy.close();
       }
     }
+  }
+
+  /** Until that entry commits the leader appends no other, and Ratis counts no heartbeat. */
+  @Test
+  void newLeaderServesAlthoughTheReplyToItsFirstEntryIsLost() throws Exception {
+    String injectionPoint = "RaftServerImpl.appendEntries";
+    List<TcpProxy> proxies = new ArrayList<>();
+    try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
+      startBehindProxies(cluster, proxies);
+      int leader = cluster.findLeader();
+      long oldTerm = cluster.getLog(leader).getStatus().term();
+      var replyLost = new AtomicBoolean();
+      CodeInjectionForTesting.put(
+          injectionPoint,
+          (_, _, arguments) -> {
+            var request = (AppendEntriesRequestProto) arguments[1];
+            if (request.getLeaderTerm() > oldTerm
+                && request.getEntriesCount() > 0
+                && !replyLost.getAndSet(true)) {
+              proxies.forEach(TcpProxy::resetConnections);
+            }
+            return true;
+          });
+      cluster.crashNodes(leader);
+
+      assertThat(cluster.getLog((leader + 1) % 3).submitBarrier().join().admitted()).isTrue();
+      assertThat(replyLost).isTrue();
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
+      for (TcpProxy proxy : proxies) {
+        proxy.close();
+      }
+    }
+  }
+
+  private static void startBehindProxies(TestCluster cluster, List<TcpProxy> proxies)
+      throws IOException {
+    cluster.bindHost = PROXIED_HOST;
+    for (Peer peer : cluster.getPeers(0, 1, 2)) {
+      proxies.add(new TcpProxy(peer, PROXIED_HOST));
+    }
+    cluster.startAll();
   }
 
   private static boolean makeFirstNodeLead(TestCluster cluster, NodeProcess firstNode) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.log.node;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.rpc.Futures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -45,10 +46,14 @@ final class TcpProxy implements AutoCloseable {
     return discardedByteCount.get();
   }
 
-  void resetConnections() throws IOException {
+  void resetConnections() {
     discarding = false;
-    for (Socket socket : sockets) {
-      socket.close();
+    try {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
