@@ -5,15 +5,15 @@ import java.time.Duration;
 import java.time.Instant;
 
 /** Creates observations about one patient, with valid times shortly before {@code now}. */
-record Facts(String patientId, Instant now) {
-  static final String LOINC = "http://loinc.org";
+public record Facts(String patientId, Instant now) {
+  public static final String LOINC = "http://loinc.org";
   static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
   static final String SNOMED = "http://snomed.info/sct";
-  static final String METFORMIN = "860975";
+  public static final String METFORMIN = "860975";
   static final String LISINOPRIL = "314076";
   static final String DIABETES = "44054006";
 
-  Observation.Builder createBuilder(
+  public Observation.Builder createBuilder(
       String record, long revision, String type, String system, String code) {
     return Observation.builder(patientId, toRecordId(record), revision)
         .type(type)
@@ -21,7 +21,7 @@ record Facts(String patientId, Instant now) {
         .validFrom(formatHoursAgo(1));
   }
 
-  Observation createOrder(String code) {
+  public Observation createOrder(String code) {
     return createBuilder(code, 1, "medicationOrder", RXNORM, code).build();
   }
 
@@ -36,7 +36,7 @@ record Facts(String patientId, Instant now) {
     return createBuilder(code, 1, "condition", SNOMED, code).build();
   }
 
-  Observation createEgfr(long revision, double value) {
+  public Observation createEgfr(long revision, double value) {
     return createEgfr(revision, "=", value);
   }
 
@@ -47,7 +47,7 @@ record Facts(String patientId, Instant now) {
         .build();
   }
 
-  Observation createPotassium(String record, long revision, double value) {
+  public Observation createPotassium(String record, long revision, double value) {
     return createBuilder(record, revision, "lab", LOINC, "2823-3").value(value, "mmol/L").build();
   }
 
@@ -56,7 +56,7 @@ record Facts(String patientId, Instant now) {
     return createBuilder("sodium-" + index, 1, "lab", LOINC, "2951-2").value(140, "mmol/L").build();
   }
 
-  Observation createRetraction(String record, long revision) {
+  public Observation createRetraction(String record, long revision) {
     return Observation.ofRetraction(patientId, toRecordId(record), revision);
   }
 

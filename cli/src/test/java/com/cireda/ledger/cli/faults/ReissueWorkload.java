@@ -1,0 +1,54 @@
+package com.cireda.ledger.cli.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.acceptance.Facts;
+import com.cireda.ledger.client.transport.Request;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** After a retraction, a new report takes effect and a resent one does not, in any order. */
+record ReissueWorkload(Feed lab) implements Workload {
+  private static final int RETRACTED_VALUE = 24;
+  private static final int NEW_VALUE = 80;
+
+  @Override
+  public void runRound(Round round) {
+    String memberId = round.enrollMember("m", lab);
+    Facts facts = lab.createFacts(memberId);
+    List<Request> requests = new ArrayList<>();
+    requests.add(createReport(facts, RETRACTED_VALUE, 10));
+    requests.add(lab.createRequest(facts.createRetraction("egfr", 20)));
+    requests.add(createReport(facts, RETRACTED_VALUE, 40));
+    boolean hasNewReport = round.random().nextBoolean();
+    if (hasNewReport) {
+      requests.add(createReport(facts, NEW_VALUE, round.random().nextBoolean() ? 30 : 50));
+    }
+    Collections.shuffle(requests, round.random());
+    round.client().sendConcurrently(requests).forEach(Outcome::requireBody);
+
+    round.checkNowAndFinally(() ->
+        assertThat(round.readFacts(memberId))
+            .as("effective values after a retraction")
+            .extracting(fact -> fact.required("value").asInt())
+            .isEqualTo(hasNewReport ? List.of(NEW_VALUE) : List.of()));
+    String historyPath = "/v1/members/" + memberId + "/facts?history=true";
+    List<JsonNode> history = round.client().readList(historyPath, "facts");
+    round.client().sendConcurrently(requests).forEach(Outcome::requireBody);
+    round.checkNowAndFinally(() ->
+        assertThat(round.client().readList(historyPath, "facts"))
+            .as("history after redelivery")
+            .isEqualTo(history));
+  }
+
+  private Request createReport(Facts facts, int value, long reissueRevision) {
+    return lab.createRequest(
+        facts
+            .createBuilder("egfr", 1, "lab", Facts.LOINC, "33914-3")
+            .value(value, "mL/min/{1.73_m2}")
+            .reissueRevision(reissueRevision)
+            .build());
+  }
+}

@@ -1,0 +1,90 @@
+package com.cireda.ledger.cli.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Split;
+import com.cireda.ledger.client.transport.Request;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** A conflict or an undermined action is queued once, and its first resolution stands. */
+record ReviewWorkload(Feed lab) implements Workload {
+  @Override
+  public void runRound(Round round) {
+    RecordingClient client = round.client();
+    String memberId = round.enrollMemberWithAlert("m", lab);
+    List<Device> devices =
+        Stream.of("-a", "-b")
+            .map(suffix -> Device.registerWithAccess(client, round.id() + suffix, memberId))
+            .toList();
+    List<Request> uploads =
+        devices.stream()
+            .map(device -> device.createUpload(1, device.downloadPackage(client)))
+            .toList();
+    List<String> verdicts =
+        client.sendConcurrently(uploads).stream().map(Device::parseVerdict).toList();
+    assertThat(verdicts).containsExactlyInAnyOrder("applied", "alreadyDecided");
+
+    String cause = round.random().nextBoolean() ? "split" : "retraction";
+    Request change = createChange(client, memberId, cause);
+    client.sendConcurrently(List.of(change, change)).forEach(Outcome::requireBody);
+    // The package needs an evaluation, which raises the items of a retraction.
+    assertThat(devices.getFirst().downloadPackage(client).recommendations()).isEmpty();
+    assertThat(client.sendConcurrently(uploads))
+        .extracting(Device::parseVerdict)
+        .isEqualTo(verdicts);
+
+    String path = "/v1/reviews?memberId=" + memberId;
+    List<JsonNode> items = client.readList(path, "items");
+    int appliedIndex = verdicts.indexOf("applied");
+    assertThat(items)
+        .as("review items")
+        .extracting(
+            item -> item.path("cause").asText() + " " + item.at("/action/deviceId").asText())
+        .containsExactly(
+            "conflict " + devices.get(1 - appliedIndex).deviceId(),
+            cause + " " + devices.get(appliedIndex).deviceId());
+
+    resolveFirstItem(round, path, items);
+  }
+
+  private static void resolveFirstItem(Round round, String path, List<JsonNode> items) {
+    RecordingClient client = round.client();
+    String resolutionPath =
+        "/v1/reviews/" + items.getFirst().path("reviewId").asText() + "/resolution";
+    List<String> notes = List.of("called the nurse", "called the prescriber");
+    List<Outcome> outcomes =
+        client.sendConcurrently(
+            notes.stream()
+                .map(note -> client.createAdminPost(resolutionPath, Map.of("note", note)))
+                .toList());
+    Outcome earliest = Collections.min(outcomes, Comparator.comparing(Outcome::requireSystemTime));
+    List<JsonNode> resolvedItems = client.readList(path + "&status=all", "items");
+    JsonNode resolution = resolvedItems.getFirst().required("resolution");
+    assertThat(Outcome.parseTime(resolution, "systemTime"))
+        .as("time of the standing resolution")
+        .isBeforeOrEqualTo(earliest.requireSystemTime());
+    if (outcomes.stream().noneMatch(Outcome::hasUnknownAttempt)) {
+      assertThat(resolution.path("note").asText()).isEqualTo(notes.get(outcomes.indexOf(earliest)));
+    }
+    round.checkNowAndFinally(() -> {
+      assertThat(client.readList(path, "items")).containsExactly(items.getLast());
+      assertThat(client.readList(path + "&status=all", "items")).isEqualTo(resolvedItems);
+    });
+  }
+
+  private Request createChange(RecordingClient client, String memberId, String cause) {
+    if (cause.equals("retraction")) {
+      return lab.createRequest(lab.createFacts(memberId).createRetraction("egfr", 2));
+    }
+    var identifiers = List.of(new Identifier(lab.sourceId(), memberId));
+    return client.createAdminPost(
+        "/v1/identity/splits",
+        new Split(memberId, memberId, identifiers, memberId + "2", "two people"));
+  }
+}
