@@ -44,15 +44,9 @@ final class AmbiguousReports {
     return Reissues.listAmbiguousReports(entry.getReissues()).stream()
         .filter(report ->
             latest.getStatus() != Fact.Status.REASSIGNED
-                || findChartHolder(snapshot, latest).equals(findChartHolder(snapshot, report)))
+                || snapshot.hasSameHolder(
+                    report.getSourceId(), latest.getPatientId(), report.getPatientId()))
         .toList();
-  }
-
-  private static String findChartHolder(Snapshot snapshot, Fact fact) {
-    return snapshot
-        .catalog()
-        .getDirectory()
-        .getHolder(fact.getSourceId(), fact.getPatientId(), snapshot.asOf());
   }
 
   private static SourceProgress.Builder editProgress(Proposal proposal, Fact report) {

@@ -88,10 +88,7 @@ public final class ReadService {
             user, page.asOf(), "readPatientFacts", "", IdentityPlan.describeIdentifier(identifier));
     return selectFacts(
         snapshot,
-        snapshot
-            .catalog()
-            .getDirectory()
-            .getHolder(identifier.getSourceId(), identifier.getPatientId(), snapshot.asOf()),
+        snapshot.getHolder(identifier.getSourceId(), identifier.getPatientId()),
         filter,
         key ->
             key.sourceId().equals(identifier.getSourceId())

@@ -70,7 +70,7 @@ final class RecordDirectory {
       Snapshot snapshot, List<Fact> batch, RecordHolders known, Fact record, long revision) {
     var candidates = new ArrayList<>(batch);
     for (RecordHolders.Holder patient : known.getHoldersList()) {
-      String holder = findChartHolder(snapshot, record, patient);
+      String holder = snapshot.getHolder(record.getSourceId(), patient.getPatientId());
       var key = new RecordKey(record.getSourceId(), patient.getPatientId(), record.getRecordId());
       RecordHistory history = snapshot.readTimeline(holder).getRecords().get(key);
       candidates.addAll(history == null ? List.of() : history.getRevisions());
@@ -102,20 +102,12 @@ final class RecordDirectory {
       for (RecordHolders.Holder other : known.getHoldersList()) {
         if (other.getHighestRevision() < wrong.getHighestRevision()
             && !other.getPatientId().equals(wrong.getPatientId())
-            && findChartHolder(snapshot, record, other)
-                .equals(findChartHolder(snapshot, record, wrong))) {
+            && snapshot.hasSameHolder(
+                record.getSourceId(), other.getPatientId(), wrong.getPatientId())) {
           markers.add(createMarker(record, other.getPatientId(), wrong.getHighestRevision()));
         }
       }
     }
-  }
-
-  private static String findChartHolder(
-      Snapshot snapshot, Fact record, RecordHolders.Holder patient) {
-    return snapshot
-        .catalog()
-        .getDirectory()
-        .getHolder(record.getSourceId(), patient.getPatientId(), snapshot.asOf());
   }
 
   /** Returns the holders with {@code fact} added. */

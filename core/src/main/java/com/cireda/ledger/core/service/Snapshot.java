@@ -52,6 +52,14 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return member;
   }
 
+  String getHolder(String sourceId, String patientId) {
+    return catalog.getDirectory().getHolder(sourceId, patientId, asOf);
+  }
+
+  boolean hasSameHolder(String sourceId, String firstPatientId, String secondPatientId) {
+    return getHolder(sourceId, firstPatientId).equals(getHolder(sourceId, secondPatientId));
+  }
+
   Source getSource(String sourceId) {
     Source source = getEnvironment().sources().get(sourceId);
     if (source == null) {
