@@ -7,6 +7,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.SyncReply;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -29,9 +30,10 @@ class IdentityTest {
         IntStream.range(0, 30)
             .mapToObj(index -> ledger.createDevice("tablet" + index, memberId))
             .toList();
+    var packageIds = new HashSet<String>();
     for (int version = 1; version <= 90; version++) {
       ledger.sendFacts("lab", other.createEgfr(version, 24));
-      tablets.get(version % 30).downloadPackages();
+      packageIds.add(tablets.get(version % 30).downloadPackages().getPackage(memberId).packageId());
     }
     Instant before = ledger.readTime();
     List<JsonNode> recommendationsBefore = ledger.readList(memberId, "recommendations", before);
@@ -41,7 +43,11 @@ class IdentityTest {
     JsonNode trace = readTrace();
     assertThat(trace.path("facts")).hasSize(400);
     assertThat(trace.path("recommendationVersions")).hasSize(90);
-    assertThat(trace.path("packages")).hasSize(90);
+    // A hedged sync issues a further package. The checker refuses any other addition.
+    assertThat(trace.path("packages"))
+        .extracting(item -> item.path("packageId").asText())
+        .containsAll(packageIds);
+    assertThat(packageIds).hasSize(90);
     assertThat(trace.path("uncorrectedDevices")).hasSize(30);
     assertThat(ledger.readList(memberId, "facts", splitTime.minusNanos(1000))).hasSize(312);
     assertThat(ledger.readList(memberId, "facts", splitTime)).hasSize(1);
@@ -109,6 +115,28 @@ class IdentityTest {
     assertThat(ledger.readList(retiredId, "facts", null)).hasSize(10);
     assertThat(ledger.readList(survivorId, "facts", merged)).isEqualTo(mergedFacts);
     assertThat(ledger.readList(survivorId, "recommendations", merged)).hasSize(1);
+  }
+
+  @Test
+  void splitTracesAndReviewsTheActionOfAMemberThatStaysMerged() {
+    String retiredId = ledger.enrollMember("own", "other");
+    String survivorId = ledger.enrollMember("survivor");
+    ledger.sendFacts("clinic", ledger.createFacts("own").createOrder(Facts.METFORMIN));
+    ledger.sendFacts("lab", ledger.createFacts("other").createEgfr(1, 24));
+    TestDevice tablet = ledger.createDevice("tablet", retiredId).downloadPackages();
+    tablet.uploadActions(tablet.createAction(retiredId, "accept"));
+    ledger
+        .getAdmin()
+        .mergeMembers(new Merge(ledger.toId("merge"), retiredId, survivorId, "one person"));
+
+    ledger.splitMember(survivorId, "other");
+
+    assertThat(readTrace().path("actions"))
+        .extracting(action -> action.path("memberId").asText())
+        .containsExactly(retiredId);
+    assertThat(ledger.getAdmin().get("/v1/reviews?memberId=" + retiredId).path("items"))
+        .extracting(review -> review.path("cause").asText())
+        .containsExactly("split");
   }
 
   private JsonNode readTrace() {
