@@ -33,6 +33,19 @@ cluster of processes reaches such an order by luck and cannot repeat it.
 
 After these fixes, 1,600 seeds of 280 requests each passed.
 
+A later reading of the whole module found four more. The simulation passed with all of them: the model
+had the same rule, or allowed either result.
+
+| Fault | Fix |
+|---|---|
+| A split neither traced nor reviewed the actions of members merged into the split one | The entry names each such member with the identifiers on the other side, and that member's partition raises the reviews. The survivor's inherited actions were the other option, but they lack contradicting evidence and so would disagree with the trace. |
+| A decisive correction raised no review if a merge moved it before its evaluation | The giving member is evaluated first, without writing |
+| With the pharmacy behind, any correction of the last INR withdrew `inr-overdue` once the fill had lapsed | The test of a correction assumes known absence, but keeps lapsed fills |
+| `drug-allergy` ignored topical drugs | `takingByAnyRoute` |
+
+Kept: one revision sent for two patients is effective for both and not flagged. Flagging needs a marker
+in each chart, which is quadratic for a source that reuses a record id across its patients.
+
 ## Does it detect bugs?
 
 Fifteen single-line bugs were planted, each run on up to 150 seeds. Eleven failed on seed 0 or 1,
