@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -35,7 +36,10 @@ class LongFaultTest {
   private static final long SEED = Long.getLong("faults.seed", 1);
   private static final int NODE_COUNT = Integer.getInteger("faults.nodeCount", 3);
   private static final int CLIENT_COUNT = Integer.getInteger("faults.clientCount", 2);
-  private static final List<Event.Fault> ALL_FAULTS = List.of(Event.Fault.values());
+  private static final List<Event.Fault> FAULTS =
+      Stream.of(Event.Fault.values())
+          .filter(fault -> fault.name().matches(System.getProperty("faults.kinds", ".*")))
+          .toList();
 
   private final Random random = new Random(SEED);
   private TemporaryCluster cluster;
@@ -64,12 +68,12 @@ class LongFaultTest {
   }
 
   @Test
-  void promisesHoldUnderEveryKindOfFault() throws Exception {
+  void promisesHoldUnderRandomFaults() throws Exception {
     Workloads.assertNoViolation(
         readClusterFile(),
         SEED,
         CLIENT_COUNT,
-        () -> faults.injectRandomFaults(ALL_FAULTS, DURATION));
+        () -> faults.injectRandomFaults(FAULTS, DURATION));
     cluster.deleteOnClose();
   }
 
@@ -88,9 +92,9 @@ class LongFaultTest {
       runTablets(
           tablets,
           () -> {
-            faults.injectRandomFaults(ALL_FAULTS, DURATION.dividedBy(4));
+            faults.injectRandomFaults(FAULTS, DURATION.dividedBy(4));
             backupOutput.addAll(createBackup());
-            faults.injectRandomFaults(ALL_FAULTS, DURATION.dividedBy(4));
+            faults.injectRandomFaults(FAULTS, DURATION.dividedBy(4));
           });
       for (RestoredTablet tablet : tablets) {
         for (String resource : List.of("facts", "recommendations", "actions")) {
@@ -104,7 +108,7 @@ class LongFaultTest {
     }
     restoreBackup(backupOutput.getFirst());
 
-    runTablets(tablets, () -> faults.injectRandomFaults(ALL_FAULTS, DURATION.dividedBy(2)));
+    runTablets(tablets, () -> faults.injectRandomFaults(FAULTS, DURATION.dividedBy(2)));
 
     try (var runner = new WorkloadRunner(readClusterFile(), SEED);
         var transport = new Transport(readClusterFile().toTransportOptions())) {
