@@ -50,6 +50,7 @@ class LongFaultTest {
   void startCluster() throws Exception {
     createCluster();
     processes.startBehindProxy(
+        NODE_COUNT,
         List.of(
             "--nodes=" + NODE_COUNT,
             "--base-port=" + processes.reserveBasePort(),
@@ -162,7 +163,7 @@ class LongFaultTest {
           .requireSuccess();
       original.deleteOnClose();
     }
-    processes.startBehindProxy(List.of("--heap-mib=1024"));
+    processes.startBehindProxy(NODE_COUNT, List.of("--heap-mib=1024"));
   }
 
   private void runTablets(List<RestoredTablet> tablets, TaskGroup.Task injectFaults)
