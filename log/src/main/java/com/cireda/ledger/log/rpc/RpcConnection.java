@@ -34,13 +34,16 @@ import org.jspecify.annotations.Nullable;
 public final class RpcConnection implements AutoCloseable {
   private static final long TIMEOUT_CHECK_MILLIS = 100;
 
+  /** The peer is silent while it receives a request, so the timeout allows for a link this slow. */
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+
   private final Peer peer;
   private final EventLoop eventLoop;
   private final String hello;
   private final long timeoutNanos;
   private final CompletableFuture<String> closeReason = new CompletableFuture<>();
   private final Queue<Call> unsentCalls = new ArrayDeque<>();
-  private final Map<Integer, CompletableFuture<byte[]>> sentCalls = new HashMap<>();
+  private final Map<Integer, Call> sentCalls = new HashMap<>();
   private @Nullable Channel channel;
   private boolean established;
   private int lastCallId;
@@ -114,7 +117,7 @@ public final class RpcConnection implements AutoCloseable {
     if (channel != null) {
       var _ = channel.close();
     }
-    List<CompletableFuture<byte[]>> replies = List.copyOf(sentCalls.values());
+    List<CompletableFuture<byte[]>> replies = sentCalls.values().stream().map(Call::reply).toList();
     sentCalls.clear();
     replies.forEach(reply -> reply.completeExceptionally(new IOException(closeReason.join())));
     sendQueuedCalls();
@@ -142,7 +145,7 @@ public final class RpcConnection implements AutoCloseable {
       if (sentCalls.isEmpty()) {
         lastProgressNanos = System.nanoTime();
       }
-      sentCalls.put(++lastCallId, call.reply());
+      sentCalls.put(++lastCallId, call);
       writeFrame(call.method(), call.body());
     }
   }
@@ -159,9 +162,16 @@ public final class RpcConnection implements AutoCloseable {
   }
 
   private void checkTimeout() {
-    if (!sentCalls.isEmpty() && System.nanoTime() - lastProgressNanos > timeoutNanos) {
+    long overdueNanos = System.nanoTime() - lastProgressNanos - timeoutNanos;
+    if (overdueNanos > 0 && !sentCalls.isEmpty() && overdueNanos > estimateMaxTransferNanos()) {
       failConnection("no reply for " + TimeUnit.NANOSECONDS.toMillis(timeoutNanos) + " ms");
     }
+  }
+
+  private long estimateMaxTransferNanos() {
+    int maxBytes =
+        sentCalls.values().stream().mapToInt(call -> call.body().byteCount()).max().orElse(0);
+    return TimeUnit.SECONDS.toNanos(maxBytes) / MIN_BYTES_PER_SECOND;
   }
 
   /**
@@ -192,14 +202,15 @@ public final class RpcConnection implements AutoCloseable {
     @Override
     protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
       int code = frame.readByte();
-      CompletableFuture<byte[]> reply = sentCalls.remove(frame.readInt());
-      if (reply == null) {
+      Call call = sentCalls.remove(frame.readInt());
+      if (call == null) {
         failConnection("reply to an unknown call");
       } else if (code == Frames.SUCCESS) {
-        reply.complete(ByteBufUtil.getBytes(frame));
+        call.reply().complete(ByteBufUtil.getBytes(frame));
       } else {
-        reply.completeExceptionally(
-            new IOException(peer.nodeId() + ": " + frame.toString(StandardCharsets.UTF_8)));
+        call.reply()
+            .completeExceptionally(
+                new IOException(peer.nodeId() + ": " + frame.toString(StandardCharsets.UTF_8)));
       }
     }
 

@@ -105,7 +105,8 @@ public final class RpcTransport implements AutoCloseable {
   /**
    * Starts connecting and returns at once.
    *
-   * @param timeout how long the peer may send nothing while a call is outstanding
+   * @param timeout how long the peer may send nothing while a call is outstanding, besides a second
+   *     per MiB of the largest request
    */
   public RpcConnection connect(Peer peer, Duration timeout) {
     return connect(peer, timeout, eventLoops.next());
