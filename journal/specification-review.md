@@ -5,32 +5,66 @@ standard itself was not available, and its wording was read in other public docu
 
 ## Ratis 3.3.1
 
-From the source archives of `ratis-server`, `ratis-server-api` and `ratis-common`.
+From the source archives of `ratis-server`, `ratis-server-api` and `ratis-common` 3.3.1: the named classes or methods, not
+the whole library. Elections (`LeaderElection`, `VoteContext`) are not covered by this table.
 
 | Assumption | Source | Result |
 |---|---|---|
 | An entry counts as flushed only after `force` | `SegmentedRaftLogWorker`, `BufferedWriteChannel`, `RaftServerConfigKeys` | Holds. Unsafe and asynchronous flush are off by default. |
 | The state machine's `flush` precedes each segment sync, and its failure stops the log | `SegmentedRaftLogWorker` | Holds while `statemachine.data.sync` is true, the default |
 | Rolling a segment cannot acknowledge unsynced entries | The same | Holds. Closing swallows errors, but the worker syncs before any task that is not a write. |
-| A failed write or sync stops the log | The same | Holds. A failed truncation is only logged; the next write then fails its precondition. |
+| A failed write or sync stops the log | The same, and `RaftLogBase.appendImpl` | Holds. A failed truncation is only logged; the next write then fails its precondition. **Reading a stopped log's last index throws, which could cancel the submitter's retry timer; fixed** without a test. |
 | A truncation survives a power loss | `TruncateLog`, `SegmentedRaftLogInputStream` | It is not synced, but the file's new name holds its end, and loading skips what follows. |
 | A vote and term are durable when sent | `AtomicFileOutputStream`, `FileUtils` | They are not: the file is synced and its rename is not. A [returning voter](returning-voter.md) relies on neither, and the directory is synced before an entry is acknowledged. |
-| A refused write was not appended | `RaftServerImpl.appendTransaction` | One refusal comes after the append. `Sequencer` treats every failure as an unknown outcome, so nothing depends on it. |
+| A refused write was not appended | `RaftServerImpl.appendTransaction`, `PendingRequests` | One refusal comes after the append, and only once the leader has stopped. `Sequencer` treats every failure as an unknown outcome. |
 | A pause of 60 s closes the server by default | `RaftServerConfigKeys` | Holds, and is overridden |
+| Installing a snapshot discards a log that conflicts with it | `SnapshotInstallationHandler.checkAndInstallSnapshot`, `SegmentedRaftLog.onSnapshotInstalled`, `LogAppender.getPrevious` | **It compares indexes, not terms. A deposed leader kept uncommitted entries and later replicated them as committed; [fixed](raft-library.md#found-by-reading-the-source).** |
+| An installed snapshot is complete | `SnapshotManager` | Holds: chunks are checked for order and MD5, then renamed into place. Nothing is synced, so `SnapshotStore` does it. |
+| A successful probe counts toward a commit | `RaftServerImpl.appendEntriesAsync` | **A request without entries has no match index, so a new leader could stay unready for good; [fixed](raft-library.md#found-by-reading-the-source).** |
+| A ready leader has applied every entry of earlier terms | `LeaderStateImpl.isReady`, `checkReady`, `RaftLogBase.updateCommitIndex` | Holds. Duplicate detection and the claim table start from it. |
+| No read relies on a lease or read index | `LeaderStateImpl.hasLease`, `RaftServerConfigKeys` | Holds. The lease is off by default, and reads use barrier entries. |
+| A leader that steps down fails every pending write | `LeaderStateImpl.stop`, `stepDown` | Holds, so every claim's grant completes |
+| A leader without a majority steps down | `checkLeadership`, `EventProcessor` | Only while it has no events and is adding no voter. `Leadership` stops submissions by itself. |
+| One change of voters at a time, and an added voter catches up first | `setConfigurationAsync`, `checkStaging`, `checkProgress` | Holds, to within 1,000 entries. Only a silent voter times out. Leadership cannot be transferred during a change. |
+| A leader that is removed stops | `checkAndUpdateConfiguration` | Holds: it closes its server |
+| A purge deletes nothing after the snapshot | `RaftLogBase.purge`, `SegmentedRaftLogCache.purge` | Holds: whole closed segments through the index, whatever the followers lack. Automatic snapshots are off by default. |
+| Size limits refuse and do not block | `RaftLogBase.appendImpl`, `PendingRequests.tryAcquire` | Holds. An entry above the appender's buffer limit would depose the leader; `EntryFormat` refuses it first. |
+| A retry cache that expires at once is harmless | `RetryCacheImpl`, `replyPendingRequest` | Holds. A missing entry is created again, and no call id is reused. |
 
 ## RocksDB 11.8.1
 
-From the Javadoc in the source archive of `rocksdbjni`. The C++ source of this release was not available.
+| Text | Release |
+|---|---|
+| *Headers*: the comments on the named options and methods in `include/rocksdb` of conda-forge's `rocksdb` | 11.8.1 |
+| *Java*: the source archive of `rocksdbjni` | 11.8.1 |
+| `checkpoint_impl.cc` | Commit `0346647f` of `facebook/rocksdb` |
+| `error_handler.cc`, `stringappend2.cc` | Older commits, `941c2c2e` and `0820632f` |
+| *Excerpts* of later copies of `error_handler.cc` and `db_impl_write.cc` | Unknown |
+
+The `.cc` files of 11.8.1 itself were not opened. Rows marked *tried* were run once against the library in use.
 
 | Assumption | Source | Result |
 |---|---|---|
-| Without a WAL, both column families recover to one entry | `setAtomicFlush`, `RocksDB.flush` | Holds if a manual flush names both, which it does |
-| A flush covers every write before it | `RocksDB.flush` | Holds |
-| A checkpoint is consistent across column families | `db_filesnapshot.cc` of an older release, and the opening of a later one | Holds with `atomic_flush` |
-| Closing drops unflushed writes | `setAvoidFlushDuringShutdown` | Holds |
-| No write succeeds after a failed one | `setParanoidChecks`, `setMaxBgErrorResumeCount` | Holds for foreground writes. RocksDB resumes by itself after a retryable background error; that path was not read. |
-| The hash memtable needs serial writes and a total-order seek | `setAllowConcurrentMemtableWrite`, `setTotalOrderSeek` | Both are set |
-| Files stay open | `setMaxOpenFiles` | Holds: one descriptor per file of every store |
+| Without a WAL, both column families recover to one entry | Headers: `atomic_flush`, `DB::Flush`; excerpt of `SelectColumnFamiliesForAtomicFlush` | Holds if a manual flush names both, which it does. Tried with a truncated manifest. |
+| A flush covers every write before it, and closing drops the rest | Headers: `DB::Flush`, `allow_write_stall`, `avoid_flush_during_shutdown` | Holds |
+| A full disk fails writes and loses no flushed one | Headers: `paranoid_checks`, `max_bgerror_resume_count`; `error_handler.cc`; excerpts | Holds; tried. Writes and flushes failed, reads stayed right, and the store reopened at its last flush once there was space. Opening needs space too. |
+| Resuming by itself skips no write | The same | Holds; tried. Within 12 s of freeing space it had resumed with every accepted write. A replica is reopened after any reported failure anyway. |
+| Damage is reported as corruption | Headers: `paranoid_checks`, `verify_checksums`, `verify_sst_unique_id_in_manifest` | Tried on tables, manifest and `CURRENT`. **A missing manifest is an I/O error, so the store was never copied; fixed.** |
+| `verifyChecksum` checks a copied store | Headers: `DB::VerifyChecksum` | It covers table blocks. Opening checks the manifest, and the tables' sizes and ids. |
+| Errors quote no patient data | Headers: `allow_data_in_errors` | Holds by default |
+| A checkpoint is consistent and durable | `checkpoint_impl.cc` | Holds. It links tables, or copies them across file systems, copies the manifest, renames a staging directory and syncs it. |
+| A read sees one sequence number, so the ring can complement it | Headers: `ReadOptions::snapshot`, `GetLatestSequenceNumber` | Holds: a read or iterator has an implicit snapshot. That only a write raises the number is not stated; `StoreTest` reads beside drains and flushes. |
+| An iterator's bounds hold in both directions, and an error ends it | Headers: `iterate_lower_bound`, `Valid`, `status` | Holds without a prefix extractor |
+| The append operator concatenates in order, in linear time | `stringappend2.cc` | Holds. It has no partial merge, so operands are joined only when a compaction reaches the oldest. The empty delimiter is later than that text; `StoreTest` covers it. |
+| The write buffer budget is a limit | Headers: `write_buffer_manager`, `ShouldFlush` | A soft one. It flushes the next database that is written, and stalls none. |
+| Files, indexes and filters stay in memory | Headers: `max_open_files`, `cache_index_and_filter_blocks` | Holds: one descriptor per file of every store |
+| Compaction starts only on sorted runs and size | Headers: `max_read_amp`, `periodic_compaction_seconds` | Universal compaction also rewrites a store whose files are 30 days old. Kept. |
+| The compaction threads are those that we start | Headers: `SetBackgroundThreads`, `IncBackgroundThreadsIfNeeded`, `max_background_jobs` | Holds while the pool is as large as any store needs. How jobs divide into flushes and compactions is not stated. |
+| `bytes_per_sync` and `allow_fallocate` do not affect durability | Headers | Holds |
+| Closing is safe once no call runs | Java: `RocksDB.close`; headers: `NewIterator`, `canceled` | Holds. It frees the family handles, no iterator outlives a call, and a manual compaction is cancelled first. |
+| Starting needs no disk space | Java: `NativeLibraryLoader` | **It extracts 17 MB at each start, and the node exited on a full disk; [fixed](storage-engine.md#starting-on-a-full-disk).** |
+
+The code uses no `DeleteRange`, explicit snapshot or file ingestion.
 
 ## JWS
 

@@ -76,7 +76,46 @@ cluster, only to record that nothing happened. Write buffer sizes are randomized
 staggered, because hashed partitions otherwise fill and flush at the same moment. Neither was measured
 separately.
 
+## Starvation at idle priority
+
+A `SCHED_IDLE` thread has weight 3 against 1,024, so beside a busy thread of its scheduling group it gets 0.3% of a
+CPU. A wait for it is finite, but 340 times its work for each such thread. A drain held the store's lock from its
+first read to its last write, and a reader took that lock after four attempts, which a starved reader always needed.
+
+Four stores took 200 appends every 10 ms for 30 s, on two CPUs with two spinning threads and other work (load average
+about 100 on 16 CPUs). Old and new alternated:
+
+| | Worst round of commits, s | Time in rounds over 0.5 s | Rounds |
+|---|---|---|---|
+| Before | 22.1, 17.6, 13.5 | 25, 23, 20 s | 942, 577, 1,130 |
+| After | 0.4, 0.8, 1.0 | 0, 1.4, 1.0 s | 2,721, 2,496, 2,580 |
+
+The three changes were not measured separately:
+
+- A drain reads and sorts without the lock. If a commit has drained the ring meanwhile, the batch is discarded.
+- A scan checks the sequence number once its iterator exists, so it retries only the ring's part and needs no lock.
+- Drains use `IdleExecutor`, so the write after a slow sort has normal priority. After a task that got under 2% of a
+  CPU for a second or more, it is bypassed for 30 times as long, because a starved thread also delays safepoints. Elapsed
+  time alone would take an expensive batch on a cold node for starvation.
+
+Raising a starved thread's priority needs privileges. Writing every batch at normal priority would put about half of a
+drain's cost back beside the syncs; it was not built.
+
+What remains: a task that is running when saturation begins finishes at idle priority, with any lock that it holds, and
+compaction always has that priority. The caches' monitors and RocksDB's mutex are held for microseconds, so they cost
+a waiter about one missed time slice, a second per busy thread.
+
+## Starting on a full disk
+
+On a full tmpfs a node exited while extracting RocksDB's library into its data directory. With only the temporary
+directory full, it exited for lack of BoringSSL. Loading the libraries from the distribution would not make it useful,
+because a store cannot be opened without writing a manifest. So a node deletes its unfinished copies, then waits for
+64 MiB and 32 MiB. On the tmpfs it started by itself once either directory or both had space, and at once where an
+unfinished copy had filled the disk. A disk that fills again during the following seconds can still end the start.
+
 ## Assumptions checked
+
+[The specification review](specification-review.md#rocksdb-1181) has the rest.
 
 | Assumption | Checked against |
 |---|---|
