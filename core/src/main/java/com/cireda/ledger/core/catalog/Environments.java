@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -16,8 +17,11 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -102,13 +106,27 @@ public final class Environments {
     return text == null ? "" : new String(text, UTF_8);
   }
 
-  /** Lists every bundle activated up to {@code asOf}, oldest first. */
-  public List<RuleBundle> listBundles(long asOf) {
-    return reader
-        .scan(Table.RULE_BUNDLES, Keys.FIRST, Keys.encode(asOf + 1), Integer.MAX_VALUE, false)
-        .stream()
-        .map(row -> bundles.get(Keys.decodeNumber(row.key())))
-        .toList();
+  /**
+   * Lists, newest first, the last bundle up to {@code asOf} that had each of {@code ruleIds}. It
+   * compiles no other, because a compilation takes hundreds of milliseconds.
+   */
+  public List<RuleBundle> listLatestBundles(Collection<String> ruleIds, long asOf) {
+    var latest = new ArrayList<RuleBundle>();
+    var missingIds = new HashSet<>(ruleIds);
+    long activatedAt = findActivationTime(asOf);
+    while (activatedAt != 0 && !missingIds.isEmpty()) {
+      if (missingIds.removeAll(RuleBundles.parseRuleIds(getBundleText(activatedAt)))) {
+        latest.add(bundles.get(activatedAt));
+      }
+      activatedAt = findActivationTime(activatedAt - 1);
+    }
+    return latest;
+  }
+
+  /** Returns the time of the last activation up to {@code asOf}, or zero. */
+  private long findActivationTime(long asOf) {
+    List<Row> rows = reader.scan(Table.RULE_BUNDLES, Keys.FIRST, Keys.encode(asOf + 1), 1, true);
+    return rows.isEmpty() ? 0 : decodeTime(rows.getFirst());
   }
 
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
@@ -186,8 +204,7 @@ public final class Environments {
   }
 
   private Period loadPeriod(long asOf) {
-    List<Row> bundle = reader.scan(Table.RULE_BUNDLES, Keys.FIRST, Keys.encode(asOf + 1), 1, true);
-    long activatedAt = bundle.isEmpty() ? 0 : Keys.decodeNumber(bundle.getFirst().key());
+    long activatedAt = findActivationTime(asOf);
     long startTime = activatedAt;
     long endTime = findFirstTime(Table.RULE_BUNDLES, Keys.encode(asOf + 1), Keys.LAST);
     var sources = new TreeMap<String, Source>();

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Compiles rule bundles. */
 public final class RuleBundles {
@@ -18,6 +20,13 @@ public final class RuleBundles {
    */
   public static RuleBundle compile(String yaml) {
     return BundleCompiler.compileBundle(yaml);
+  }
+
+  /** Returns the rule ids of a valid bundle, without compiling it. */
+  public static Set<String> parseRuleIds(String yaml) {
+    return YamlNode.parse(yaml).getField("rules").asList().stream()
+        .map(rule -> rule.getField("id").asString())
+        .collect(Collectors.toSet());
   }
 
   /** Returns the YAML of the twelve rules that a new cluster starts with. */

@@ -153,14 +153,16 @@ public final class RuleService {
     return proposal;
   }
 
-  /** Checks against every earlier bundle, so that a rule version never has two meanings. */
+  /**
+   * A rule version never has two meanings. Versions never fall, so each rule's last one decides.
+   */
   private static RuleBundle compileBundle(Snapshot snapshot, String text) {
     try {
       RuleBundle bundle = snapshot.catalog().compileRules(text);
       snapshot
           .catalog()
           .getEnvironments()
-          .listBundles(snapshot.asOf())
+          .listLatestBundles(bundle.getRules().stream().map(Rule::id).toList(), snapshot.asOf())
           .forEach(bundle::checkSuccessorOf);
       return bundle;
     } catch (InvalidBundleException e) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
@@ -9,8 +10,12 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.RuleService;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +50,64 @@ class EnvironmentHistoryTest {
 
     long readsPerPeriod = 3 + 2 * SOURCE_COUNT;
     assertThat(store.getReadCount() - initialReadCount).isEqualTo(CHANGE_COUNT * readsPerPeriod);
+  }
+
+  @Test
+  void compilesOnlyTheLastBundleOfEachRule() {
+    var store = new InMemoryStore();
+    var compiledTexts = new ArrayList<String>();
+    var catalog =
+        new Catalog(
+            store,
+            new Position(0, 0),
+            1,
+            text -> {
+              compiledTexts.add(text);
+              return RuleBundles.compile(text);
+            });
+    for (int version = 1; version <= 12; version++) {
+      String text = formatBundle(version <= 2 ? "removed" : "active", version, "true");
+      catalog.applyChange(version, CatalogChange.newBuilder().setRuleBundle(text).build(), store);
+      store.commit();
+      catalog.advancePosition(new Position(version, version));
+    }
+    compiledTexts.clear();
+
+    catalog.getEnvironments().listLatestBundles(List.of("active", "removed", "new"), 12);
+
+    assertThat(compiledTexts)
+        .containsExactly(formatBundle("active", 12, "true"), formatBundle("removed", 2, "true"));
+  }
+
+  @Test
+  void aRemovedRuleCannotReturnWithOtherLogicAtItsVersion() {
+    var random = new Random(0);
+    var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
+    RuleService rules = new Ledger(cluster.connectGateway(_ -> {})).getRules();
+    rules.activateBundle(Principal.ROOT, formatBundle("removed", 1, "true"));
+    rules.activateBundle(Principal.ROOT, formatBundle("active", 1, "true"));
+
+    assertThatThrownBy(
+            () -> rules.validateBundle(Principal.ROOT, formatBundle("removed", 1, "false")))
+        .hasMessageContaining("set its version to at least 2");
+    assertThat(rules.validateBundle(Principal.ROOT, formatBundle("removed", 2, "false")))
+        .hasSize(1);
+  }
+
+  private static String formatBundle(String ruleId, int version, String condition) {
+    return """
+    format: 1
+    rules:
+      - id: %s
+        version: %d
+        title: Title
+        citations: [Citation]
+        needs: [lab]
+        when: %s
+        findings: [{severity: info, summary: Summary}]
+        supporting: [drugsAndAllergies.allergies()]
+    """
+        .formatted(ruleId, version, condition);
   }
 
   /** Registers the sources, then raises their watermarks in turn. */
