@@ -133,13 +133,23 @@ public final class AccessService {
               proposal.editCatalog().setCredential(credential);
               return proposal;
             });
-    // Read back, because another attempt of the request may have chosen the generation.
-    Credential stored =
-        transactions
-            .awaitSnapshot(position)
-            .catalog()
-            .getCredentials()
-            .get(credential.getKind(), credential.getId(), position.systemTime());
-    return new Registration(position.systemTime(), Principal.of(Objects.requireNonNull(stored)));
+    return readRegistration(credential.getKind(), credential.getId(), position);
+  }
+
+  /** Reads back, because another attempt of the request may have chosen the generation. */
+  private Registration readRegistration(Credential.Kind kind, String id, Position position) {
+    try {
+      Credential stored =
+          transactions
+              .awaitSnapshot(position)
+              .catalog()
+              .getCredentials()
+              .get(kind, id, position.systemTime());
+      return new Registration(position.systemTime(), Principal.of(Objects.requireNonNull(stored)));
+    } catch (LedgerException e) {
+      // The entry is committed, and any other code says that nothing was applied.
+      throw new LedgerException(
+          Code.OUTCOME_UNKNOWN, "the token of '" + id + "' was not ready in time");
+    }
   }
 }
