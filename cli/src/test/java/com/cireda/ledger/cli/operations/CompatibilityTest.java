@@ -3,13 +3,17 @@ package com.cireda.ledger.cli.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.operations.Fixture.AnswerFile;
+import com.cireda.ledger.cli.operations.Fixture.Part;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.server.replica.StoreDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,41 +28,68 @@ class CompatibilityTest {
   private static final String FIXTURES = "com.cireda.ledger.cli.operations.Fixture#listAll";
 
   @TempDir Path directory;
+  private EmbeddedCluster cluster;
 
-  @ParameterizedTest
-  @MethodSource(FIXTURES)
-  void storesOfAReleaseGiveTheSameAnswers(Fixture fixture) throws Exception {
-    try (var cluster = new EmbeddedCluster(directory)) {
-      fixture.extractData(Fixture.configureNode(cluster));
+  @BeforeEach
+  void createCluster() throws IOException {
+    cluster = new EmbeddedCluster(directory.resolve("cluster"));
+  }
 
-      checkAnswers(cluster, fixture.readAnswers());
-    }
+  @AfterEach
+  void closeCluster() throws IOException {
+    cluster.close();
   }
 
   @ParameterizedTest
   @MethodSource(FIXTURES)
-  void logOfAReleaseReplaysToTheSameAnswers(Fixture fixture) throws Exception {
-    try (var cluster = new EmbeddedCluster(directory)) {
-      Path dataDirectory = Fixture.configureNode(cluster);
-      fixture.extractData(dataDirectory);
-      StoreDirectory.deleteRecursively(dataDirectory.resolve("stores"));
+  void storesGiveTheSameAnswers(Fixture fixture) throws IOException {
+    fixture.extractData(Part.LOG, Fixture.configureNode(cluster, "configure"));
 
-      checkAnswers(cluster, fixture.readAnswers());
-    }
+    checkAnswers(fixture, AnswerFile.values());
   }
 
-  private void checkAnswers(EmbeddedCluster cluster, List<Fixture.Answer> answers)
-      throws IOException, InterruptedException {
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void wholeLogReplaysToTheSameAnswers(Fixture fixture) throws IOException {
+    fixture.extractPart(Part.LOG, Fixture.configureNode(cluster, "configure").resolve("log"));
+
+    checkAnswers(fixture, AnswerFile.values());
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void storesReplayTheEntriesAfterTheirLastFlush(Fixture fixture) throws IOException {
+    fixture.extractData(Part.LATER_LOG, Fixture.configureNode(cluster, "configure"));
+
+    checkAnswers(fixture, AnswerFile.HISTORY, AnswerFile.FOLLOW_UP_READS);
+  }
+
+  @ParameterizedTest
+  @MethodSource(FIXTURES)
+  void restoredBackupGivesTheSameAnswers(Fixture fixture) throws IOException {
+    Path backup = directory.resolve("backup");
+    fixture.extractPart(Part.BACKUP, backup);
+    Fixture.configureNode(cluster, "restore", "--backup", backup);
+
+    checkAnswers(fixture, AnswerFile.values());
+  }
+
+  private void checkAnswers(Fixture fixture, AnswerFile... files) throws IOException {
     cluster.startNodes(Fixture.NODE_ID);
     cluster.waitUntilHealthy();
     cluster.waitForStatus(
         Fixture.NODE_ID, status -> status.required("pendingRecomputeCount").asLong() == 0);
-    ClusterFile clusterFile = ClusterFile.read(directory);
-    assertThat(answers).isNotEmpty();
-    for (Fixture.Answer answer : answers) {
-      JsonNode actual = answer.fetchActual(cluster.getTransport(), clusterFile);
-      removeAddedFields(actual, answer.expected());
-      assertThat(actual).as(answer.path()).isEqualTo(answer.expected());
+    ClusterFile clusterFile = ClusterFile.read(cluster.getDirectory());
+    try (HttpClient http = FixtureAnswer.createHttpClient(clusterFile)) {
+      for (AnswerFile file : files) {
+        List<FixtureAnswer> answers = fixture.readAnswers(file);
+        assertThat(answers).isNotEmpty();
+        for (FixtureAnswer answer : answers) {
+          JsonNode actual = answer.fetchActual(http, clusterFile);
+          removeAddedFields(actual, answer.expected());
+          assertThat(actual).as(answer.path()).isEqualTo(answer.expected());
+        }
+      }
     }
   }
 

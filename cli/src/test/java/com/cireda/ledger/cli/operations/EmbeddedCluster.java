@@ -25,7 +25,7 @@ import java.util.function.Predicate;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
 final class EmbeddedCluster implements AutoCloseable {
-  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(3));
+  static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(3));
 
   private final Path directory;
   private final PortRange ports = PortRange.reserveFreeRange();

@@ -1,21 +1,18 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.transport.Reply;
-import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.client.transport.Transport;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The data directory of a one-node cluster that a release wrote, and the answers it returned. */
+/** The files of a one-node cluster that a release wrote, and the answers that it returned. */
 record Fixture(Path directory) {
   static final Path ROOT = Path.of("src/test/fixtures");
   static final String NODE_ID = "n1";
@@ -24,23 +21,33 @@ record Fixture(Path directory) {
   /** Tokens and signing keys derive from it, so it must be the same in every run. */
   private static final String CLUSTER_SECRET = "public-secret-of-the-compatibility-fixtures";
 
-  /**
-   * A request and the part of its reply that never changes.
-   *
-   * @param token null for the admin token
-   * @param body null for a GET
-   * @param pointer the JSON pointer of {@code expected} in the reply
-   */
-  record Answer(String path, String token, JsonNode body, String pointer, JsonNode expected) {
-    JsonNode fetchActual(Transport transport, ClusterFile cluster) {
-      String bearer = token == null ? cluster.adminToken() : token;
-      Request request =
-          body == null ? Request.get(path, bearer) : Request.of("POST", path, bearer, body);
-      Reply reply = transport.execute(request);
-      while (reply.status() == 202) {
-        reply = transport.execute(request);
-      }
-      return reply.parseBody(JsonNode.class).requiredAt(pointer);
+  /** A directory in the archive. */
+  enum Part {
+    /** The stores after the history and a graceful stop. */
+    STORES,
+    /** The log at that stop, from its first entry. */
+    LOG,
+    /** A backup of those stores. */
+    BACKUP,
+    /** The log after the follow-up: a snapshot, and then entries that {@link #STORES} lack. */
+    LATER_LOG;
+
+    private String getDirectoryName() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** A file of answers, which are requested in order. */
+  enum AnswerFile {
+    /** Reads as of times in the history, and resent uploads. */
+    HISTORY,
+    /** Writes whose effect depends on stored state that no read shows. */
+    FOLLOW_UP_WRITES,
+    /** Reads of that effect. Like the writes, they are recorded without system times. */
+    FOLLOW_UP_READS;
+
+    private String getFileName() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-') + ".jsonl";
     }
   }
 
@@ -50,46 +57,54 @@ record Fixture(Path directory) {
     }
   }
 
-  /** Configures the fixtures' node with new certificates and ports, and returns its dataDir. */
-  static Path configureNode(EmbeddedCluster cluster) throws IOException {
-    cluster.configureCluster(
-        1,
-        "configure",
-        "--clock=simulated",
-        "--partitions=" + PARTITION_COUNT,
-        "--memory-budget-mib=64");
+  /**
+   * Runs {@code cluster COMMAND} for the fixtures' node, with new certificates and ports, and
+   * returns its dataDir.
+   */
+  static Path configureNode(EmbeddedCluster cluster, Object... command) throws IOException {
+    var arguments = new ArrayList<>(List.of(command));
+    arguments.addAll(
+        List.of("--clock=simulated", "--partitions=" + PARTITION_COUNT, "--memory-budget-mib=64"));
+    cluster.configureCluster(1, arguments.toArray());
     Files.writeString(
         cluster.getDirectory().resolve(NODE_ID, "node.json"),
         cluster.readConfig(NODE_ID).withSetting("clusterSecret", CLUSTER_SECRET).toJson());
     return cluster.readConfig(NODE_ID).dataDir();
   }
 
-  void writeFixture(Path dataDirectory, List<Answer> answers) throws IOException {
-    Files.createDirectories(directory);
+  void archivePart(Part part, Path source) throws IOException {
     try (FileSystem archive = FileSystems.newFileSystem(getArchiveFile(), Map.of("create", true))) {
-      for (String name : List.of("log", "stores")) {
-        copyTree(dataDirectory.resolve(name), archive.getPath(name));
-      }
+      copyTree(source, archive.getPath(part.getDirectoryName()));
     }
-    List<String> lines =
-        answers.stream().map(answer -> Json.MAPPER.valueToTree(answer).toString()).toList();
-    Files.write(getAnswersFile(), lines);
   }
 
-  void extractData(Path dataDirectory) throws IOException {
+  /** Fills a data directory with the stores and the part {@code log}. */
+  void extractData(Part log, Path dataDirectory) throws IOException {
+    extractPart(Part.STORES, dataDirectory.resolve("stores"));
+    extractPart(log, dataDirectory.resolve("log"));
+  }
+
+  void extractPart(Part part, Path target) throws IOException {
+    Files.createDirectories(target.getParent());
     try (FileSystem archive = FileSystems.newFileSystem(getArchiveFile())) {
-      copyTree(archive.getPath("/"), dataDirectory);
+      copyTree(archive.getPath(part.getDirectoryName()), target);
     }
   }
 
-  List<Answer> readAnswers() throws IOException {
+  void writeAnswers(AnswerFile file, List<FixtureAnswer> answers) throws IOException {
+    Files.write(
+        directory.resolve(file.getFileName()),
+        answers.stream().map(answer -> Json.MAPPER.valueToTree(answer).toString()).toList());
+  }
+
+  List<FixtureAnswer> readAnswers(AnswerFile file) throws IOException {
     return Json.MAPPER
-        .readerFor(Answer.class)
-        .<Answer>readValues(getAnswersFile().toFile())
+        .readerFor(FixtureAnswer.class)
+        .<FixtureAnswer>readValues(directory.resolve(file.getFileName()).toFile())
         .readAll();
   }
 
-  private static void copyTree(Path source, Path target) throws IOException {
+  static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path).toString()));
@@ -99,9 +114,5 @@ record Fixture(Path directory) {
 
   private Path getArchiveFile() {
     return directory.resolve("data.zip");
-  }
-
-  private Path getAnswersFile() {
-    return directory.resolve("answers.jsonl");
   }
 }

@@ -2,20 +2,18 @@ package com.cireda.ledger.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.operations.Fixture.AnswerFile;
+import com.cireda.ledger.cli.operations.Fixture.Part;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
-import com.cireda.ledger.store.StorageEngine;
-import com.cireda.ledger.store.Store;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.EnumSet;
-import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,39 +23,71 @@ class FixtureGenerator {
 
   @Test
   void writeFixture() throws Exception {
-    var fixture =
-        new Fixture(
-            Fixture.ROOT.resolve(
-                Objects.requireNonNull(System.getProperty("release"), "-Drelease")));
-    assertThat(fixture.directory()).doesNotExist();
-    try (var cluster = new EmbeddedCluster(directory)) {
-      Path dataDirectory = Fixture.configureNode(cluster);
+    Path outputDirectory =
+        Fixture.ROOT.resolve(Objects.requireNonNull(System.getProperty("release"), "-Drelease"));
+    assertThat(outputDirectory).doesNotExist();
+    var fixture = new Fixture(Files.createDirectory(directory.resolve("fixture")));
+    try (var cluster = new EmbeddedCluster(directory.resolve("cluster"))) {
+      Path dataDirectory = Fixture.configureNode(cluster, "configure");
       cluster.startNodes(Fixture.NODE_ID);
       cluster.waitUntilHealthy();
-      var workload = new FixtureWorkload(cluster.getTransport(), ClusterFile.read(directory));
-      List<Fixture.Answer> answers = workload.writeHistory();
+      ClusterFile clusterFile = ClusterFile.read(cluster.getDirectory());
+      var client = new FixtureClient(cluster.getTransport(), clusterFile);
+      var workload = new FixtureWorkload(client);
+      workload.writeHistory();
+      fixture.writeAnswers(AnswerFile.HISTORY, client.drainAnswers());
       workload.markMembersPending();
       cluster.stopNode(Fixture.NODE_ID);
+      fixture.archivePart(Part.STORES, dataDirectory.resolve("stores"));
+      fixture.archivePart(Part.LOG, dataDirectory.resolve("log"));
 
-      assertThat(findEmptyTables(dataDirectory))
-          .as("tables that the workload left empty")
-          .isEmpty();
-      fixture.writeFixture(dataDirectory, answers);
+      cluster.startNodes(Fixture.NODE_ID);
+      cluster.waitUntilHealthy();
+      EmbeddedCluster.POLLING.waitUntil(
+          "the log is truncated", () -> hasSnapshot(dataDirectory.resolve("log")));
+      workload.writeFollowUp();
+      fixture.writeAnswers(AnswerFile.FOLLOW_UP_WRITES, client.drainAnswersWithoutTimes());
+      workload.readFollowUp();
+      fixture.writeAnswers(AnswerFile.FOLLOW_UP_READS, client.drainAnswersWithoutTimes());
+      cluster.stopNode(Fixture.NODE_ID);
+      fixture.archivePart(Part.LATER_LOG, dataDirectory.resolve("log"));
+
+      StoreDirectory.deleteRecursively(dataDirectory);
+      fixture.extractData(Part.LOG, dataDirectory);
+      cluster.startNodes(Fixture.NODE_ID);
+      cluster.waitUntilHealthy();
+      fixture.archivePart(Part.BACKUP, takeBackup(cluster, clusterFile.adminToken()));
+      cluster.stopNode(Fixture.NODE_ID);
+
+      checkCoverage(fixture, cluster.readConfig(Fixture.NODE_ID));
     }
+    Fixture.copyTree(fixture.directory(), outputDirectory);
   }
 
-  private static Set<Table> findEmptyTables(Path dataDirectory) throws IOException {
-    Set<Table> emptyTables = EnumSet.allOf(Table.class);
-    try (var engine =
-        new StorageEngine(64 << 20, 64, Supplier::get, dataDirectory.resolve("lib"))) {
-      var stores = new StoreDirectory(dataDirectory.resolve("stores"), engine);
-      for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
-        try (Store store = stores.openStore(storeId)) {
-          emptyTables.removeIf(
-              table -> !store.scan(table, Keys.FIRST, Keys.LAST, 1, false).isEmpty());
-        }
-      }
-    }
-    return emptyTables;
+  private static Path takeBackup(EmbeddedCluster cluster, String adminToken) throws IOException {
+    String path = "/v1/admin/backups/fixture";
+    cluster.getTransport().execute(Request.of("PUT", path, adminToken, new byte[0]));
+    return Path.of(
+        cluster
+            .waitForReply(
+                Fixture.NODE_ID, path, backup -> backup.path("state").asText().equals("complete"))
+            .required("directory")
+            .asText());
+  }
+
+  /** The snapshot of a log that was never truncated is empty. */
+  private static boolean hasSnapshot(Path logDirectory) {
+    return Stream.of(logDirectory.resolve("raft").toFile().listFiles())
+        .flatMap(group -> Stream.of(new File(group, "sm").listFiles()))
+        .anyMatch(file -> file.getName().matches("snapshot\\.\\d+_\\d+") && file.length() > 0);
+  }
+
+  private void checkCoverage(Fixture fixture, NodeConfig config) throws Exception {
+    Path copy = directory.resolve("copy");
+    fixture.extractData(Part.LOG, copy);
+    var coverage = new FixtureCoverage();
+    long appliedIndex = coverage.scanStores(copy.resolve("stores"));
+    coverage.scanLog(copy.resolve("log"), config, appliedIndex);
+    assertThat(coverage.listMissing()).as("what FixtureWorkload has not written").isEmpty();
   }
 }

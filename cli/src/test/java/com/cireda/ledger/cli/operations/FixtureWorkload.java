@@ -1,12 +1,10 @@
 package com.cireda.ledger.cli.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.client.AdminClient;
-import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.client.DeviceClient;
-import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Identifier;
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Merge;
@@ -14,139 +12,254 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Recommendation;
-import com.cireda.ledger.client.api.SignedPackage;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
-import com.cireda.ledger.client.api.SyncReply;
-import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.api.Visit;
-import com.cireda.ledger.client.transport.Transport;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A short history that writes to every table, and the reads that show it. */
+/**
+ * A short history that writes all that {@link FixtureCoverage} expects, and the reads that show it.
+ * Each member is named after what happens to it.
+ */
 final class FixtureWorkload {
-  private static final List<String> SOURCE_IDS =
+  private static final List<String> SOURCE_KINDS =
       List.of("lab", "pharmacy", "clinic", "claims", "adt", "home");
-  private static final List<String> MEMBER_IDS =
-      List.of("corrected", "retracted", "merged", "survivor", "split");
-  private static final int CLAIM_BATCH_COUNT = 30;
+  private static final List<String> VISITED_IDS =
+      List.of("unchanged", "corrected", "retracted", "merged", "survivor", "split");
+  private static final List<String> UNVISITED_IDS =
+      List.of("revised", "indeterminate", "timer", "recovered", "deceased");
+  private static final int RACE_COUNT = 20;
   private static final int PENDING_MEMBER_COUNT = 200;
-  private static final String DEVICE_ID = "tablet";
 
-  private final Transport transport;
-  private final ClusterFile cluster;
+  private final FixtureClient client;
   private final AdminClient admin;
   private final Instant start;
-  private final Map<String, FeedClient> feeds = new HashMap<>();
-  private final List<Fixture.Answer> answers = new ArrayList<>();
-  private String deviceToken;
-  private long lastSequence;
+  private final FixtureFacts facts;
+  private List<MemberPackage> firstPackages;
 
-  FixtureWorkload(Transport transport, ClusterFile cluster) {
-    this.transport = transport;
-    this.cluster = cluster;
-    admin = new AdminClient(transport, cluster.adminToken());
-    start = readTime();
+  FixtureWorkload(FixtureClient client) {
+    this.client = client;
+    admin = client.getAdmin();
+    start = client.readSystemTime();
+    facts = new FixtureFacts(start);
   }
 
-  /** Returns the answers to record, of which none depends on the time at which it is requested. */
-  List<Fixture.Answer> writeHistory() throws Exception {
+  /** Records answers of which none depends on the time at which it is requested. */
+  void writeHistory() throws Exception {
     registerAll();
-    for (String memberId : MEMBER_IDS) {
-      sendFacts("clinic", createOrder(memberId));
-      sendFacts("lab", createEgfr(memberId, 0, 24));
-    }
-    List<MemberPackage> packages = downloadPackages();
-    uploadActions(packages, "accept");
-    recordReads();
+    sendOriginalFacts();
+    decideOnTwoDevices();
+    Instant beforeChanges = recordMembers(VISITED_IDS);
 
-    sendFacts("lab", createEgfr("corrected", 1, 26), createEgfr("corrected", 1, 27));
-    sendFacts("lab", Observation.ofRetraction("retracted", "egfr-retracted", 1));
-    admin.mergeMembers(new Merge("merge-1", "merged", "survivor", "same person"));
-    admin.splitMember(
-        new Split(
-            "split-1", "split", List.of(new Identifier("lab", "split")), "target", "two people"));
-    uploadActions(packages, "dismiss");
+    reviseFacts();
+    changeIdentities();
+    client.recordUpload("tablet", createActions(firstPackages, "dismiss"));
+    List<MemberPackage> laterPackages = client.downloadPackages("tablet", firstPackages);
+    var restored = List.of(new Identifier("clinic", "merged"));
+    admin.splitMember(new Split("split-2", "survivor", restored, "merged", "wrong merge"));
     String reviewId = admin.get("/v1/reviews").requiredAt("/items/0/reviewId").asText();
     admin.post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "called the clinician"));
-    var badRow = new QuarantineItem("row-1", "results.csv", 2, "no date", "csv", "a,b");
-    feeds.get("lab").sendBatch(new ObservationBatch(List.of(), null, List.of(badRow), null));
-    admin.registerUser("former", "auditor");
-    admin.post("/v1/credentials/revocations", Map.of("kind", "user", "id", "former"));
-    admin.post(
-        "/v1/admin/signing-keys",
-        Map.of(
-            "generation", admin.get("/.well-known/jwks.json").required("generation").asInt() + 1));
-    sendClaimsDuringLinkChanges();
-    recordReads();
+    quarantineRows();
+    changeCredentials();
+    sendFactsDuringLinkChanges();
+    syncPendingMember();
+    recordCatalog();
 
-    admin.advanceClock(Duration.ofHours(36));
-    uploadActions(downloadPackages(), "defer");
-    recordReads();
-    for (MemberPackage shown : packages) {
-      recordRead(
-          "/v1/members/"
-              + shown.memberId()
-              + "/packages/"
-              + shown.packageId()
-              + "?asOf="
-              + readTime());
+    recoverSourcesAfterSilence();
+    activateNewRuleVersion();
+    client.recordUpload(
+        "tablet", createActions(client.downloadPackages("tablet", laterPackages), "defer"));
+    recordMembers(VISITED_IDS);
+    recordMembers(UNVISITED_IDS);
+    Instant end = recordMembers(List.of("target", "late", "routed"));
+    recordCatalog();
+    Stream.concat(VISITED_IDS.stream(), Stream.of("timer", "late", "synced"))
+        .forEach(memberId -> recordVersions(memberId, "metformin-renal", end));
+    recordVersions("recovered", "statin-gap", end);
+    for (MemberPackage shown : firstPackages) {
+      String member = "/v1/members/" + shown.memberId();
+      client.recordRead(member + "/packages/" + shown.packageId() + "?asOf=" + end);
     }
-    for (String changeId : List.of("merge-1", "split-1")) {
-      recordRead("/v1/identity/changes/" + changeId + "/trace?asOf=" + readTime());
-    }
-    recordRead("/.well-known/jwks.json");
-    return answers;
+    Stream.of(
+            "/v1/members/corrected/changes?from=" + beforeChanges + "&",
+            "/v1/sources/lab/patients/unlinked/facts?",
+            "/v1/identity/changes/merge-1/trace?",
+            "/v1/identity/changes/split-1/trace?",
+            "/v1/identity/changes/split-2/trace?",
+            "/v1/reviews?status=all&",
+            "/v1/rules?",
+            "/v1/audit?")
+        .forEach(path -> client.recordRead(path + "asOf=" + end));
+    client.recordRead("/.well-known/jwks.json");
   }
 
   /** The caller stops the node before recomputation has reached all of these members. */
   void markMembersPending() {
     List<String> memberIds =
         IntStream.range(0, PENDING_MEMBER_COUNT).mapToObj(index -> "pending-" + index).toList();
-    admin.enrollMembers(memberIds.stream().map(FixtureWorkload::createMember).toList());
-    sendFacts("clinic", memberIds.stream().map(this::createOrder).toArray(Observation[]::new));
+    enrollMembers(memberIds);
+    client.sendFacts(
+        "clinic", memberIds.stream().map(facts::createMetforminOrder).toArray(Observation[]::new));
+  }
+
+  /** Each write is decided by the record directory, a register or a stored package. */
+  void writeFollowUp() {
+    client.recordFacts("lab", facts.createReissuedEgfr(40, 31), facts.createReissuedEgfr(50, 33));
+    client.recordFacts("lab", facts.createEgfrBuilder("timer", "misfiled", 3, 70).build());
+    client.recordFacts("lab", facts.createEgfrBuilder("merged", "wrong-patient", 1, 71).build());
+    client.recordFacts("lab", Observation.ofPrefixRetraction("timer", "order-1/", 2));
+    client.recordFacts("claims", facts.createDiabetesClaim("revised", "claim-7/line-3", 1));
+    client.recordUpload("tablet", createActions(List.of(findFirstPackage("split")), "accept"));
+  }
+
+  void readFollowUp() {
+    Stream.of("revised", "indeterminate", "timer", "survivor")
+        .forEach(id -> client.recordRead("/v1/members/" + id + "/facts?history=true"));
+    client.recordRead("/v1/members/revised/facts");
+    client.recordRead("/v1/members/split/actions");
   }
 
   private void registerAll() {
-    for (String sourceId : SOURCE_IDS) {
-      var feed =
-          new FeedClient(transport, sourceId, admin.putSource(sourceId, Source.of(sourceId)));
-      feed.sendWatermark(start);
-      feeds.put(sourceId, feed);
-    }
-    admin.enrollMembers(MEMBER_IDS.stream().map(FixtureWorkload::createMember).toList());
-    deviceToken = admin.registerDevice(DEVICE_ID, "nurse");
+    SOURCE_KINDS.forEach(kind -> client.putSource(kind, Source.of(kind)));
+    client.putSource("rural", new Source("clinic", Duration.ofDays(9), "linked", "America/Denver"));
+    sendWatermarks();
+    enrollMembers(VISITED_IDS);
+    enrollMembers(UNVISITED_IDS);
+    var identifiers = List.of(new Identifier("rural", "deceased"));
+    admin.enrollMembers(
+        List.of(new Member("deceased", "Zoë", "1931", "other", "2026-03-05", identifiers)));
+    client.registerDevice("tablet", "nurse");
+    client.registerDevice("spare", "nurse");
     Instant visitStart = start.plus(Duration.ofDays(2));
     admin.scheduleVisits(
-        MEMBER_IDS.stream()
+        VISITED_IDS.stream()
             .map(memberId -> new Visit("visit-" + memberId, "nurse", memberId, visitStart, false))
             .toList());
+    // A resend of the first request must get its original system time, and not restore the visit.
+    for (boolean cancelled : List.of(false, true)) {
+      var visit = new Visit("cancelled", "nurse", "timer", visitStart, cancelled);
+      client.recordAnswer("/v1/visits", null, Map.of("visits", List.of(visit)), 200, "");
+    }
+  }
+
+  private void sendOriginalFacts() {
+    for (String patientId :
+        Stream.concat(VISITED_IDS.stream(), Stream.of("indeterminate", "timer", "late")).toList()) {
+      client.sendFacts("clinic", facts.createMetforminOrder(patientId));
+    }
+    VISITED_IDS.forEach(id -> client.sendFacts("lab", facts.createEgfr(id, 0, 24)));
+    String earlier = start.minus(Duration.ofDays(1)).toString();
+    String later = start.plus(Duration.ofDays(1)).toString();
+    client.sendFacts(
+        "lab",
+        facts.createEgfrBuilder("unchanged", "contradicting", 1, 60).validFrom(earlier).build(),
+        facts.createEgfrBuilder("timer", "future", 1, 40).validFrom(later).build(),
+        facts.createEgfr("indeterminate", 1, "not measurable"),
+        facts.createEgfr("late", 1, 40),
+        facts.createEgfr("unlinked", 1, 40));
+    client.sendFacts("rural", facts.createEveryType("deceased"));
+    enrollMembers(List.of("late"));
+  }
+
+  private void decideOnTwoDevices() {
+    firstPackages = client.downloadPackages("tablet", List.of());
+    List<MemberPackage> sparePackages = client.downloadPackages("spare", List.of());
+    client.recordUpload("tablet", createActions(firstPackages, "accept"));
+    client.recordUpload("spare", createActions(sparePackages.subList(0, 1), "dismiss"));
+    client.recordUpload(
+        "spare", createActions(client.downloadPackages("spare", sparePackages), "defer"));
+    MemberPackage shown = findFirstPackage("unchanged");
+    String recommendationId = shown.recommendations().getFirst().recommendationId();
+    client.recordUpload(
+        "tablet",
+        List.of(
+            createAction("unchanged", "no-such-package", recommendationId, 1, "accept"),
+            createAction("unchanged", shown.packageId(), recommendationId, 99, "accept"),
+            createAction("unchanged", shown.packageId(), recommendationId, 1, "no-such-kind")));
+  }
+
+  private void reviseFacts() {
+    client.sendFacts(
+        "lab", facts.createEgfr("corrected", 1, 26), facts.createEgfr("corrected", 1, 27));
+    client.sendFacts("lab", Observation.ofRetraction("retracted", "egfr-retracted", 1));
+    client.sendFacts("lab", facts.createReissuedEgfr(10, 31));
+    client.sendFacts("lab", Observation.ofRetraction("revised", "reissued", 20));
+    client.sendFacts("lab", facts.createReissuedEgfr(30, 32));
+    client.sendFacts("lab", facts.createEgfrBuilder("revised", "misfiled", 1, 70).build());
+    String earlier = start.minus(Duration.ofDays(200)).toString();
+    client.sendFacts(
+        "lab",
+        facts.createEgfrBuilder("indeterminate", "misfiled", 2, 70).validFrom(earlier).build());
+    client.sendFacts("lab", Observation.ofWrongPatient("survivor", "wrong-patient", 2));
+    client.sendFacts(
+        "lab",
+        facts.createEgfrBuilder("revised", "order-1/egfr", 1, 72).groupPrefix("order-1/").build());
+    client.sendFacts(
+        "claims",
+        facts.createDiabetesClaim("revised", "claim-7/line-1", 1),
+        facts.createDiabetesClaim("revised", "claim-7/line-2", 1));
+    client.sendFacts(
+        "claims",
+        Observation.ofPrefixRetraction("revised", "claim-7/", 2),
+        facts.createDiabetesClaim("revised", "claim-7/line-1", 2));
+  }
+
+  private void changeIdentities() {
+    admin.mergeMembers(new Merge("merge-1", "merged", "survivor", "same person"));
+    admin.post(
+        "/v1/identity/splits",
+        Map.of(
+            "changeId", "split-1",
+            "memberId", "split",
+            "identifiers", List.of(new Identifier("lab", "split")),
+            "intoMemberId", "target",
+            "reason", "two people",
+            "member", Map.of("name", "Other", "birthDate", "1960-04", "sex", "male")));
+  }
+
+  private void quarantineRows() {
+    List<QuarantineItem> items =
+        Stream.of("replayed", "resolved", "open")
+            .map(id -> new QuarantineItem(id, "weights.csv", 2, "no date", "csv", "a,b"))
+            .toList();
+    client.sendBatch("home", new ObservationBatch(List.of(), null, items, null));
+    client.sendBatch("home", new ObservationBatch(List.of(), null, null, List.of("replayed")));
+    admin.post("/v1/sources/home/quarantine/resolved/resolution", Map.of("reason", "a total row"));
+  }
+
+  private void changeCredentials() {
+    for (String role : List.of("auditor", "steward", "admin")) {
+      client.recordAnswer("/v1/status", admin.registerUser(role, role), null, 200, "/nodeId");
+    }
+    String revokedToken = admin.registerUser("former", "auditor");
+    admin.post("/v1/credentials/revocations", Map.of("kind", "user", "id", "former"));
+    client.recordAnswer("/v1/sources", revokedToken, null, 401, "/code");
+    int generation = admin.get("/.well-known/jwks.json").required("generation").asInt() + 1;
+    admin.post(
+        "/v1/admin/signing-keys", Map.of("generation", generation, "revokeBefore", generation));
   }
 
   /** Only a batch that link changes have voided twice is routed by the catalog. */
-  private void sendClaimsDuringLinkChanges() throws Exception {
+  private void sendFactsDuringLinkChanges() throws InterruptedException, ExecutionException {
+    List<String> memberIds =
+        IntStream.range(0, RACE_COUNT).mapToObj(index -> "duplicate-" + index).toList();
+    enrollMembers(memberIds);
+    enrollMembers(List.of("routed"));
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Future<?>> writes = new ArrayList<>();
-      for (int index = 0; index < CLAIM_BATCH_COUNT; index++) {
-        Member member = createMember("claimant-" + index);
-        Observation claim =
-            Observation.builder("corrected", "claim-" + index, 1)
-                .type("claim")
-                .code("http://hl7.org/fhir/sid/icd-10-cm", "E11.9")
-                .validFrom("2026-03")
-                .build();
-        writes.add(executor.submit(() -> admin.enrollMembers(List.of(member))));
-        writes.add(executor.submit(() -> sendFacts("claims", claim)));
+      for (String id : memberIds) {
+        writes.add(executor.submit(() -> admin.mergeMembers(new Merge(id, id, "routed", "same"))));
+        Observation claim = facts.createDiabetesClaim(id, "claim-" + id, 1);
+        writes.add(executor.submit(() -> client.sendFacts("claims", claim)));
       }
       for (Future<?> write : writes) {
         write.get();
@@ -154,100 +267,119 @@ final class FixtureWorkload {
     }
   }
 
-  private List<MemberPackage> downloadPackages() {
-    return new DeviceClient(transport, DEVICE_ID, deviceToken)
-            .sendSync(new SyncRequest(List.of(), List.of(), null))
-            .parseBody(SyncReply.class)
-            .packages()
-            .stream()
-            .map(SignedPackage::parsePayload)
-            .toList();
+  /** A sync has a memo only if it overtakes the background recomputation. */
+  private void syncPendingMember() {
+    enrollMembers(List.of("synced"));
+    client.registerDevice("on-call", "doctor");
+    client.postAs(
+        "on-call", "/v1/devices/on-call/access", Map.of("memberId", "synced", "reason", "urgent"));
+    client.sendFacts("clinic", facts.createMetforminOrder("synced"));
+    for (int revision = 1; revision <= RACE_COUNT; revision++) {
+      client.sendFacts("lab", facts.createEgfr("synced", revision, revision % 2 == 0 ? 40 : 60));
+      client.downloadPackages("on-call", List.of());
+    }
   }
 
-  /** Records the upload, whose resend must return the same verdicts. */
-  private void uploadActions(List<MemberPackage> packages, String kind) {
+  /** The rules that conclude from absence fire for "recovered" only after the silence. */
+  private void recoverSourcesAfterSilence() {
+    admin.advanceClock(Duration.ofHours(36));
+    client.sendFacts("claims", facts.createDiabetesClaim("recovered", "claim-1", 1));
+    waitUntilEvaluated("recovered");
+    waitUntilEvaluated("timer");
+    recordMembers(List.of("recovered"));
+    sendWatermarks();
+    waitUntilEvaluated("recovered");
+  }
+
+  private void activateNewRuleVersion() {
+    String bundle = admin.get("/v1/rules").required("bundle").asText();
+    String changed = bundle.replaceFirst("(id: metformin-renal\\s+version: )", "$11");
+    admin.post("/v1/rules/activate", changed.getBytes(UTF_8));
+  }
+
+  private void waitUntilEvaluated(String memberId) {
+    EmbeddedCluster.POLLING.waitUntil(
+        memberId + " is evaluated",
+        () ->
+            !admin
+                .get("/v1/members/" + memberId + "/recommendations")
+                .toString()
+                .contains("pendingRecompute"));
+  }
+
+  private void sendWatermarks() {
+    var heartbeat = ObservationBatch.of(List.of(), client.readSystemTime());
+    SOURCE_KINDS.forEach(sourceId -> client.sendBatch(sourceId, heartbeat));
+  }
+
+  /** Returns the system time of the reads. */
+  private Instant recordMembers(List<String> memberIds) {
+    Instant asOf = client.readSystemTime();
+    for (String memberId : memberIds) {
+      String member = "/v1/members/" + memberId;
+      Stream.of("?", "/facts?", "/facts?history=true&", "/recommendations?", "/actions?")
+          .forEach(resource -> client.recordRead(member + resource + "asOf=" + asOf));
+    }
+    return asOf;
+  }
+
+  private void recordVersions(String memberId, String ruleId, Instant asOf) {
+    client.recordRead(
+        "/v1/members/%s/recommendations/%s:%s/versions?asOf=%s"
+            .formatted(memberId, memberId, ruleId, asOf));
+  }
+
+  private void recordCatalog() {
+    Instant asOf = client.readSystemTime();
+    Stream.of("/v1/sources?", "/v1/sources/home/quarantine?", "/v1/identity/changes?")
+        .forEach(path -> client.recordRead(path + "asOf=" + asOf));
+  }
+
+  private MemberPackage findFirstPackage(String memberId) {
+    return firstPackages.stream()
+        .filter(shown -> shown.memberId().equals(memberId))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<Action> createActions(List<MemberPackage> packages, String kind) {
     List<Action> actions = new ArrayList<>();
     for (MemberPackage shown : packages) {
       for (Recommendation item : shown.recommendations()) {
         actions.add(
-            new Action(
-                ++lastSequence,
+            createAction(
                 shown.memberId(),
                 shown.packageId(),
                 item.recommendationId(),
                 item.version(),
-                kind,
-                start,
-                null,
-                "Zoë",
-                null));
+                kind));
       }
     }
-    JsonNode body = Json.MAPPER.valueToTree(new SyncRequest(actions, List.of(), "none"));
-    recordAnswer("/v1/devices/" + DEVICE_ID + "/sync", deviceToken, body, "/results");
+    return actions;
   }
 
-  private void recordReads() {
-    List<String> paths =
-        new ArrayList<>(
-            List.of(
-                "/v1/sources?",
-                "/v1/sources/lab/quarantine?",
-                "/v1/reviews?status=all&",
-                "/v1/identity/changes?",
-                "/v1/rules?",
-                "/v1/audit?memberId=split&"));
-    for (String memberId : MEMBER_IDS) {
-      Stream.of(
-              "?",
-              "/facts?history=true&",
-              "/recommendations?",
-              "/actions?",
-              "/recommendations/" + memberId + ":metformin-renal/versions?")
-          .forEach(resource -> paths.add("/v1/members/" + memberId + resource));
-    }
-    Instant asOf = readTime();
-    paths.forEach(path -> recordRead(path + "asOf=" + asOf));
+  private Action createAction(
+      String memberId, String packageId, String recommendationId, int version, String kind) {
+    return new Action(
+        0,
+        memberId,
+        packageId,
+        recommendationId,
+        version,
+        kind,
+        start,
+        kind.equals("dismiss") ? "known" : null,
+        "Zoë",
+        kind.equals("defer") ? start.plus(Duration.ofDays(30)) : null);
   }
 
-  private void recordRead(String path) {
-    recordAnswer(path, null, null, "");
-  }
-
-  private void recordAnswer(String path, String token, JsonNode body, String pointer) {
-    JsonNode reply =
-        new Fixture.Answer(path, token, body, pointer, null).fetchActual(transport, cluster);
-    answers.add(new Fixture.Answer(path, token, body, pointer, reply));
-  }
-
-  private void sendFacts(String sourceId, Observation... observations) {
-    feeds.get(sourceId).sendBatch(ObservationBatch.of(List.of(observations), null));
-  }
-
-  private Instant readTime() {
-    return Instant.parse(admin.get("/v1/sources").required("asOf").asText());
+  private void enrollMembers(List<String> memberIds) {
+    admin.enrollMembers(memberIds.stream().map(FixtureWorkload::createMember).toList());
   }
 
   private static Member createMember(String memberId) {
     List<Identifier> identifiers =
-        SOURCE_IDS.stream().map(sourceId -> new Identifier(sourceId, memberId)).toList();
-    return new Member(memberId, "Patient " + memberId, "1950-01-02", "female", null, identifiers);
-  }
-
-  private Observation createOrder(String patientId) {
-    return Observation.builder(patientId, "metformin-" + patientId, 1)
-        .type("medicationOrder")
-        .code("http://www.nlm.nih.gov/research/umls/rxnorm", "860975")
-        .validFrom(start.toString())
-        .build();
-  }
-
-  private Observation createEgfr(String patientId, long revision, double value) {
-    return Observation.builder(patientId, "egfr-" + patientId, revision)
-        .type("lab")
-        .code("http://loinc.org", "33914-3")
-        .value(value, "mL/min/{1.73_m2}")
-        .validFrom(start.toString())
-        .build();
+        Stream.of("lab", "clinic", "claims").map(id -> new Identifier(id, memberId)).toList();
+    return new Member(memberId, "Patient " + memberId, "1960-01-02", "female", null, identifiers);
   }
 }

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * failure means that this build would decide old entries differently: see docs/upgrades.md.
  */
 class RecordedLogTest {
-  private static final int RECORDED_SEED_COUNT = 4;
+  private static final int RECORDED_SEED_COUNT = 6;
 
   @ParameterizedTest
   @ValueSource(strings = {"engine-1.log.gz"})
@@ -57,18 +57,27 @@ class RecordedLogTest {
   @EnabledIfSystemProperty(named = "recordedLog.outputFile", matches = ".+")
   void recordLogs() throws Exception {
     Path outputFile = Path.of(System.getProperty("recordedLog.outputFile"));
+    var coverage = new Coverage();
     try (var output =
         new DataOutputStream(
             new GZIPOutputStream(
                 Files.newOutputStream(outputFile, StandardOpenOption.CREATE_NEW)))) {
       output.writeInt(RECORDED_SEED_COUNT);
       for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
-        var simulation = new Simulation(seed, new Coverage());
+        var simulation = new Simulation(seed, coverage);
         List<String> rows = simulation.run();
         writeEntries(simulation.listEntries(), output);
         output.writeUTF(computeDigest(rows));
       }
     }
+    assertThat(coverage.getCounts())
+        .as("situations in %d seeds", RECORDED_SEED_COUNT)
+        .containsKeys(
+            "action on a fact under a prefix retraction",
+            "facts routed by the catalog",
+            "memo applied",
+            "memo rejected",
+            "sync with a memo");
   }
 
   /** The first entry is the log's initial position. */

@@ -1,0 +1,61 @@
+package com.cireda.ledger.cli.operations;
+
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.api.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Set;
+
+/**
+ * A request and the part of its reply that never changes.
+ *
+ * @param token null for the admin token
+ * @param body null for a GET
+ * @param pointer the JSON pointer of {@code expected} in the reply
+ */
+record FixtureAnswer(
+    String path, String token, JsonNode body, int status, String pointer, JsonNode expected) {
+  private static final Set<Integer> RESEND_STATUSES = Set.of(202, 429, 503, 504);
+
+  /** The SDK's transport cannot repeat the {@code Idempotency-Key} of an earlier call. */
+  static HttpClient createHttpClient(ClusterFile cluster) throws IOException {
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(new File(cluster.caFile()))
+                .build();
+    return HttpClient.newBuilder().sslContext(context.context()).build();
+  }
+
+  JsonNode fetchActual(HttpClient http, ClusterFile cluster) {
+    var request =
+        HttpRequest.newBuilder(cluster.nodes().getFirst().url().resolve(path))
+            .timeout(Duration.ofMinutes(1))
+            .header("Authorization", "Bearer " + (token == null ? cluster.adminToken() : token));
+    if (body != null) {
+      request
+          .header("Idempotency-Key", "fixture")
+          .POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    }
+    HttpResponse<byte[]> reply =
+        EmbeddedCluster.POLLING.waitForValue(
+            path + " has a final reply",
+            () -> http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join(),
+            attempt -> !RESEND_STATUSES.contains(attempt.statusCode()));
+    JsonNode actual = Json.decode(reply.body(), JsonNode.class);
+    if (reply.statusCode() != status) {
+      throw new AssertionError(
+          "%s has status %d instead of %d: %s".formatted(path, reply.statusCode(), status, actual));
+    }
+    return actual.requiredAt(pointer);
+  }
+}

@@ -1,0 +1,135 @@
+package com.cireda.ledger.cli.operations;
+
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.SignedPackage;
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.client.transport.Transport;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Sends the requests of {@link FixtureWorkload}, and records those that become answers. */
+final class FixtureClient {
+  private final Transport transport;
+  private final ClusterFile cluster;
+  private final HttpClient http;
+  private final AdminClient admin;
+  private final Map<String, String> tokensById = new HashMap<>();
+  private final Map<String, Long> lastSequences = new HashMap<>();
+  private final List<FixtureAnswer> answers = new ArrayList<>();
+
+  FixtureClient(Transport transport, ClusterFile cluster) throws IOException {
+    this.transport = transport;
+    this.cluster = cluster;
+    http = FixtureAnswer.createHttpClient(cluster);
+    admin = new AdminClient(transport, cluster.adminToken());
+  }
+
+  AdminClient getAdmin() {
+    return admin;
+  }
+
+  Instant readSystemTime() {
+    return Instant.parse(admin.get("/v1/sources").required("asOf").asText());
+  }
+
+  void putSource(String sourceId, Source source) {
+    tokensById.put(sourceId, admin.putSource(sourceId, source));
+  }
+
+  void registerDevice(String deviceId, String clinicianId) {
+    tokensById.put(deviceId, admin.registerDevice(deviceId, clinicianId));
+  }
+
+  /** Posts {@code body} with the token of a source or device. */
+  void postAs(String id, String path, Object body) {
+    transport.execute(Request.of("POST", path, tokensById.get(id), body));
+  }
+
+  void sendBatch(String sourceId, ObservationBatch batch) {
+    postAs(sourceId, formatBatchPath(sourceId), batch);
+  }
+
+  void sendFacts(String sourceId, Observation... facts) {
+    sendBatch(sourceId, ObservationBatch.of(List.of(facts), null));
+  }
+
+  void recordFacts(String sourceId, Observation... facts) {
+    var batch = ObservationBatch.of(List.of(facts), null);
+    recordAnswer(formatBatchPath(sourceId), tokensById.get(sourceId), batch, 200, "");
+  }
+
+  List<MemberPackage> downloadPackages(String deviceId, List<MemberPackage> heldPackages) {
+    List<SyncRequest.Held> held =
+        heldPackages.stream()
+            .map(shown -> new SyncRequest.Held(shown.memberId(), shown.packageId()))
+            .toList();
+    return new DeviceClient(transport, deviceId, tokensById.get(deviceId))
+            .sendSync(new SyncRequest(List.of(), held, null))
+            .parseBody(SyncReply.class)
+            .packages()
+            .stream()
+            .map(SignedPackage::parsePayload)
+            .toList();
+  }
+
+  /** Numbers and uploads {@code actions}. A resend must return the same verdicts. */
+  void recordUpload(String deviceId, List<Action> actions) {
+    List<Action> numbered = new ArrayList<>();
+    for (Action action : actions) {
+      numbered.add(action.withSequence(lastSequences.merge(deviceId, 1L, Long::sum)));
+    }
+    var upload = new SyncRequest(numbered, List.of(), "none");
+    String path = "/v1/devices/" + deviceId + "/sync";
+    recordAnswer(path, tokensById.get(deviceId), upload, 200, "/results");
+  }
+
+  void recordRead(String path) {
+    recordAnswer(path, null, null, 200, "");
+  }
+
+  void recordAnswer(String path, String token, Object body, int status, String pointer) {
+    JsonNode json = body == null ? null : Json.MAPPER.valueToTree(body);
+    JsonNode reply =
+        new FixtureAnswer(path, token, json, status, pointer, null).fetchActual(http, cluster);
+    answers.add(new FixtureAnswer(path, token, json, status, pointer, reply));
+  }
+
+  List<FixtureAnswer> drainAnswers() {
+    List<FixtureAnswer> drained = List.copyOf(answers);
+    answers.clear();
+    return drained;
+  }
+
+  List<FixtureAnswer> drainAnswersWithoutTimes() {
+    answers.forEach(answer -> removeSystemTimes(answer.expected()));
+    return drainAnswers();
+  }
+
+  private static void removeSystemTimes(JsonNode node) {
+    if (node instanceof ObjectNode object) {
+      object.remove(List.of("systemTime", "asOf"));
+    }
+    node.forEach(FixtureClient::removeSystemTimes);
+  }
+
+  private static String formatBatchPath(String sourceId) {
+    return "/v1/sources/" + sourceId + "/observations";
+  }
+}

@@ -1,0 +1,213 @@
+package com.cireda.ledger.cli.operations;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.cireda.ledger.core.model.ActionBatch;
+import com.cireda.ledger.core.model.ActionColumns;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Chart;
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.Evaluation;
+import com.cireda.ledger.core.model.History;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.InheritedActions;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.model.SigningKeys;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.log.LogTail;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.node.RatisLog;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.transport.wire.EntryControl;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.Store;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the tables, message fields, enum values and kinds of entry that a fixture lacks. */
+final class FixtureCoverage {
+  private static final String VOID_ENTRY = "a void entry";
+  private static final String COMPRESSED_ENTRY = "a compressed entry";
+  private static final String ZSTD_MAGIC_NUMBER = "\050\265\057\375";
+
+  /** The gateway consumes these fields of a request. */
+  private static final Set<String> UNSTORED_FIELDS = Set.of("cireda.Fact.group_prefix");
+
+  private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
+  private final Set<String> found = new HashSet<>();
+
+  List<String> listMissing() {
+    return expected.stream()
+        .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
+        .toList();
+  }
+
+  /** Returns the highest index that a store has applied. */
+  long scanStores(Path directory) throws IOException {
+    long appliedIndex = 0;
+    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, directory.resolve("lib"))) {
+      var stores = new StoreDirectory(directory, engine);
+      for (int storeId = Replica.CATALOG_ID; storeId < Fixture.PARTITION_COUNT; storeId++) {
+        try (Store store = stores.openStore(storeId)) {
+          appliedIndex = Math.max(appliedIndex, store.getState().position().index());
+          for (Table table : Table.values()) {
+            expected.add(table.name());
+            for (Row row : store.scan(table, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
+              found.add(table.name());
+              parseRow(table, ByteString.copyFrom(row.value())).forEach(this::scanMessage);
+            }
+          }
+        }
+      }
+    }
+    return appliedIndex;
+  }
+
+  void scanLog(Path directory, NodeConfig node, long lastIndex) throws Exception {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path file : paths.filter(Files::isRegularFile).toList()) {
+        if (Files.readString(file, ISO_8859_1).contains(ZSTD_MAGIC_NUMBER)) {
+          found.add(COMPRESSED_ENTRY);
+        }
+      }
+    }
+    var peer = node.node().toLogPeer();
+    var config =
+        new LogConfig(
+            node.clusterId(), peer, List.of(peer), directory, node.tls(), LogState.INITIAL);
+    Set<Integer> partitions =
+        IntStream.range(0, Fixture.PARTITION_COUNT).boxed().collect(Collectors.toSet());
+    try (ReplicatedLog log = RatisLog.open(config.withBindHost(node.bindHost()));
+        LogTail tail = log.openTail(1, partitions)) {
+      for (long index = 0; index < lastIndex; ) {
+        for (CommittedEntry entry : tail.poll(Duration.ofSeconds(1))) {
+          scanEntry(entry);
+          index = entry.index();
+        }
+      }
+    }
+  }
+
+  private void scanEntry(CommittedEntry entry) throws IOException {
+    if (!entry.admitted()) {
+      found.add(VOID_ENTRY);
+    }
+    if (entry.broadcast() != null) {
+      scanMessage(CatalogChange.parseFrom(entry.broadcast()));
+    }
+    if (entry.control() != null) {
+      scanMessage(EntryControl.parseFrom(entry.control()));
+    }
+    for (var slice : entry.slices()) {
+      scanMessage(Slice.parseFrom(slice.data()));
+    }
+  }
+
+  private static List<Message> parseRow(Table table, ByteString value) {
+    return switch (table) {
+      case CHARTS -> parseMessage(Chart.parser(), value);
+      case RECORDS -> parseMessage(RecordHolders.parser(), value);
+      case EVENTS -> parseMessage(MemberEvent.parser(), value);
+      case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
+      case WITHDRAWALS -> parseMessage(Withdrawal.parser(), value);
+      case PROFILES -> parseMessage(Member.parser(), value);
+      case EVALUATIONS -> parseMessage(Evaluation.parser(), value);
+      case DEVICE_SYNCS -> parseMessage(DeviceSync.parser(), value);
+      case REVIEWS -> parseMessage(ReviewItems.parser(), value);
+      case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
+      case AUDIT -> parseMessage(AuditRecord.parser(), value);
+      case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);
+      case SOURCES -> parseMessage(Source.parser(), value);
+      case ROUTED_FACTS -> parseMessage(Slice.parser(), value);
+      case SETTINGS -> parseHistory(SigningKeys.parser(), value);
+      case MEMBERS -> parseHistory(Member.parser(), value);
+      case VISITS, CLINICIAN_VISITS, MEMBER_VISITS -> parseHistory(Visit.parser(), value);
+      case CREDENTIALS -> parseHistory(Credential.parser(), value);
+      case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
+      case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
+      case LINKS -> parseMessage(History.parser(), value);
+      case APPLIED_REQUESTS, PENDING, SOURCE_IDS, RULE_BUNDLES -> List.of();
+    };
+  }
+
+  private static List<Message> parseMessage(Parser<? extends Message> parser, ByteString value) {
+    return List.of(Messages.parse(parser, value));
+  }
+
+  private static List<Message> parseHistory(Parser<? extends Message> parser, ByteString value) {
+    return Messages.parse(History.parser(), value).getVersionsList().stream()
+        .<Message>map(version -> Messages.parse(parser, version.getValue()))
+        .toList();
+  }
+
+  private void scanMessage(Message message) {
+    expectFields(message.getDescriptorForType());
+    message
+        .getAllFields()
+        .forEach((field, value) -> {
+          found.add(field.getFullName());
+          for (Object element : value instanceof List<?> elements ? elements : List.of(value)) {
+            if (element instanceof Message nested) {
+              scanMessage(nested);
+            } else if (element instanceof EnumValueDescriptor constant) {
+              found.add(constant.getFullName());
+            }
+          }
+        });
+    if (message instanceof ActionBatch batch) {
+      scanMessage(Messages.parse(ActionColumns.parser(), batch.getColumns()));
+    } else if (message instanceof HolderFacts facts) {
+      scanMessage(Messages.parse(ChartBlock.parser(), facts.getBlock()));
+    }
+  }
+
+  /** An enum's zero is not serialized. */
+  private void expectFields(Descriptor type) {
+    for (FieldDescriptor field : type.getFields()) {
+      expected.add(field.getFullName());
+      if (field.getType() == FieldDescriptor.Type.ENUM) {
+        field.getEnumType().getValues().stream()
+            .filter(constant -> constant.getNumber() != 0)
+            .forEach(constant -> expected.add(constant.getFullName()));
+      }
+    }
+  }
+}
