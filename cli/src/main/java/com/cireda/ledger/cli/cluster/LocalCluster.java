@@ -39,7 +39,9 @@ record LocalCluster(
       throws IOException, GeneralSecurityException {
     LocalSettings settings;
     if (directory.hasDefinition()) {
-      LocalSettings stored = open(directory.root()).settings;
+      LocalCluster existing = open(directory.root());
+      existing.definition.withOverrides(overrides); // A refused command must store no setting.
+      LocalSettings stored = existing.settings;
       settings = updateSettings.apply(stored);
       ClusterDefinition.checkUnchanged("--base-port", stored.basePort(), settings.basePort());
       ClusterDefinition.checkUnchanged("--nodes", stored.nodeCount(), settings.nodeCount());
@@ -96,6 +98,10 @@ record LocalCluster(
 
   void stopNodes(List<NodeAddress> nodes) throws IOException, InterruptedException {
     getProcesses().stopNodes(nodes);
+    updateConnectionFile();
+  }
+
+  void updateConnectionFile() throws IOException {
     writeConnectionFile(getProcesses().findRunning());
   }
 

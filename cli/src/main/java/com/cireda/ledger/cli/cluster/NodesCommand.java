@@ -130,7 +130,7 @@ final class NodesCommand {
         cluster.stopNodes(cluster.selectNodes(target.nodeIds));
         cluster
             .updateSettings(settings -> settings.withoutNodes(target.nodeIds))
-            .stopNodes(List.of());
+            .updateConnectionFile();
       }
     }
   }

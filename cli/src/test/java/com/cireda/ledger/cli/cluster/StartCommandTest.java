@@ -49,6 +49,10 @@ class StartCommandTest {
     assertThat(status.output()).contains("down");
     assertThat(ClusterFile.read(directory).nodes().getFirst().pid()).isNull();
 
+    assertThat(
+            runCommand("cluster", "start", "--dir", directory, "--heap-mib=400", "--partitions=2")
+                .errorOutput())
+        .contains("partitionCount was fixed");
     runCommand("cluster", "start", "--dir", directory, "--no-wait").requireSuccess();
     runCommand("cluster", "start", "--dir", directory).requireSuccess();
     ClusterFile restarted = ClusterFile.read(directory);
