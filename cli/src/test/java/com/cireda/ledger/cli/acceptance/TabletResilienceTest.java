@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.acceptance;
 
+import static com.cireda.ledger.testing.LossyProxy.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.api.Action;
@@ -16,7 +17,9 @@ import com.cireda.ledger.client.tablet.TabletStorage;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.simulator.measure.TaskGroup;
+import com.cireda.ledger.testing.LossyProxy;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +39,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** The client SDK's tablet against real gateways that are cut off, refusing or busy. */
 class TabletResilienceTest {
-  private static final long UNLIMITED = Long.MAX_VALUE;
 
   @RegisterExtension final TestLedger ledger = new TestLedger();
 
@@ -54,10 +56,14 @@ class TabletResilienceTest {
     queueDecisions(online, 200);
     List<MemberPackage> packages = online.getPackages().stream().map(PackageView::payload).toList();
 
-    try (var proxy = new CuttingProxy(ledger.getClusterFile().nodes().getFirst().url());
+    URI gateway = ledger.getClusterFile().nodes().getFirst().url();
+    try (var proxy =
+            new LossyProxy(
+                new InetSocketAddress(gateway.getHost(), 0),
+                new InetSocketAddress(gateway.getHost(), gateway.getPort()));
         var transport =
             new Transport(
-                createOptions(proxy.getUrl())
+                createOptions(URI.create("https://127.0.0.1:" + proxy.getPort()))
                     .withTimeouts(Duration.ofSeconds(2), Duration.ofSeconds(2)))) {
       Tablet cutOff = createTablet(device, transport, storage);
       for (boolean cutsUpload : List.of(true, false)) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.testing.LossyProxy;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,11 +50,11 @@ class NetworkFaultTest {
   /** Ratis's own appender left such an entry uncommitted until the next write. */
   @Test
   void entryInFlightCommitsOnceAfterEveryConnectionIsReset() throws Exception {
-    List<TcpProxy> proxies = new ArrayList<>();
+    List<LossyProxy> proxies = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
       startBehindProxies(cluster, proxies);
       int leader = cluster.findLeader();
-      TcpProxy followerProxy = proxies.get((leader + 1) % 3);
+      LossyProxy followerProxy = proxies.get((leader + 1) % 3);
       followerProxy.startDiscarding();
       proxies.get((leader + 2) % 3).startDiscarding();
       String text = Entries.createFiller(100_000);
@@ -60,7 +62,7 @@ class NetworkFaultTest {
       TestCluster.waitUntil(
           "the entry is lost in flight",
           () -> followerProxy.getDiscardedByteCount() > text.length());
-      proxies.forEach(TcpProxy::resetConnections);
+      proxies.forEach(LossyProxy::resetConnections);
       assertThat(Map.of(text, receipt.join())).isEqualTo(readTexts(cluster.getLog(3), 1));
 
       try (Workload workload = new Workload(cluster.getLog(0), cluster.getLog(3))) {
@@ -72,7 +74,7 @@ class NetworkFaultTest {
             .isEqualTo(readTexts(cluster.getLog(3), receipt.join().index() + 1));
       }
     } finally {
-      for (TcpProxy proxy : proxies) {
+      for (LossyProxy proxy : proxies) {
         proxy.close();
       }
     }
@@ -82,7 +84,7 @@ class NetworkFaultTest {
   @Test
   void newLeaderServesAlthoughTheReplyToItsFirstEntryIsLost() throws Exception {
     String injectionPoint = "RaftServerImpl.appendEntries";
-    List<TcpProxy> proxies = new ArrayList<>();
+    List<LossyProxy> proxies = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
       startBehindProxies(cluster, proxies);
       int leader = cluster.findLeader();
@@ -95,7 +97,7 @@ class NetworkFaultTest {
             if (request.getLeaderTerm() > oldTerm
                 && request.getEntriesCount() > 0
                 && !replyLost.getAndSet(true)) {
-              proxies.forEach(TcpProxy::resetConnections);
+              proxies.forEach(LossyProxy::resetConnections);
             }
             return true;
           });
@@ -105,17 +107,20 @@ class NetworkFaultTest {
       assertThat(replyLost).isTrue();
     } finally {
       CodeInjectionForTesting.remove(injectionPoint);
-      for (TcpProxy proxy : proxies) {
+      for (LossyProxy proxy : proxies) {
         proxy.close();
       }
     }
   }
 
-  private static void startBehindProxies(TestCluster cluster, List<TcpProxy> proxies)
+  private static void startBehindProxies(TestCluster cluster, List<LossyProxy> proxies)
       throws IOException {
     cluster.bindHost = PROXIED_HOST;
     for (Peer peer : cluster.getPeers(0, 1, 2)) {
-      proxies.add(new TcpProxy(peer, PROXIED_HOST));
+      proxies.add(
+          new LossyProxy(
+              new InetSocketAddress(peer.host(), peer.port()),
+              new InetSocketAddress(PROXIED_HOST, peer.port())));
     }
     cluster.startAll();
   }
