@@ -63,11 +63,11 @@ final class LedgerSide implements Side, AutoCloseable {
 
   private void runScenarios(int seed, ObjectNode reports) throws IOException, InterruptedException {
     createCommand("storm", "run", seed, Map.of("measureStorage", "false"))
-        .run(reports.putObject("storm"));
-    createCommand("backfill", "run", seed, Map.of()).run(reports.putObject("backfill"));
+        .collectReport(reports.putObject("storm"));
+    createCommand("backfill", "run", seed, Map.of()).collectReport(reports.putObject("backfill"));
     // The check covers the histories of all runs on the cluster.
     createCommand("capacity", "run,check", seed, Map.of("measureStorage", "false"))
-        .run(reports.putObject("capacity"));
+        .collectReport(reports.putObject("capacity"));
   }
 
   /** Inserts as many rows as the peer's warm-up; a scenario has its own untimed syncs. */
@@ -81,7 +81,7 @@ final class LedgerSide implements Side, AutoCloseable {
             "false",
             "feeds.backfill.rowCount",
             Long.toString(rowCount / PeerBenchmark.WARMUP_ROW_DIVISOR));
-    createCommand("backfill", steps, seed, overrides).run(Json.MAPPER.createObjectNode());
+    createCommand("backfill", steps, seed, overrides).collectReport(Json.MAPPER.createObjectNode());
   }
 
   private ReportingCommand createCommand(

@@ -32,6 +32,6 @@ record PostgresSide(Workload workload, CpuLayout cpus, int basePort, List<String
             "--first-cpu=" + cpus.firstCpu(),
             "--cpus-per-node=" + cpus.cpusPerNode()));
     command.addAll(options);
-    new ReportingCommand(command, workload.computeOverrides("storm")).run(run);
+    new ReportingCommand(command, workload.computeOverrides("storm")).collectReport(run);
   }
 }

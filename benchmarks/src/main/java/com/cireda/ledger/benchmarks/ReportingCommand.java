@@ -12,7 +12,7 @@ import java.util.Map;
 /** A command that takes scenario overrides with --set and writes a JSON report with --report. */
 record ReportingCommand(List<String> prefix, Map<String, String> overrides) {
   /** Adds the fields of the report to {@code target}, even if the command then fails. */
-  void run(ObjectNode target) throws IOException, InterruptedException {
+  void collectReport(ObjectNode target) throws IOException, InterruptedException {
     Path file = Files.createTempFile("cireda-report", ".json");
     try {
       List<String> command = new ArrayList<>(prefix);

@@ -77,7 +77,7 @@ public final class PeerBenchmark implements Callable<Integer> {
     var encoder = new FactEncoder(population);
     var cluster = new PostgresCluster(basePort, firstCpu, cpusPerNode);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> destroyCluster(cluster)));
-    cluster.start(serverSettings);
+    cluster.startNodes(serverSettings);
     var database = new PeerDatabase(cluster, schemaName);
     database.loadPopulation(population, encoder, scenario.devices().count());
     // The indexes were just built, so this is the peer's smallest size.
@@ -138,7 +138,7 @@ public final class PeerBenchmark implements Callable<Integer> {
 
   private static void destroyCluster(PostgresCluster cluster) {
     try {
-      cluster.destroy();
+      cluster.destroyNodes();
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException("PostgreSQL may still be running", e);
     }

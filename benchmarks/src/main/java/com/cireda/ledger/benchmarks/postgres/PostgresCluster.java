@@ -46,7 +46,8 @@ final class PostgresCluster {
    *
    * @param settings values that override {@code postgresql.conf}
    */
-  synchronized void start(Map<String, String> settings) throws IOException, InterruptedException {
+  synchronized void startNodes(Map<String, String> settings)
+      throws IOException, InterruptedException {
     Path passwordFile = Files.writeString(directory.resolve("password"), password);
     if (IS_ROOT) {
       var users = directory.getFileSystem().getUserPrincipalLookupService();
@@ -94,7 +95,7 @@ final class PostgresCluster {
   }
 
   /** Stops the nodes that run and deletes all files. */
-  synchronized void destroy() throws IOException, InterruptedException {
+  synchronized void destroyNodes() throws IOException, InterruptedException {
     for (int index = 0; index < NODE_COUNT; index++) {
       if (Files.exists(getDataDirectory(index).resolve("postmaster.pid"))) {
         runTool(

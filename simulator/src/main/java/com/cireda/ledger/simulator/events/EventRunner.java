@@ -11,7 +11,7 @@ public interface EventRunner {
   void runEvent(Phase phase, Meter meter) throws IOException, InterruptedException;
 
   /** Creates the runner and does its untimed preparation. */
-  static EventRunner prepare(String name, Event event, EventContext context)
+  static EventRunner prepareRunner(String name, Event event, EventContext context)
       throws IOException, InterruptedException {
     return switch (event) {
       case Event.NodeFault fault ->

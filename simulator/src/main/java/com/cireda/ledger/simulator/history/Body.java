@@ -7,9 +7,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Locale;
-import java.util.zip.GZIPInputStream;
-import org.jspecify.annotations.Nullable;
 
 /** An HTTP body in the content encoding in which it was transferred. The bytes are not copied. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -20,20 +17,23 @@ public record Body(Encoding encoding, byte[] bytes) {
 
   /** The supported values of {@code Content-Encoding}. */
   public enum Encoding {
-    IDENTITY,
-    GZIP,
-    ZSTD
+    IDENTITY(0),
+    ZSTD(2);
+
+    /** The value in a history file. */
+    final int code;
+
+    Encoding(int code) {
+      this.code = code;
+    }
+
+    static Encoding of(int code) {
+      return code == ZSTD.code ? ZSTD : IDENTITY;
+    }
   }
 
   public static Body of(byte[] bytes) {
     return new Body(Encoding.IDENTITY, bytes);
-  }
-
-  /** Wraps {@code bytes} given the value of their {@code Content-Encoding} header, if any. */
-  public static Body of(@Nullable String contentEncoding, byte[] bytes) {
-    return contentEncoding == null
-        ? of(bytes)
-        : new Body(Encoding.valueOf(contentEncoding.toUpperCase(Locale.ROOT)), bytes);
   }
 
   /** Returns the uncompressed content. */
@@ -42,7 +42,6 @@ public record Body(Encoding encoding, byte[] bytes) {
     try (InputStream decoded =
         switch (encoding) {
           case IDENTITY -> encoded;
-          case GZIP -> new GZIPInputStream(encoded, 16_384);
           case ZSTD -> new ZstdInputStreamNoFinalizer(encoded, RecyclingBufferPool.INSTANCE);
         }) {
       return decoded.readAllBytes();

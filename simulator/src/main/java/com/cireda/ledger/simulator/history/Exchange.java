@@ -27,9 +27,8 @@ public record Exchange(Attempt attempt, Body request, Body reply) {
         input.readShort());
   }
 
-  @SuppressWarnings("EnumOrdinal") // A history is read by the build that wrote it.
   private static void writeBody(Body body, DataOutput output) throws IOException {
-    output.writeByte(body.encoding().ordinal());
+    output.writeByte(body.encoding().code);
     output.writeInt(body.bytes().length);
     output.write(body.bytes());
   }

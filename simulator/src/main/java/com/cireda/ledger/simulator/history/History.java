@@ -82,10 +82,9 @@ public final class History implements AutoCloseable {
     }
   }
 
-  @SuppressWarnings("EnumOrdinal") // A history is read by the build that wrote it.
   private static StoredBody indexBody(DataInputStream input, SegmentStream stream)
       throws IOException {
-    return new StoredBody(Body.Encoding.values()[input.readByte()], stream.slice(input.readInt()));
+    return new StoredBody(Body.Encoding.of(input.readByte()), stream.slice(input.readInt()));
   }
 
   /** Reads record headers from a mapped file and passes over bodies without copying them. */

@@ -28,7 +28,7 @@ public final class HistoryWriter implements AutoCloseable {
   private final Semaphore queueCapacity = new Semaphore(QUEUED_BYTES_MAX);
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history").daemon().factory());
-  private volatile @Nullable IOException failure;
+  private volatile @Nullable Exception failure;
 
   public HistoryWriter(Path directory) throws IOException {
     this(directory, InetAddress.getLocalHost().getHostName());
@@ -54,7 +54,7 @@ public final class HistoryWriter implements AutoCloseable {
       try {
         output.writeBoolean(true);
         exchange.writeTo(output);
-      } catch (IOException e) {
+      } catch (IOException | RuntimeException e) {
         failure = e;
       } finally {
         queueCapacity.release(byteCount);
@@ -68,7 +68,7 @@ public final class HistoryWriter implements AutoCloseable {
     executor.close();
     try (output) {
       if (failure != null) {
-        throw failure;
+        throw new IOException("an exchange was not recorded", failure);
       }
       output.writeBoolean(false);
     } catch (IOException e) {

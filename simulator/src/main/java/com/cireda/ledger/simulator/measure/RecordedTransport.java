@@ -77,7 +77,11 @@ public final class RecordedTransport implements AutoCloseable {
             attempt.endNanos(),
             reply == null ? statusWithoutReply : reply.status()),
         Body.of(request.body()),
-        reply == null ? Body.EMPTY : Body.of(reply.compressed() ? "zstd" : null, reply.wireBody()));
+        reply == null
+            ? Body.EMPTY
+            : new Body(
+                reply.compressed() ? Body.Encoding.ZSTD : Body.Encoding.IDENTITY,
+                reply.wireBody()));
   }
 
   @Override

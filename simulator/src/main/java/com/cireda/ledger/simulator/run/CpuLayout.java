@@ -27,7 +27,7 @@ public record CpuLayout(int firstCpu, int cpusPerNode, @Nullable String loadCpus
     return divideCpus(cpus, cpus.getFirst(), cluster.cpusPerNode(), cluster.nodeCount());
   }
 
-  static CpuLayout compute(SimulationOptions options, int localNodeCount) throws IOException {
+  static CpuLayout computeLayout(SimulationOptions options, int localNodeCount) throws IOException {
     List<Integer> cpus = readAllowedCpus();
     int firstCpu = Objects.requireNonNullElse(options.firstCpu(), cpus.getFirst());
     int cpusPerNode = options.scenario().cluster().cpusPerNode();

@@ -77,7 +77,7 @@ public final class Simulation {
   private Optional<Report> runSteps() throws IOException, InterruptedException {
     boolean exists = Files.exists(clusterDirectory.resolve("cluster.json"));
     int localNodeCount = exists ? processes.findProcesses().size() : scenario.cluster().nodeCount();
-    var cpus = CpuLayout.compute(options, localNodeCount);
+    var cpus = CpuLayout.computeLayout(options, localNodeCount);
     if (!exists) {
       startCluster(cpus);
     }
@@ -182,7 +182,7 @@ public final class Simulation {
     if (scenario.measureStorage() && options.shard().count() == 1) {
       // Before a compaction, the files lack buffered rows and hold obsolete ones.
       LOG.info("Compacting");
-      storage = StorageUse.compute(observer.compactNodes(), files, loaded);
+      storage = StorageUse.of(observer.compactNodes(), files, loaded);
     }
     return new Report(results, storage, checks ? checkHistory(observer, loaded) : null);
   }

@@ -14,7 +14,7 @@ import java.util.List;
 record StorageUse(long factCount, double bytesPerFact, double totalBytesPerFact) {
   private static final int REPLICA_COUNT = 3;
 
-  static StorageUse compute(
+  static StorageUse of(
       List<ClusterObserver.NodeStatus> statuses,
       SimulationDirectory files,
       SimulationDirectory.Loaded loaded)

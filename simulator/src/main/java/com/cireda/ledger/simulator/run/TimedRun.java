@@ -102,7 +102,7 @@ final class TimedRun implements AutoCloseable {
     if (isFirstShard()) {
       for (Map.Entry<String, Event> event : scenario.events().entrySet()) {
         eventRunners.put(
-            event.getKey(), EventRunner.prepare(event.getKey(), event.getValue(), context));
+            event.getKey(), EventRunner.prepareRunner(event.getKey(), event.getValue(), context));
       }
     }
     TaskGroup.runForEach(workers, workers.size(), WorkerHandle::awaitPrepared);
