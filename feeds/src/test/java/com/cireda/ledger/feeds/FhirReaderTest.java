@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FhirReaderTest {
   private static final String DRUG =
@@ -149,6 +150,17 @@ class FhirReaderTest {
                 "'status': 'active', 'dateAsserted': '2026', 'medicationReference': {'reference': 'https://ehr.example/fhir/Medication/m'}"),
             "{'resourceType': 'Medication', 'id': 'm', 'code': " + DRUG + "}");
     assertThat(result.getSingleEffective().code()).isEqualTo("860975");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"clinicalStatus", "verificationStatus"})
+  void quarantinesAProblemWithAnUnknownStatus(String element) throws IOException {
+    String fields =
+        "'code': %s, 'recordedDate': '2020', '%s': {'coding': [{'code': 'ruled out'}]}"
+            .formatted(DRUG, element);
+    Translated result = readLines(createResource("Condition", fields));
+    assertThat(result.observations()).isEmpty();
+    assertThat(result.errors()).singleElement().asString().contains(element);
   }
 
   @Test

@@ -9,6 +9,7 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
@@ -112,9 +113,8 @@ final class ClinicalResources {
         "condition",
         condition.getCode(),
         condition.getVerificationStatus(),
-        hasCode(condition.getClinicalStatus(), "inactive", "remission", "resolved")
-            || condition.hasAbatement(),
-        condition.getAbatement(),
+        condition.getClinicalStatus(),
+        condition.hasAbatement() ? condition.getAbatement() : null,
         condition.getOnset(),
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
@@ -126,7 +126,7 @@ final class ClinicalResources {
         "allergy",
         allergy.getCode(),
         allergy.getVerificationStatus(),
-        hasCode(allergy.getClinicalStatus(), "inactive", "resolved"),
+        allergy.getClinicalStatus(),
         null,
         allergy.getOnset(),
         allergy.getRecordedDateElement(),
@@ -138,13 +138,32 @@ final class ClinicalResources {
       String type,
       CodeableConcept code,
       CodeableConcept verification,
-      boolean ended,
+      CodeableConcept clinicalStatus,
       @Nullable Type abatement,
       @Nullable Type... starts) {
     if (hasCode(verification, "entered-in-error")) {
       facts.addRetraction("");
       return;
     }
+    checkStatus(
+        "verificationStatus",
+        verification,
+        "unconfirmed",
+        "provisional",
+        "differential",
+        "confirmed",
+        "refuted");
+    checkStatus(
+        "clinicalStatus",
+        clinicalStatus,
+        "active",
+        "recurrence",
+        "relapse",
+        "inactive",
+        "remission",
+        "resolved");
+    boolean ended =
+        abatement != null || hasCode(clinicalStatus, "inactive", "remission", "resolved");
     boolean refuted = hasCode(verification, "refuted");
     String start = getTime("onset[x], recordedDate or meta.lastUpdated", starts);
     Observation.Builder fact =
@@ -163,6 +182,17 @@ final class ClinicalResources {
                   : Instant.parse(start).plusSeconds(1).toString());
     }
     facts.addFact(fact);
+  }
+
+  /**
+   * HAPI does not check the required binding of a concept, and an unknown status may end the
+   * problem.
+   */
+  private static void checkStatus(String element, CodeableConcept status, String... codes) {
+    if (!status.isEmpty() && !hasCode(status, codes)) {
+      throw new InvalidRecordException(
+          element + " has none of the codes " + String.join(", ", codes));
+    }
   }
 
   static void translateEncounter(Encounter encounter, Translation translation) {
