@@ -84,6 +84,12 @@ final class RecordingClient {
     return sendConcurrently(cluster.nodes(), node -> sendToNode(request, node));
   }
 
+  /** Leaves the attempts to the client SDK, and records only the final reply. */
+  Outcome sendHedged(Request request) {
+    Instant start = Instant.now();
+    return recordReply(start, "any", request, transport.send(request).join(), true);
+  }
+
   Outcome sendOnce(Request request) {
     return sendAttempt(request, selectNode(), RESENDING.timeout());
   }
@@ -157,11 +163,16 @@ final class RecordingClient {
             .sendOnce(request, node.url())
             .completeOnTimeout(null, timeout.toMillis(), TimeUnit.MILLISECONDS)
             .join();
-    Reply reply = attempt == null ? null : attempt.reply();
+    return attempt == null
+        ? recordReply(start, node.id(), request, null, true)
+        : recordReply(start, node.id(), request, attempt.reply(), attempt.sent());
+  }
+
+  private Outcome recordReply(
+      Instant start, String nodeId, Request request, Reply reply, boolean isSent) {
     int status = reply == null ? Outcome.NO_REPLY : reply.status();
     JsonNode body = reply == null ? MissingNode.getInstance() : reply.parseBody(JsonNode.class);
-    exchanges.add(new Exchange(start, node.id(), request, status, "%.600s".formatted(body)));
-    boolean isSent = attempt == null || attempt.sent();
+    exchanges.add(new Exchange(start, nodeId, request, status, "%.600s".formatted(body)));
     return new Outcome(status, body, isSent && Outcome.isUnknown(status));
   }
 

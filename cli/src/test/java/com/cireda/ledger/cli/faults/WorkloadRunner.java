@@ -4,6 +4,7 @@ import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import java.util.stream.Collectors;
 final class WorkloadRunner implements AutoCloseable {
   private static final int FINAL_CHECK_CONCURRENCY = 16;
 
+  /** So short that most requests of the client SDK have a late attempt. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(5);
+
   private final ClusterFile cluster;
   private final Transport transport;
   private final long seed;
@@ -28,7 +32,8 @@ final class WorkloadRunner implements AutoCloseable {
   WorkloadRunner(ClusterFile cluster, long seed) {
     this.cluster = cluster;
     this.seed = seed;
-    transport = new Transport(cluster.toTransportOptions());
+    transport =
+        new Transport(cluster.toTransportOptions().withFailover(HEDGE_DELAY, Duration.ZERO));
   }
 
   Round createRound(String id) {

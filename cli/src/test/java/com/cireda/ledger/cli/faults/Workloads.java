@@ -64,6 +64,7 @@ final class Workloads {
       Feed ownFeed = Feed.register(client, "faults-claims-" + index, "claims");
       workloads.put("quarantine-" + index, new QuarantineWorkload(ownFeed));
       workloads.put("writers-" + index, new CompetingWriterWorkload(lab, claims));
+      workloads.put("overwrites-" + index, new OverwriteWorkload());
       workloads.put("reissues-" + index, new ReissueWorkload(lab));
       workloads.put("reviews-" + index, new ReviewWorkload(lab));
       workloads.put("revocations-" + index, new RevocationWorkload(lab));
