@@ -34,10 +34,7 @@ class ReturningVoterTest {
   @Test
   void oldDiskCannotFormAQuorumWhileTheCompleteCopyIsDown() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      cluster.crashNodes(1);
-      cluster.copyDisk(1);
-      cluster.startNodes(1);
-      cluster.waitUntilHealthy();
+      copyDiskDuringRestart(cluster, 1);
       cluster.crashNodes(2);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "on 0 and 1 only-", 500);
       cluster.crashNodes(0, 1);
@@ -110,10 +107,7 @@ class ReturningVoterTest {
   @Test
   void conflictingEntriesBeforeAnInstalledSnapshotAreNeverReplicated() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      cluster.crashNodes(1);
-      cluster.copyDisk(1);
-      cluster.startNodes(1);
-      cluster.waitUntilHealthy();
+      copyDiskDuringRestart(cluster, 1);
       cluster.crashNodes(2);
       cluster.copyDisk(2);
       // With n1 reverted, n0 is in the state of a deposed leader that did not commit these.
@@ -202,6 +196,13 @@ class ReturningVoterTest {
       cluster.getLog(0).vouchForDisk();
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
     }
+  }
+
+  private static void copyDiskDuringRestart(TestCluster cluster, int node) throws IOException {
+    cluster.crashNodes(node);
+    cluster.copyDisk(node);
+    cluster.startNodes(node);
+    cluster.waitUntilHealthy();
   }
 
   private static void transferLeadershipUntil(BooleanSupplier condition, ReplicatedLog... logs) {
