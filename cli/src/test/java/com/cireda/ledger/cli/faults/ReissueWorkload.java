@@ -3,19 +3,27 @@ package com.cireda.ledger.cli.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.Facts;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/** After a retraction, a new report takes effect and a resent one does not, in any order. */
+/** The revisions and quarantine items that the ledger derives do not depend on arrival order. */
 record ReissueWorkload(Feed lab) implements Workload {
   private static final int RETRACTED_VALUE = 24;
   private static final int NEW_VALUE = 80;
 
   @Override
   public void runRound(Round round) {
+    sendReportsConcurrently(round);
+    sendOriginalLast(round);
+    retractGroupOfAnotherPatient(round);
+  }
+
+  /** After a retraction, a new report takes effect and a resent one does not. */
+  private void sendReportsConcurrently(Round round) {
     String memberId = round.enrollMember("m", lab);
     Facts facts = lab.createFacts(memberId);
     List<Request> requests = new ArrayList<>();
@@ -41,6 +49,44 @@ record ReissueWorkload(Feed lab) implements Workload {
         assertThat(round.client().readList(historyPath, "facts"))
             .as("history after redelivery")
             .isEqualTo(history));
+  }
+
+  /** Until the original arrives, the resend is ambiguous and has a quarantine item. */
+  private void sendOriginalLast(Round round) {
+    RecordingClient client = round.client();
+    String memberId = round.enrollMember("late", lab);
+    Facts facts = lab.createFacts(memberId);
+    Request resend = createReport(facts, RETRACTED_VALUE, 40);
+    Request retraction = lab.createRequest(facts.createRetraction("egfr", 20));
+    String path = lab.getPath() + "/quarantine";
+
+    client.sendConcurrently(List.of(resend, retraction, resend)).forEach(Outcome::requireBody);
+    assertThat(client.readList(path, "items")).as("items of an ambiguous report").hasSize(1);
+
+    client
+        .sendConcurrently(List.of(createReport(facts, RETRACTED_VALUE, 10), resend))
+        .forEach(Outcome::requireBody);
+    assertThat(client.readList(path, "items")).as("items after the original").isEmpty();
+    round.checkNowAndFinally(() -> assertThat(round.readFacts(memberId)).isEmpty());
+  }
+
+  private void retractGroupOfAnotherPatient(Round round) {
+    String memberId = round.enrollMember("group", lab);
+    String prefix = memberId + "-";
+    Observation result =
+        lab.createFacts(memberId)
+            .createBuilder("egfr", 1, "lab", Facts.LOINC, "33914-3")
+            .groupPrefix(prefix)
+            .build();
+    Observation retraction = Observation.ofPrefixRetraction(round.id() + "-other", prefix, 2);
+
+    round
+        .client()
+        .sendConcurrently(List.of(lab.createRequest(result), lab.createRequest(retraction)))
+        .forEach(Outcome::requireBody);
+
+    round.checkNowAndFinally(
+        () -> assertThat(round.readFacts(memberId)).as("facts of a retracted group").isEmpty());
   }
 
   private Request createReport(Facts facts, int value, long reissueRevision) {

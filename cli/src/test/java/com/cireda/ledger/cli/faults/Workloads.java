@@ -65,7 +65,9 @@ final class Workloads {
       workloads.put("quarantine-" + index, new QuarantineWorkload(ownFeed));
       workloads.put("writers-" + index, new CompetingWriterWorkload(lab, claims));
       workloads.put("overwrites-" + index, new OverwriteWorkload());
-      workloads.put("reissues-" + index, new ReissueWorkload(lab));
+      workloads.put(
+          "reissues-" + index,
+          new ReissueWorkload(Feed.register(client, "faults-lab-" + index, "lab")));
       workloads.put("reviews-" + index, new ReviewWorkload(lab));
       workloads.put("revocations-" + index, new RevocationWorkload(lab));
     }
