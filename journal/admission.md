@@ -90,11 +90,6 @@ network tunnel took a quarter of them, the first two builds served 289 and 246 s
 On the reference cluster, with G1, the same heap and budget, an 8 GiB cgroup and the standard population, commit `d63fe4b` was offered
 4,000 syncs/s, five times its capacity of about 800. It served 1,287 a second, and the backlog of 6,213 syncs was gone after 5.4 s (one run, checked).
 
-The same controller probably causes the 4.5 s wait after a leader's cut-off there. Syncs due in seconds 8 to 11 all finished at about 12.5 s,
-and 2,486 were refused in that run of two cut-offs. One refusal marks a lane overloaded for a second, in which first attempts are refused whenever anything
-is queued, and each refusal costs its client over a second. That is inferred from the code and the timeline. Not shedding just after the log has
-stood still is the next thing to try.
-
 Not built:
 
 - **Closing connections before the handshake.** It carries no `Retry-After`, so the client tries the other nodes at once.
@@ -124,6 +119,28 @@ The histories show two ways to a wait near 3 s, either of which explains the ear
 The second hedge comes after 2.7 s, so two stalled gateways cost that much; a cut-off node now refuses. And two nodes that
 take over the load of three can saturate: the hedge waits out the queue, gets 429, and loses 1 to 1.5 s each time. The 4.25 s was
 that. It remains, and serving hedges ahead of first attempts is the next thing to try.
+
+## A leader that is cut off
+
+On the reference cluster this cost 4.5 s, against 0.8 to 1.2 s for a kill or pause. The guess was the overload controller: one refusal marks a lane
+overloaded for a second. A table of every attempt by start time showed otherwise: at the fault, even new client connections to the majority took 5 s.
+
+The simulator's proxy told nodes apart by scanning `/proc/net/tcp`, once per connection, on virtual threads, and only once a partition had begun. The scans held all
+carriers, so the first partition of a run stalled all traffic. A second partition found the owners cached, which is why followers had looked fine.
+
+`storm` on 240,000 members and 19M facts, with the leader cut off for 8 s. Other work kept the host's load average near 100, so the median wait
+before the fault was 30 to 70 ms instead of 12. These histories were not checked.
+
+| Change | Worst wait, s | Refused syncs |
+|---|---|---|
+| None | 13.5 | 2,380 |
+| Scan at accept, on a platform thread (63f0b86) | 5.6, 6.8. The election took 0.4 s, and the new leader's first connection then waited 1.4 s for a scan. | 1,911, 2,228 |
+| Nodes connect from their own `bindHost`, so the proxy needs no scan | 2.3; then 4.0, 1.3, 1.8 | 1,660; 2,118, 956, 1,365 |
+| No diversion for 3 s after a stall of the log, alternating with the last three | 1.7, 2.2, 2.0 | 965, 1,606, 919 |
+
+The last change stops two equally busy survivors from passing first attempts to each other, at a handshake each. Its gain is within the noise of these runs;
+it was kept because no run with it fell into the 429 regime, as the 4.0 s run did. The partition itself is as strict as before, which the author of the
+fault check confirmed by reading.
 
 ## Restart
 

@@ -14,6 +14,7 @@ import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,18 @@ class FhirReaderTest {
             new Instruction.Unsupported("Goal"));
     assertThat(translateText(bundle.contents().getFirst(), false).observations())
         .isEqualTo(bundle.observations());
+  }
+
+  @Test
+  void undatedDeathIsNotTreatedAsLiving() throws IOException {
+    assertThat(
+            readLines("{'resourceType': 'Patient', 'id': 'p', 'deceasedBoolean': true}")
+                .instructions())
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Instruction.Patient.class,
+            patient ->
+                assertThat(Instant.parse(patient.deceasedAt())).isBeforeOrEqualTo(Instant.now()));
   }
 
   @Test

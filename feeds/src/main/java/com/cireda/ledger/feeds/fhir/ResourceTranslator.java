@@ -10,6 +10,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
@@ -135,12 +136,11 @@ final class ResourceTranslator {
             : Objects.toString(name.getText(), "");
     String deceasedAt = ResourceFacts.findTime(patient.getDeceased());
     if (patient.hasDeceasedBooleanType() && patient.getDeceasedBooleanType().booleanValue()) {
-      deceasedAt = ResourceFacts.findTime(patient.getMeta().getLastUpdatedElement());
-      if (deceasedAt == null) {
-        translation.addInstruction(
-            new Instruction.Warning(
-                "patients marked deceased without a date, who are treated as living"));
-      }
+      // The death is undated, but not later than either time. Enrolment keeps the first date.
+      deceasedAt =
+          Objects.requireNonNullElseGet(
+              ResourceFacts.findTime(patient.getMeta().getLastUpdatedElement()),
+              () -> Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
     }
     translation.addInstruction(
         new Instruction.Patient(

@@ -155,6 +155,7 @@ class ApiContractTest {
     for (String query :
         List.of(
             "asOf=today",
+            "as_of=2020-01-01T00:00:00Z",
             "asOf=1969-01-01T00:00:00Z",
             "limit=0",
             "limit=10001",

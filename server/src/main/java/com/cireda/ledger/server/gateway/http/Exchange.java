@@ -130,6 +130,9 @@ final class Exchange implements Ticket.Task {
       byte[] content = body.decodeContent(this::reserveBytes);
       Request authorized =
           new Request(path, pathParameters, query, caller, idempotencyKey, content);
+      if (caller != null) {
+        authorized.checkQueryNames();
+      }
       Reply reply = commits.runRequest(() -> route.handler().handle(authorized));
       return endpoint.encoder().encodeReply(reply, replyCoding);
     } catch (RuntimeException | Error failure) {

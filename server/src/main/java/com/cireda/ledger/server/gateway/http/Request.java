@@ -12,6 +12,7 @@ import io.vertx.core.MultiMap;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** An authorized request with its complete, decompressed body. */
 public final class Request {
   private static final int REQUEST_ID_BYTES = 16;
+  private static final List<String> QUERY_NAMES =
+      List.of(
+          "asOf", "cursor", "from", "history", "limit", "memberId", "prefix", "status", "validAt");
 
   private final String path;
   private final Map<String, String> pathParameters;
@@ -42,6 +46,17 @@ public final class Request {
     this.query = query;
     this.caller = caller;
     this.body = body;
+  }
+
+  /** A misspelled {@code asOf} must not be answered as of now. */
+  void checkQueryNames() {
+    for (String name : query.names()) {
+      if (!QUERY_NAMES.contains(name)) {
+        throw Problem.INVALID_REQUEST
+            .toException("The query has an unknown parameter; the known ones are " + QUERY_NAMES)
+            .withProperty("field", name);
+      }
+    }
   }
 
   /** Returns the bearer of the token. Public routes have none. */
