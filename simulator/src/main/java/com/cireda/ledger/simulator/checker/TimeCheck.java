@@ -4,7 +4,9 @@ import com.cireda.ledger.simulator.checker.model.Members;
 import com.cireda.ledger.simulator.checker.model.Operation;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Route;
+import com.cireda.ledger.simulator.history.Attempt;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +47,7 @@ record TimeCheck(Findings findings) {
             isIdentityChange(operation)
                 ? changeFloors.getOrDefault(operation.parseRequest(JsonNode.class), Micros.MIN)
                 : operation.floor();
-        if (operation.systemTime() < floor) {
+        if (operation.systemTime() < floor && !isAnsweredResend(operation, operations)) {
           findings.reportViolation(
               isRead ? Violation.Kind.STALE_READ : Violation.Kind.REAL_TIME_ORDER,
               operation + " started after a reply at " + Micros.format(floor));
@@ -73,6 +75,30 @@ record TimeCheck(Findings findings) {
             }
           }
         });
+  }
+
+  /**
+   * Whether {@code resend} may have got the time of an earlier attempt with its Idempotency-Key.
+   * The history has no keys, so that is an equal attempt whose success the client had not yet seen.
+   */
+  private static boolean isAnsweredResend(Operation resend, List<Operation> operations) {
+    Attempt attempt = resend.getAttempt();
+    if (attempt.method().equals("GET")
+        || resend.matches(Route.SYNC)
+        || resend.matches(Route.OBSERVATIONS)) {
+      return false;
+    }
+    return operations.stream()
+        .filter(first ->
+            first.route().equals(resend.route())
+                && first.entry().clockId().equals(resend.entry().clockId()))
+        .filter(first -> first.floor() < resend.systemTime())
+        .filter(first ->
+            first.getAttempt().isOutcomeUnknown()
+                || (first.systemTime() == resend.systemTime()
+                    && first.getAttempt().endNanos() > attempt.startNanos()))
+        .anyMatch(first ->
+            Arrays.equals(first.entry().request().read(), resend.entry().request().read()));
   }
 
   private static boolean isIdentityChange(Operation operation) {

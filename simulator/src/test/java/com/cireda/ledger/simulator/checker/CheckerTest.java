@@ -152,6 +152,17 @@ class CheckerTest {
     assertThat(listViolationKinds().isEmpty()).isEqualTo(!isViolation);
   }
 
+  @ParameterizedTest
+  @CsvSource({"504, false", "0, false", "200, true", "503, true"})
+  void allowsOriginalTimeOnlyForResendAfterUnknownOutcome(int status, boolean isViolation)
+      throws IOException {
+    history.getStep("device d1").status = status;
+    history.getStep("device d1 again").reply = history.getStep("device d1").reply;
+
+    assertThat(listViolationKinds())
+        .isEqualTo(isViolation ? List.of(Violation.Kind.REAL_TIME_ORDER) : List.of());
+  }
+
   @Test
   void allowsUnknownOutcomeToHaveNoEffect() throws IOException {
     history.getStep("correction attempt").status = 504;

@@ -117,7 +117,8 @@ final class SampleHistory {
         "{'members':[{'memberId':'a','name':'Ada','birthDate':'1960-01-01','sex':'female','identifiers':[{'sourceId':'lab','patientId':'p'},{'sourceId':'clinic','patientId':'p'}]}]}",
         3);
     addWrite("device d1", "POST", "/v1/devices", "{'deviceId':'d1','clinicianId':'c'}", 4);
-    addWrite("device d2", "POST", "/v1/devices", "{'deviceId':'d2','clinicianId':'c'}", 4);
+    addWrite("device d2", "POST", "/v1/devices", "{'deviceId':'d2','clinicianId':'c'}", 5);
+    addWrite("device d1 again", "POST", "/v1/devices", "{'deviceId':'d1','clinicianId':'c'}", 5);
     addWrite(
         "visit",
         "POST",
