@@ -155,6 +155,12 @@ public final class RaftSession implements AutoCloseable {
         : "the Raft server stopped";
   }
 
+  /** Whether this node is the only voter in its own log. */
+  public boolean isSoleVoter() {
+    RaftConfiguration voters = division.getRaftConf();
+    return voters.getAllPeers().size() == 1 && voters.getPeer(division.getId()) != null;
+  }
+
   public LogPosition getLastEntry() {
     RaftLogBase log = (RaftLogBase) division.getRaftLog();
     TermIndex lastInLog;

@@ -136,8 +136,7 @@ public final class Sequencer {
   private synchronized ClaimTable getClaimTable(long term) {
     if (claimTable == null || term > claimTableTerm) {
       // A ready leader has committed every entry of earlier terms. Unlike the last index, the
-      // commit
-      // index can be read after a failed write has closed the log.
+      // commit index can be read after a failed write has closed the log.
       long startIndex = division.getRaftLog().getLastCommittedIndex();
       claimTable = new ClaimTable(ClaimTable.DEFAULT_BUCKET_COUNT, startIndex);
       claimTableTerm = term;

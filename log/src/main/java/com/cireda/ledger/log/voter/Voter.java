@@ -140,6 +140,12 @@ public final class Voter implements AutoCloseable {
         directory.deleteRaftDirectory();
       } else if (failure != null) {
         throw new IOException(failure);
+      } else if (current != null && predatesOtherVoters(current)) {
+        LOG.error(
+            "The log of {} is from when it was the only voter and will be rebuilt from the others",
+            config.self().nodeId());
+        close();
+        directory.moveRaftDirectoryAside();
       } else if (current != null) {
         superviseSession(current);
       } else if (System.nanoTime() - nextStartNanos >= 0) {
@@ -312,6 +318,20 @@ public final class Voter implements AutoCloseable {
 
   private boolean isReplicationTarget() {
     return System.nanoTime() - lastReplicationNanos < REPLICATION_TIMEOUT_NANOS;
+  }
+
+  /**
+   * Ratis elects a sole voter without a request that the gate could refuse. A change of voters
+   * completes only after this voter has synced its start, so a log without that is an old copy.
+   */
+  private boolean predatesOtherVoters(RaftSession current) {
+    // Read before the log, which only advances.
+    VoterSet known = view.getKnownVoters().getVoterSet();
+    return current.isSoleVoter()
+        && known.getPreviousCount() == 0
+        && known.getCurrentList().stream()
+            .anyMatch(voter -> !voter.getNodeId().equals(config.self().nodeId()))
+        && Protos.POSITION_ORDER.compare(known.getSeenAt(), current.getLastEntry()) > 0;
   }
 
   private boolean isRemoved() {

@@ -51,6 +51,26 @@ class ReturningVoterTest {
     }
   }
 
+  /** Ratis elects a sole voter without a request, so the vote gate never sees that election. */
+  @Test
+  void oldDiskOfAFormerSoleVoterCannotElectItself() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1).startAll()) {
+      copyDiskDuringRestart(cluster, 0);
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2));
+      cluster.waitUntilHealthy();
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(0, 2);
+      cluster.restoreDiskCopy(0);
+      cluster.startNodes(0);
+      assertNoCommit(cluster.getLog(0));
+
+      cluster.startNodes(2);
+      for (int node = 0; node < 3; node++) {
+        assertThat(readTexts(cluster.getLog(node), 1)).isEqualTo(expected);
+      }
+    }
+  }
+
   @Test
   void restartedVoterWaitsBesideADeadOneUntilAnOperatorVouches() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
