@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 
-/** Injects one fault after another. Each ends when every node serves again. */
+/** Injects one fault after another, and fails if a node exits by itself. */
 record FaultSequence(Path clusterDirectory, ClusterProcesses processes, Random random) {
   /** Twice the time after which a write without a quorum gets status 504. */
   private static final int MAX_DURATION_MILLIS = 10_000;
@@ -33,7 +33,7 @@ record FaultSequence(Path clusterDirectory, ClusterProcesses processes, Random r
     ALL
   }
 
-  /** Draws every one of {@code faults} once before repeating any. */
+  /** Draws each of {@code faults} once before repeating any, and the next once all nodes serve. */
   void injectRandomFaults(List<Event.Fault> faults, Duration duration)
       throws IOException, InterruptedException {
     List<Target> targets =
@@ -57,9 +57,11 @@ record FaultSequence(Path clusterDirectory, ClusterProcesses processes, Random r
         target = Target.FOLLOWER;
       }
       injectFault(fault, target, Duration.ofMillis(random.nextInt(MAX_DURATION_MILLIS)));
+      processes.startNodes(List.of());
     }
   }
 
+  /** Leaves the nodes that the fault stopped down. */
   void injectFault(Event.Fault fault, Target target, Duration duration)
       throws IOException, InterruptedException {
     Thread.sleep(random.nextInt(MAX_GAP_MILLIS));
@@ -73,9 +75,6 @@ record FaultSequence(Path clusterDirectory, ClusterProcesses processes, Random r
     var faults = new NodeFaults(processes);
     TaskGroup.runForEach(
         nodeIds, nodeIds.size(), nodeId -> faults.disruptNode(nodeId, fault, duration));
-    processes.startNodes(List.of());
-
-    // The start would otherwise hide a node that exited by itself.
     assertThat(others)
         .allSatisfy((nodeId, process) ->
             assertThat(process.isAlive()).as("node %s is alive", nodeId).isTrue());

@@ -71,7 +71,11 @@ class LongFaultTest {
   @Test
   void promisesHoldUnderRandomFaults() throws Exception {
     Workloads.assertNoViolation(
-        readClusterFile(), SEED, CLIENT_COUNT, () -> faults.injectRandomFaults(FAULTS, DURATION));
+        readClusterFile(),
+        SEED,
+        CLIENT_COUNT,
+        () -> faults.injectRandomFaults(FAULTS, DURATION),
+        () -> {});
     cluster.deleteOnClose();
   }
 

@@ -19,9 +19,14 @@ final class Workloads {
 
   /**
    * Runs {@code clientCount} clients of each workload that allows several, during {@code faults}.
+   * Their last rounds end during {@code recovery}, after which every node must serve.
    */
   static void assertNoViolation(
-      ClusterFile cluster, long seed, int clientCount, TaskGroup.Task faults)
+      ClusterFile cluster,
+      long seed,
+      int clientCount,
+      TaskGroup.Task faults,
+      TaskGroup.Task recovery)
       throws IOException, InterruptedException {
     try (var runner = new WorkloadRunner(cluster, seed);
         var tasks = new TaskGroup()) {
@@ -33,6 +38,7 @@ final class Workloads {
         faults.run();
       } finally {
         isInjecting.set(false);
+        recovery.run();
         tasks.awaitAll();
         workloads.forEach(runner::finishWorkload);
       }

@@ -6,6 +6,7 @@ import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.scenario.Event;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
@@ -30,10 +31,11 @@ class WorkloadsUnderFaultsTest {
           SEED,
           1,
           () -> {
-            faults.injectFault(
-                Event.Fault.PAUSE, FaultSequence.Target.LEADER, Duration.ofSeconds(2));
-            faults.injectFault(Event.Fault.WIPE, FaultSequence.Target.LEADER, Duration.ZERO);
-          });
+            for (Event.Fault fault : List.of(Event.Fault.PAUSE, Event.Fault.WIPE)) {
+              faults.injectFault(fault, FaultSequence.Target.LEADER, Duration.ofSeconds(2));
+            }
+          },
+          cluster::startNodes);
     }
   }
 }
