@@ -102,7 +102,11 @@ public final class RaftInbox {
     return ((RaftServerProtocol) division).installSnapshot(request).toByteArray();
   }
 
-  public byte[] requestVote(byte[] body) throws IOException {
+  /**
+   * Synchronized because a vote between an append's term check and its write would be decided
+   * without an entry that this voter then acknowledges.
+   */
+  public synchronized byte[] requestVote(byte[] body) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
     LogPosition candidateLastEntry =
         Protos.toPosition(
@@ -115,7 +119,7 @@ public final class RaftInbox {
         .requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
   }
 
-  public byte[] startElection(byte[] body) throws IOException {
+  public synchronized byte[] startElection(byte[] body) throws IOException {
     if (!gate.isRecovered()) {
       throw new IOException("recovering; may not stand for election");
     }

@@ -1,0 +1,122 @@
+package com.cireda.ledger.log.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.LogState;
+import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.cluster.KnownVoters;
+import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.raft.RaftInbox;
+import com.cireda.ledger.log.raft.RaftSession;
+import com.cireda.ledger.log.raft.RecoveryTerms;
+import com.cireda.ledger.log.raft.VoteGate;
+import com.cireda.ledger.log.rpc.RpcTransport;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLogBase;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AutoCloseableLock;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ConcurrentVoteTest {
+  private static final TermIndexProto INITIAL_ENTRY =
+      TermIndexProto.newBuilder().setIndex(LogState.INITIAL.index()).build();
+
+  @TempDir Path directory;
+
+  /** With both replies, n1 would commit the entry and n2 would be elected without it. */
+  @Test
+  void voterThatAcknowledgesAnEntryRefusesACandidateWithoutIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        RaftSession session = startSession(cluster.createConfig(0), transport)) {
+      RaftServer.Division division = getDivision(session);
+      RaftInbox inbox = session.getInbox();
+      var append = new FutureTask<>(() -> inbox.appendEntries(encodeAppend(division)).get());
+      var vote = new FutureTask<>(() -> inbox.requestVote(encodeVoteRequest(division)));
+
+      // The log's lock stops the append after Ratis has checked its term.
+      try (AutoCloseableLock _ = ((RaftLogBase) division.getRaftLog()).writeLock()) {
+        Thread appender = Thread.ofPlatform().start(append);
+        TestCluster.waitUntil(
+            "the append waits for the log",
+            () ->
+                division.getInfo().getCurrentTerm() == 1
+                    && appender.getState() == Thread.State.WAITING);
+        Thread voter = Thread.ofPlatform().start(vote);
+        TestCluster.waitUntil(
+            "the vote is cast or waits for the append",
+            () -> vote.isDone() || voter.getState() == Thread.State.BLOCKED);
+      }
+
+      assertThat(AppendEntriesReplyProto.parseFrom(append.get()).getResult())
+          .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
+      assertThat(RequestVoteReplyProto.parseFrom(vote.get()).getServerReply().getSuccess())
+          .as("vote granted")
+          .isFalse();
+    }
+  }
+
+  private RaftSession startSession(LogConfig config, RpcTransport transport) throws Exception {
+    var knownVoters = new KnownVoters(directory.resolve("voters"), config.initialVoters());
+    var gate = new VoteGate();
+    gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG, true));
+    return new RaftSession(
+        config,
+        config.directory(),
+        new RaftSession.Seed(config.initialVoters(), LogState.INITIAL),
+        transport,
+        new ClusterView(config, knownVoters, transport),
+        gate);
+  }
+
+  private static RaftServer.Division getDivision(RaftSession session) throws Exception {
+    Field field = RaftSession.class.getDeclaredField("division");
+    field.setAccessible(true);
+    return (RaftServer.Division) field.get(session);
+  }
+
+  private static byte[] encodeAppend(RaftServer.Division division) {
+    return AppendEntriesRequestProto.newBuilder()
+        .setServerRequest(createHeader(division, "n1"))
+        .setLeaderTerm(1)
+        .setPreviousLog(INITIAL_ENTRY)
+        .addEntries(
+            LogEntryProto.newBuilder()
+                .setTerm(1)
+                .setIndex(INITIAL_ENTRY.getIndex() + 1)
+                .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()))
+        .build()
+        .toByteArray();
+  }
+
+  private static byte[] encodeVoteRequest(RaftServer.Division division) {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(createHeader(division, "n2"))
+        .setCandidateTerm(2)
+        .setCandidateLastEntry(INITIAL_ENTRY)
+        .build()
+        .toByteArray();
+  }
+
+  private static RaftRpcRequestProto createHeader(RaftServer.Division division, String senderId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(ByteString.copyFromUtf8(senderId))
+        .setReplyId(division.getId().toByteString())
+        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(division.getMemberId().getGroupId()))
+        .build();
+  }
+}
