@@ -29,6 +29,9 @@ All of these came from reasoning or from Ratis's source, not from failures.
 - A wiped node whose configuration names only itself as a voter would create a second log. Nodes pass the newest
   voter set along with their status requests, and creation waits one election timeout to hear it. If
   no other node can reach it in that time, it still creates one.
+- Ratis elects a sole voter without a request, so the gate did not stop a disk from before the cluster grew. With
+  one other voter dead, that node committed on its own (`ReturningVoterTest`). It now sets its log aside on hearing of a
+  completed change that the log lacks. If it hears nothing for an election timeout, it cannot tell and still leads.
 - A full disk or an I/O error is a restart: the same recovery runs inside the process.
 
 ## Evidence

@@ -6,7 +6,7 @@ standard itself was not available, and its wording was read in other public docu
 ## Ratis 3.3.1
 
 From the source archives of `ratis-server`, `ratis-server-api` and `ratis-common` 3.3.1: the named classes or methods, not
-the whole library. Elections (`LeaderElection`, `VoteContext`) are not covered by this table.
+the whole library.
 
 | Assumption | Source | Result |
 |---|---|---|
@@ -30,6 +30,15 @@ the whole library. Elections (`LeaderElection`, `VoteContext`) are not covered b
 | A purge deletes nothing after the snapshot | `RaftLogBase.purge`, `SegmentedRaftLogCache.purge` | Holds: whole closed segments through the index, whatever the followers lack. Automatic snapshots are off by default. |
 | Size limits refuse and do not block | `RaftLogBase.appendImpl`, `PendingRequests.tryAcquire` | Holds. An entry above the appender's buffer limit would depose the leader; `EntryFormat` refuses it first. |
 | A retry cache that expires at once is harmless | `RetryCacheImpl`, `replyPendingRequest` | Holds. A missing entry is created again, and no call id is reused. |
+| A vote is decided on every entry that the voter acknowledges | `RaftServerImpl.appendEntriesAsync`, `requestVote`, `VoteContext.decideVote` | **An append's term is checked under the server's lock and its entries are written outside it, so a voter could acknowledge an entry and elect a candidate without it; [fixed](raft-library.md#found-by-reading-the-source).** |
+| Every election sends a request that the vote gate can refuse | `LeaderElection.submitRequestAndWaitResult`, `waitForResults`, `RaftConfigurationImpl.isSingleMode` | **A sole voter elects itself, also from an old disk after the cluster has grown; [fixed if another node reaches it](returning-voter.md#what-the-first-design-missed).** So does the old voter during a change from one voter to two, which is not remedied. |
+| A refusal by the gate is no vote, and raises no term | `LeaderElection.waitForResults`, `askForVotes`, `FollowerState` | Holds. An exception counts as no reply, and a failed pre-vote returns the candidate to a follower in the same term. |
+| A recovered voter stands only above `minTerm` | `LeaderElection.askForVotes`, `ServerState.initElection` | Holds. A pre-vote carries the current term, and a refusal with a higher one is adopted. A transfer skips the pre-vote, but its target has already accepted the leader's term. |
+| A reply without a last entry counts as a vote | `LeaderElection.nonEmptyLog` | Holds, through a branch for older Ratis versions. Check it on an upgrade. |
+| A voter grants one vote per term, and only to a log at least as complete | `VoteContext`, `RaftServerImpl.requestVote`, `changeToLeader` | Holds. A candidate raises its term outside the server's lock, but granting a vote ends its candidacy under that lock. |
+| A voter may vote for any current voter | `VoteContext.checkConf` | Only for one in its own configuration. An old disk refuses a voter that was added later, which can delay an election but is safe. |
+| A candidate counts a vote for at most the longest election timeout | `LeaderElection.waitForResults` | Not across a pause: the deadline is set after the requests are submitted. It matters only if a voter loses that vote and recovers during the pause, without the candidate's reply, which needs five voters. Not remedied or reproduced. |
+| A follower does not stand while it appends | `FollowerState.roleChangeChecking` | Holds, until the append is synced |
 
 ## RocksDB 11.8.1
 
