@@ -35,7 +35,8 @@ final class RecordDirectory {
       trackFact(snapshot, sent, fact, entries, result);
     }
     for (Fact retraction : RecordGroups.trackGroups(facts, entries)) {
-      result.add(retraction);
+      // Not stored: the prefix already covers its own patient, and a row with the prefix's revision
+      // would contradict a record that arrives later with that revision.
       trackFact(snapshot, sent, retraction, entries, result);
     }
     entries.proposeChanges();

@@ -4,11 +4,9 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -29,7 +27,8 @@ final class RecordGroups {
   static List<Fact> trackGroups(List<Fact> facts, RecordEntries entries) {
     var addedIdsByPrefix = new LinkedHashMap<String, Set<String>>();
     for (Fact fact : facts) {
-      if (fact.getPrefix()) {
+      if (fact.getPrefix() && fact.getStatus() == Fact.Status.RETRACTED) {
+        addPrefixRetraction(fact, entries);
         addedIdsByPrefix.computeIfAbsent(fact.getRecordId(), _ -> new LinkedHashSet<>());
       } else if (!fact.getGroupPrefix().isEmpty()) {
         addedIdsByPrefix
@@ -40,27 +39,37 @@ final class RecordGroups {
     var retractions = new ArrayList<Fact>();
     addedIdsByPrefix.forEach((prefix, addedIds) -> {
       RecordHolders group = addRecords(prefix, addedIds, entries);
-      findLatestHolder(group)
-          .ifPresent(holder -> {
-            for (String recordId : group.getGroupedRecordIdsList()) {
-              retractions.add(
-                  Fact.newBuilder()
-                      .setSourceId(facts.getFirst().getSourceId())
-                      .setPatientId(holder.getPatientId())
-                      .setRecordId(recordId)
-                      .setRevision(holder.getHighestRevision())
-                      .setStatus(Fact.Status.RETRACTED)
-                      .build());
-            }
-          });
+      if (group.hasPrefixRetraction()) {
+        for (String recordId : group.getGroupedRecordIdsList()) {
+          retractions.add(
+              Fact.newBuilder()
+                  .setSourceId(facts.getFirst().getSourceId())
+                  .setPatientId(group.getPrefixRetraction().getPatientId())
+                  .setRecordId(recordId)
+                  .setRevision(group.getPrefixRetraction().getHighestRevision())
+                  .setStatus(Fact.Status.RETRACTED)
+                  .build());
+        }
+      }
     });
     entries.loadEntries(retractions.stream().map(Fact::getRecordId).toList());
     // A prefix covers lower revisions only.
     retractions.removeIf(retraction ->
-        findLatestHolder(entries.getEntry(retraction.getRecordId()))
-            .filter(holder -> holder.getHighestRevision() >= retraction.getRevision())
-            .isPresent());
+        entries.getEntry(retraction.getRecordId()).getHoldersList().stream()
+            .anyMatch(holder -> holder.getHighestRevision() >= retraction.getRevision()));
     return retractions;
+  }
+
+  private static void addPrefixRetraction(Fact retraction, RecordEntries entries) {
+    RecordHolders group = entries.getEntry(retraction.getRecordId());
+    if (retraction.getRevision() > group.getPrefixRetraction().getHighestRevision()) {
+      var holder =
+          RecordHolders.Holder.newBuilder()
+              .setPatientId(retraction.getPatientId())
+              .setHighestRevision(retraction.getRevision());
+      entries.putEntry(
+          retraction.getRecordId(), group.toBuilder().setPrefixRetraction(holder).build());
+    }
   }
 
   private static RecordHolders addRecords(
@@ -77,10 +86,5 @@ final class RecordGroups {
       entries.putEntry(prefix, group);
     }
     return group;
-  }
-
-  private static Optional<RecordHolders.Holder> findLatestHolder(RecordHolders entry) {
-    return entry.getHoldersList().stream()
-        .max(Comparator.comparingLong(RecordHolders.Holder::getHighestRevision));
   }
 }

@@ -1,0 +1,93 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.IngestionService;
+import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.ReadService;
+import com.google.common.collect.Collections2;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordGroupTest {
+  /**
+   * Each row is a kind, a patient and a revision. G is a record of the group, X retracts the
+   * prefix, and P is a record whose id is the prefix itself. A ! follows a contradicted row.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "Ga1 Pa2, Ga1 Pa2",
+    "Ga1 Pb2, Ga1 Pb2",
+    "Ga2 Xa1 Pa3, Ga2 Pa3",
+    "Ga1 Xa2 Ga2, Ga2",
+    "Ga1 Xb2 Gb2, Gb2",
+    "Ga1 Xb2 Ga2, Ga2",
+    "Ga1 Xa2 Ga2 Xb3, ''"
+  })
+  void onlyAPrefixRetractionWithdrawsAndOnlyLowerRevisions(String rows, String expected) {
+    var random = new Random(0);
+    var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
+    var ledger = new Ledger(cluster.connectGateway(_ -> {}));
+    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
+    var source = Source.newBuilder().setSourceId("lab").setKind(Source.Kind.LAB);
+    Principal lab = ledger.getAccess().putSource(ROOT, source.build()).principal();
+
+    int orderCount = 0;
+    for (List<String> order : Collections2.permutations(List.of(rows.split(" ", -1)))) {
+      String prefix = "order-" + orderCount++ + "/";
+      for (String row : order) {
+        var batch =
+            new IngestionService.Batch(
+                "lab",
+                List.of(createFact(row, prefix)),
+                OptionalLong.empty(),
+                List.of(),
+                List.of());
+        ledger.getIngestion().ingestBatch(lab, "lab", _ -> batch);
+      }
+      assertThat(readRows(ledger, prefix)).as("arrival order %s", order).isEqualTo(expected);
+    }
+  }
+
+  private static Fact createFact(String row, String prefix) {
+    var fact =
+        Fact.newBuilder()
+            .setSourceId("lab")
+            .setPatientId(prefix + row.charAt(1))
+            .setRecordId(prefix)
+            .setRevision(Long.parseLong(row.substring(2)))
+            .setValueText(row);
+    return switch (row.charAt(0)) {
+      case 'G' -> fact.setRecordId(prefix + "result").setGroupPrefix(prefix).build();
+      case 'X' -> fact.setStatus(Fact.Status.RETRACTED).setPrefix(true).build();
+      default -> fact.build();
+    };
+  }
+
+  private static String readRows(Ledger ledger, String prefix) {
+    var rows = new ArrayList<String>();
+    for (String patient : List.of("a", "b")) {
+      ledger
+          .getReads()
+          .listFacts(
+              ROOT,
+              Identifier.newBuilder().setSourceId("lab").setPatientId(prefix + patient).build(),
+              new ReadService.FactFilter(false, OptionalLong.empty()),
+              new PageRequest(OptionalLong.empty(), "", 10))
+          .items()
+          .forEach(view -> rows.add(view.fact().getValueText() + (view.contradicted() ? "!" : "")));
+    }
+    return String.join(" ", rows.stream().sorted().toList());
+  }
+}
