@@ -54,7 +54,7 @@ results sent before an A40, and the reissue logic never saw it.
 | Charts apply a prefix to all of a member's ids | Changes past answers, or needs an engine version. |
 | The importer repeats it for the member's ids | Misses a cancellation that arrives before the link. |
 | Each result also sends a prefix retraction at revision 0, so that the directory knows the order's patients | Needs no change to the ledger, but shows a retraction in the history of every order. |
-| Each result names its `groupPrefix`, and the directory lists the group's records (chosen) | One more directory entry per order; the cost was not measured. The cancellation becomes an ordinary retraction of each result. |
+| Each result names its `groupPrefix`, and the directory lists the group's records (chosen) | One more directory entry per order; the cost was not measured. The directory treats the cancellation as a retraction of each result. |
 
 FHIR components are a group too. A deletion used to retract the first eight and leave the rest.
 

@@ -216,6 +216,26 @@ class Hl7ReaderTest {
         .containsExactly("2020-01-01", "2026-03-05T07:00:00Z");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"NM|K||6.8", "SN|K||>^6.8", "ST|K||6.8"})
+  void quarantinesARepeatedMeasurementWithoutAStatus(String fields) throws IOException {
+    Translated result = translateMessages(createResult(9, "", "^4.1", "F") + "OBX|2|" + fields);
+    assertThat(result.errors()).singleElement().asString().contains("result status");
+  }
+
+  @Test
+  void aCommentDoesNotRenumberTheResultsAfterIt() throws IOException {
+    String repeat = "OBX|3|NM|K^Potassium^L^2823-3^^LN||%s|mmol/L|||||%s\r";
+    Translated result =
+        translateMessages(
+            createResult(9, "", "^4.1", "F"),
+            "OBX|2|CE|K||^Repeated\r",
+            repeat.formatted("6.8", "F"),
+            createResult(10, "", "^4.1", "F"),
+            repeat.formatted("4.2", "C"));
+    assertThat(result.observations().stream().map(Observation::recordId).distinct()).hasSize(2);
+  }
+
   @Test
   void refusesASegmentThatContinuesInAnotherMessage() throws IOException {
     Translated result = translateMessages(createResult(9, "", "^6.2", "F") + "ADD\rDSC|next\r");

@@ -45,14 +45,16 @@ final class ResultSegments {
     }
     Coding coding = result.getCoding(3);
     String key = formatResultKey(result, coding);
-    // Repeats of one code without a sub-id, such as the lines of a report, are numbered.
-    int occurrence = occurrenceCounts.merge(key, 1, Integer::sum);
-    String recordId = occurrence == 1 ? key : key + "#" + occurrence;
-    if (occurrence > 1 && result.getText(11).isEmpty()) {
+    if (occurrenceCounts.containsKey(key)
+        && result.getText(11).isEmpty()
+        && !isMeasurement(result, valueType)) {
       // A repeat without a status is a further part of the first, such as its comments.
       context.translation.addUnsupported("OBX that continues a result");
       return;
     }
+    // Repeats of one code without a sub-id, such as the lines of a report, are numbered.
+    int occurrence = occurrenceCounts.merge(key, 1, Integer::sum);
+    String recordId = occurrence == 1 ? key : key + "#" + occurrence;
     String status = result.requireText(11, "result status").toUpperCase(Locale.ROOT);
     if (status.equals("N")
         || status.equals("O")
@@ -156,6 +158,14 @@ final class ResultSegments {
         + MessageContext.getFirstNonEmpty(result.getText(3), coding.code())
         + "/"
         + result.getText(4);
+  }
+
+  private static boolean isMeasurement(Hl7Segment result, String valueType) {
+    return valueType.equals("NM")
+        || valueType.equals("SN")
+        || readValue(result, valueType)
+            .filter(value -> value.value() instanceof Number)
+            .isPresent();
   }
 
   private static Optional<ResultValue> readValue(Hl7Segment result, String valueType) {
