@@ -117,6 +117,9 @@ final class FixtureWorkload {
     client.recordFacts("lab", facts.createEgfrBuilder("timer", "misfiled", 3, 70).build());
     client.recordFacts("lab", facts.createEgfrBuilder("merged", "wrong-patient", 1, 71).build());
     client.recordFacts("lab", Observation.ofPrefixRetraction("timer", "order-1/", 2));
+    client.recordFacts(
+        "lab",
+        facts.createEgfrBuilder("revised", "order-2/egfr", 1, 73).groupPrefix("order-2/").build());
     client.recordFacts("claims", facts.createDiabetesClaim("revised", "claim-7/line-3", 1));
     client.recordUpload("tablet", createActions(List.of(findFirstPackage("split")), "accept"));
   }
@@ -203,6 +206,7 @@ final class FixtureWorkload {
     client.sendFacts(
         "lab",
         facts.createEgfrBuilder("revised", "order-1/egfr", 1, 72).groupPrefix("order-1/").build());
+    client.sendFacts("lab", Observation.ofPrefixRetraction("timer", "order-2/", 2));
     client.sendFacts(
         "claims",
         facts.createDiabetesClaim("revised", "claim-7/line-1", 1),
