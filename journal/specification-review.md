@@ -37,7 +37,7 @@ the whole library.
 | A reply without a last entry counts as a vote | `LeaderElection.nonEmptyLog` | Holds, through a branch for older Ratis versions. Check it on an upgrade. |
 | A voter grants one vote per term, and only to a log at least as complete | `VoteContext`, `RaftServerImpl.requestVote`, `changeToLeader` | Holds. A candidate raises its term outside the server's lock, but granting a vote ends its candidacy under that lock. |
 | A voter may vote for any current voter | `VoteContext.checkConf` | Only for one in its own configuration. An old disk refuses a voter that was added later, which can delay an election but is safe. |
-| A candidate counts a vote for at most the longest election timeout | `LeaderElection.waitForResults` | Not across a pause: the deadline is set after the requests are submitted. It matters only if a voter loses that vote and recovers during the pause, without the candidate's reply, which needs five voters. Not remedied or reproduced. |
+| A candidate counts a vote for at most the longest election timeout | `LeaderElection.waitForResults` | **Not across a pause: the deadline is set after the requests are submitted, so with five voters one could lose its vote and recover meanwhile; fixed** by `VoteDeadline`, which starts at the first request. The loss was not reproduced, and only the deadline has a test. |
 | A follower does not stand while it appends | `FollowerState.roleChangeChecking` | Holds, until the append is synced |
 
 ## RocksDB 11.8.1

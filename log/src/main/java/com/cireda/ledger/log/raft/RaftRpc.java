@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.rpc.Futures;
@@ -41,16 +42,18 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private final RpcTransport transport;
   private final ClusterView view;
   private final VoteGate gate;
+  private final VoteDeadline voteDeadline;
   private final LongSupplier unappliedEntryCount;
   private final Map<RaftPeerId, Peer> peers = new ConcurrentHashMap<>();
 
   RaftRpc(
-      Peer self,
+      LogConfig config,
       RpcTransport transport,
       ClusterView view,
       VoteGate gate,
       LongSupplier unappliedEntryCount) {
-    this.self = self;
+    self = config.self();
+    voteDeadline = new VoteDeadline(RaftSession.getVoteLifetime(config));
     this.transport = transport;
     this.view = view;
     this.gate = gate;
@@ -75,9 +78,23 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
           .setTerm(gate.getMinTerm())
           .build();
     }
-    return Futures.awaitResult(
-        getConnection(request.getServerRequest())
-            .call(RpcMethod.REQUEST_VOTE, RequestVoteReplyProto::parseFrom, request.toByteArray()));
+    long term = request.getCandidateTerm();
+    if (!request.getPreVote()) {
+      voteDeadline.recordRequest(term, System.nanoTime());
+    }
+    RequestVoteReplyProto reply =
+        Futures.awaitResult(
+            getConnection(request.getServerRequest())
+                .call(
+                    RpcMethod.REQUEST_VOTE,
+                    RequestVoteReplyProto::parseFrom,
+                    request.toByteArray()));
+    if (!request.getPreVote()
+        && reply.getServerReply().getSuccess()
+        && !voteDeadline.acceptsVote(term, System.nanoTime())) {
+      throw new IOException("the vote in term " + term + " arrived too late to count");
+    }
+    return reply;
   }
 
   @Override

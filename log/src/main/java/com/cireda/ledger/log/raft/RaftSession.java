@@ -74,7 +74,7 @@ public final class RaftSession implements AutoCloseable {
     Parameters parameters = new Parameters();
     parameters.put(
         RaftRpcType.PARAMETER_KEY,
-        new RaftRpc(config.self(), transport, view, gate, stateMachine::countUnappliedEntries),
+        new RaftRpc(config, transport, view, gate, stateMachine::countUnappliedEntries),
         RaftRpc.class);
 
     server =
