@@ -114,7 +114,7 @@ FHIR's narrative pages (REST, JSON format) were not opened. The importer makes n
 
 | Assumption | Source | Result |
 |---|---|---|
-| Each status means what its mapping says | The code systems | **A `stopped` procedure was partly performed, and was negated; fixed.** The others hold. An order `entered-in-error` may have been partly taken; its fills are separate facts and stay. |
+| Each status means what its mapping says | The code systems | A `stopped` procedure was partly performed. It is negated all the same, so that an aborted reconciliation closes no care gap. The others hold. An order `entered-in-error` may have been partly taken; its fills are separate facts and stay. |
 | Every modifier element is read | `isModifier` | Holds, except that `Patient.active` is ignored, and so is a death without any date. `unconfirmed`, `provisional` and `differential` problems count as present. |
 | HAPI refuses an unknown status | `clinicalStatus`, `verificationStatus` | **Not in a CodeableConcept, where it was read as active; now quarantined.** |
 | A merge appears as `replaced-by` | `link-type` | **The survivor's `replaces` states it too, and was ignored; fixed.** |

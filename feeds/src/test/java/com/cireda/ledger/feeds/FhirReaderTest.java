@@ -145,8 +145,8 @@ class FhirReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"not-done,true", "stopped,"})
-  void onlyAProcedureThatNeverBeganIsNegated(String status, Boolean expectedNegated)
+  @CsvSource({"not-done,true", "stopped,true", "completed,"})
+  void procedureThatWasNotCompletedIsNegated(String status, Boolean expectedNegated)
       throws IOException {
     String fields =
         "'status': '%s', 'performedDateTime': '2026', 'code': %s".formatted(status, DRUG);

@@ -221,19 +221,18 @@ final class ClinicalResources {
       case "entered-in-error" -> facts.addRetraction("");
       case "preparation" -> facts.addUnsupported(status);
       default -> {
-        // A stopped procedure was partly performed.
-        boolean notDone = status.equals("not-done");
-        boolean aborted = notDone || status.equals("stopped");
+        // A stopped procedure was partly performed, which must not close a care gap.
+        boolean notDone = status.equals("not-done") || status.equals("stopped");
         facts.addFact(
             facts
                 .startFact(
-                    "procedure", aborted ? Stage.AMENDED : Stage.CURRENT, procedure.getCode())
+                    "procedure", notDone ? Stage.AMENDED : Stage.CURRENT, procedure.getCode())
                 .negated(notDone)
                 .validFrom(
                     getTime(
                         "performed[x]",
                         procedure.getPerformed(),
-                        aborted ? procedure.getMeta().getLastUpdatedElement() : null)));
+                        notDone ? procedure.getMeta().getLastUpdatedElement() : null)));
       }
     }
   }
