@@ -30,19 +30,50 @@ idle nodes took almost half of the machine.
 | `./cireda test`, one run each, not simultaneous | 17:10 | 13:19; 13:00 at a later commit with more tests |
 | `smoke`, three simultaneous pairs, s | 101, 106, 120 | 84, 82, 101 |
 
-**`smoke` still misses its goal** on this machine. Of a 76 s run, starting the nodes and loading took 32 s, the workers'
+`smoke` then still missed its goal. Of a 76 s run, starting the nodes and loading took 32 s, the workers'
 start 10 s, the timed part 11 s and the check 20 s.
 
 The short fault scenario takes 3 of the 13 minutes. It injects faults for 30 s, and each ends only when every node serves
 again, so on these CPUs it reached only one or two of its six kinds of fault.
 
+## Fewer JVMs in `smoke`
+
+Every JVM spent about 8 s of CPU before its first useful request, on class loading, Netty, Jackson and C1, and `smoke` started
+five of them besides the simulator and the nodes. The machine's load average was 60 to 190 throughout, and the same build cost
+between 93 and 210 s of CPU, so the variants ran simultaneously on the same six CPUs.
+
+| Variant, cumulative | CPU s, three runs | Gain |
+|---|---|---|
+| Before (`c8db0fd`) | 212, 253, 286 | |
+| The simulator creates and stops its cluster in its own process, and stops it before the replay; the audit repeats no read on one node that it sends to all | 199, 239, 267 | 6% |
+| The workers are threads (`workerProcesses: false`) | 164, 205, 210 | 14 to 21% |
+
+The second row also contains other changes to the nodes. Of its parts, only the commands were measured alone: start, load and
+stop took 83 and 89 s of CPU instead of 97 and 96. The threads shorten the preparation from 22 to 40 s to 5 to 7 s. Fault scenarios
+keep their worker processes, and restart nodes from a child process, so their timing is unchanged.
+
+| Alternating on 2 CPUs | Before | After |
+|---|---|---|
+| Wall s | 112, 97, 163 | 91, 73, 153 |
+| CPU s | 153, 121, 176 | 128, 98, 142 |
+
+In a quieter period, three consecutive runs took 52 s (after), 58 s (before) and 63 s (after). **The goal is therefore not
+demonstrated**: `smoke` needs about a fifth less CPU, but the load of the other CPUs decides whether it ends within a minute,
+and no run had an idle machine. About half of the remaining time is the start of three nodes.
+
 ## Tried and not kept
 
 - **A class data archive** cut a node's start from 14.5 to 10.3 s of CPU. It needs a training run and a 7 s dump in every
-  build, and 72 MB per JDK build. It is the next step for `smoke`, and would also shorten a restart.
+  build, and 72 MB per JDK build. Over a whole `smoke`, an archive for the nodes saved 6% (207 against 221 s of CPU,
+  one simultaneous pair), while training and dump cost 50 s of CPU per build.
 - **Node flags.** The serial collector, small pages, higher compile thresholds, no allocator tuning and no leak detection
   each changed a node's start by less than the noise. The serial collector with default thresholds gave `smoke` 77 and 76 s
   against 78 and 91 s, but the fault test extends `smoke` and should keep the default collector.
+- **The same flags again**, side by side. The serial collector with small pages: 254 against 232 s of CPU for `smoke`. For its
+  start and load, three runs each against 88, 103 and 107 s: compile thresholds of 2 gave 95, 102 and 112; no huge pages or
+  allocator tuning 104, 104 and 110; no bytecode verification 89, 98 and 102.
+- **384 concurrent audit reads** instead of 96: 146 against 145 s of CPU. Each read of patient data commits its own audit
+  record, so the audit costs over 3,000 log entries however it is scheduled.
 - **Longer heartbeat, tick and poll intervals** would remove most of the idle cost. They were not tried, because they set the
   failover time that the tests verify.
 
