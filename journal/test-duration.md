@@ -38,7 +38,7 @@ again, so on these CPUs it reached only one or two of its six kinds of fault.
 
 ## Fewer JVMs in `smoke`
 
-Every JVM spent about 8 s of CPU before its first useful request, on class loading, Netty, Jackson and C1, and `smoke` started
+A cold JVM is expensive (`cluster start`: 8 s of CPU, `cluster stop`: 3 s, mostly class loading, Netty and C1), and `smoke` started
 five of them besides the simulator and the nodes. The machine's load average was 60 to 190 throughout, and the same build cost
 between 93 and 210 s of CPU, so the variants ran simultaneously on the same six CPUs.
 
