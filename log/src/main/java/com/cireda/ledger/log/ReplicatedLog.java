@@ -42,7 +42,10 @@ public interface ReplicatedLog extends AutoCloseable {
 
   LogStatus getStatus();
 
-  /** Replaces the set of voters and returns when that is committed. Added nodes must be running. */
+  /**
+   * Changes the voters one at a time and returns when that is committed. Added nodes must be
+   * running. A failure can leave an intermediate set.
+   */
   void setVoters(List<Peer> voters) throws IOException;
 
   /** Makes another voter the leader, if this node leads and is not the only voter. */

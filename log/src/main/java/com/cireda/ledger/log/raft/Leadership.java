@@ -68,6 +68,25 @@ public final class Leadership {
         return false;
       }
     }
+    List<Peer> current =
+        division.getRaftConf().getCurrentPeers().stream().map(RaftPeers::toPeer).toList();
+    Set<String> reachableIds =
+        view.listReports().stream()
+            .filter(report -> report.status().getRecovered())
+            .map(report -> report.status().getNodeId())
+            .collect(Collectors.toSet());
+    for (List<Peer> step :
+        VoterSteps.planSteps(current, voters, division.getId().toString(), reachableIds)) {
+      if (!replaceVoters(current, step)) {
+        return false;
+      }
+      current = step;
+    }
+    return true;
+  }
+
+  /** Fails unless {@code expected} are the voters, so that concurrent changes skip no step. */
+  private boolean replaceVoters(List<Peer> expected, List<Peer> voters) throws IOException {
     RaftClientReply reply =
         division
             .getRaftServer()
@@ -77,9 +96,16 @@ public final class Leadership {
                     division.getId(),
                     division.getMemberId().getGroupId(),
                     0,
-                    RaftPeers.toRaftPeers(voters)));
+                    SetConfigurationRequest.Arguments.newBuilder()
+                        .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                        .setServersInCurrentConf(RaftPeers.toRaftPeers(expected))
+                        .setServersInNewConf(RaftPeers.toRaftPeers(voters))
+                        .build()));
     if (reply.getException() instanceof ReconfigurationTimeoutException) {
-      throw new IOException("an added voter among " + nodeIds + " did not respond");
+      throw new IOException(
+          "an added voter among "
+              + voters.stream().map(Peer::nodeId).toList()
+              + " did not respond");
     }
     return reply.isSuccess();
   }
