@@ -49,7 +49,7 @@ No fault run had reached these. The first four were reproduced by a test before 
 |---|---|---|
 | A deposed leader whose uncommitted entries reached past the new leader's snapshot kept them when it installed that snapshot. Leading again, it sent them to a voter that was further behind, whose tail delivered three entries that had never committed. | Never sending entries before the snapshot: a slightly slow follower would get the snapshot, and its stores would need a copy. | The follower truncates at the snapshot's index if its term there differs. Ratis then discards the whole log (`ReturningVoterTest`). |
 | With one voter dead, a reset lost the reply to the new leader's first entry. The next probe matched but raised no match index, and an unready leader appends no ticks. The log had no leader for the test's 60 s. | Counting the probe: the follower answers it before the entry is synced. | An uncommitted last entry is sent again (`NetworkFaultTest`). |
-| A vote that fell between an append's term check and its write was granted on the old last entry, and the append was still acknowledged. One leader could commit an entry that the next one lacked. | Checking the term again before the reply: that would take Ratis's lock on every append. | Votes take the lock that appends already hold (`ConcurrentVoteTest`, on one voter). |
+| A vote that fell between an append's term check and its write was granted on the old last entry, and the append was still acknowledged. One leader could commit an entry that the next one lacked. | Checking the term again before the reply: that would take Ratis's lock on every append. | Votes take the lock that appends already hold (`RaftInboxTest`, on one voter). |
 | A leader that restarted during a change from three voters to five was elected under the uncommitted joint configuration, and then committed with the two added voters alone. The other two old voters later overwrote an acknowledged entry. | Delaying the commit in the appender: an added voter that held the new configuration could still be elected by the new majority alone. | Voters change one at a time, so all majorities intersect (`InterruptedVoterChangeTest`). |
 | An entry that needs over 2 s on a link timed out and was resent for ever. | Counting sent bytes as progress: heartbeats would keep a dead connection open. | A second more per MiB of the request (`RpcTimeoutTest`, on the transport only). |
 

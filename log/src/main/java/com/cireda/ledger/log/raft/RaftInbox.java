@@ -88,7 +88,18 @@ public final class RaftInbox {
             failureListener.accept(failure);
           }
         })
-        .thenApply(AppendEntriesReplyProto::toByteArray);
+        .thenApply(result -> limitToSyncedEntries(result).toByteArray());
+  }
+
+  /**
+   * After a truncation, Ratis acknowledges a write below its former flush index without a sync if
+   * another is queued. The reply to that one raises the match index.
+   */
+  private AppendEntriesReplyProto limitToSyncedEntries(AppendEntriesReplyProto reply) {
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    return reply.getMatchIndex() > flushIndex
+        ? reply.toBuilder().setMatchIndex(flushIndex).build()
+        : reply;
   }
 
   public synchronized byte[] installSnapshot(byte[] body) throws IOException {

@@ -14,6 +14,7 @@ import com.cireda.ledger.log.raft.VoteGate;
 import com.cireda.ledger.log.rpc.RpcTransport;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -23,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -31,7 +33,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ConcurrentVoteTest {
+class RaftInboxTest {
   private static final TermIndexProto INITIAL_ENTRY =
       TermIndexProto.newBuilder().setIndex(LogState.INITIAL.index()).build();
 
@@ -45,7 +47,8 @@ class ConcurrentVoteTest {
         RaftSession session = startSession(cluster.createConfig(0), transport)) {
       RaftServer.Division division = getDivision(session);
       RaftInbox inbox = session.getInbox();
-      var append = new FutureTask<>(() -> inbox.appendEntries(encodeAppend(division)).get());
+      var append =
+          new FutureTask<>(() -> inbox.appendEntries(encodeAppend(division, 1, 0, 1)).get());
       var vote = new FutureTask<>(() -> inbox.requestVote(encodeVoteRequest(division)));
 
       // The log's lock stops the append after Ratis has checked its term.
@@ -70,6 +73,30 @@ class ConcurrentVoteTest {
     }
   }
 
+  /** Each term overwrites the entries of the one before, in two pipelined requests. */
+  @Test
+  void entryThatFollowsATruncationIsAcknowledgedOnlyOnceSynced() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        RaftSession session = startSession(cluster.createConfig(0), transport)) {
+      RaftServer.Division division = getDivision(session);
+      for (long term = 1; term <= 30; term++) {
+        byte[] rest = encodeAppend(division, term, 1, 500);
+        var first =
+            session
+                .getInbox()
+                .appendEntries(encodeAppend(division, term, 0, 1))
+                .thenApply(reply -> Map.entry(reply, division.getRaftLog().getFlushIndex()));
+        byte[] last = session.getInbox().appendEntries(rest).get();
+
+        assertThat(AppendEntriesReplyProto.parseFrom(first.get().getKey()).getMatchIndex())
+            .isLessThanOrEqualTo(first.get().getValue());
+        assertThat(AppendEntriesReplyProto.parseFrom(last).getMatchIndex())
+            .isEqualTo(INITIAL_ENTRY.getIndex() + 501);
+      }
+    }
+  }
+
   private RaftSession startSession(LogConfig config, RpcTransport transport) throws Exception {
     var knownVoters = new KnownVoters(directory.resolve("voters"), config.initialVoters());
     var gate = new VoteGate();
@@ -89,18 +116,26 @@ class ConcurrentVoteTest {
     return (RaftServer.Division) field.get(session);
   }
 
-  private static byte[] encodeAppend(RaftServer.Division division) {
-    return AppendEntriesRequestProto.newBuilder()
-        .setServerRequest(createHeader(division, "n1"))
-        .setLeaderTerm(1)
-        .setPreviousLog(INITIAL_ENTRY)
-        .addEntries(
-            LogEntryProto.newBuilder()
-                .setTerm(1)
-                .setIndex(INITIAL_ENTRY.getIndex() + 1)
-                .setStateMachineLogEntry(StateMachineLogEntryProto.getDefaultInstance()))
-        .build()
-        .toByteArray();
+  /** Encodes {@code entryCount} entries that follow {@code offset} others of the same term. */
+  private static byte[] encodeAppend(
+      RaftServer.Division division, long term, int offset, int entryCount) {
+    long previousIndex = INITIAL_ENTRY.getIndex() + offset;
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(createHeader(division, "n1"))
+            .setLeaderTerm(term)
+            .setPreviousLog(
+                INITIAL_ENTRY.toBuilder().setTerm(offset == 0 ? 0 : term).setIndex(previousIndex));
+    for (int number = 1; number <= entryCount; number++) {
+      request.addEntries(
+          LogEntryProto.newBuilder()
+              .setTerm(term)
+              .setIndex(previousIndex + number)
+              .setStateMachineLogEntry(
+                  StateMachineLogEntryProto.newBuilder()
+                      .setClientId(ClientId.randomId().toByteString())));
+    }
+    return request.build().toByteArray();
   }
 
   private static byte[] encodeVoteRequest(RaftServer.Division division) {
