@@ -151,6 +151,7 @@ missed their `--start-at` by 2 s; the budget then ruled out a third. Shards shou
 
 ### Measuring capacity
 
+The first run of 1,400 syncs/s on 24 nodes overloaded one load machine and had a p99 of 2.9 s; it was repeated.
 On 12 and 24 nodes the first 15 s of every held run had a p99 of about 600 ms or more, while the load machines were at 80 to 87% CPU
 and the nodes' use rose little; probably the workers were still compiling. Leaving out the warm-up syncs made it far worse.
 The budget allowed no further runs with a warm-up phase at the full rate, and no lower rate on 6 or 24 nodes.

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -52,22 +53,33 @@ final class NodesCommand {
       }
     }
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+      Instant changeTime = Instant.EPOCH;
       for (String nodeId : target.nodeIds) {
         NodeAddress node =
             NodeConfig.read(new ClusterDirectory(target.path).getConfigFile(nodeId)).node();
-        client.sendRequest(
-            "PUT",
-            formatNodePath(nodeId),
-            Map.of(
-                "zone", node.zone(),
-                "host", node.host(),
-                "httpPort", node.httpPort(),
-                "logPort", node.logPort(),
-                "peerPort", node.peerPort()));
+        changeTime =
+            client.sendChange(
+                "PUT",
+                formatNodePath(nodeId),
+                Map.of(
+                    "zone", node.zone(),
+                    "host", node.host(),
+                    "httpPort", node.httpPort(),
+                    "logPort", node.logPort(),
+                    "peerPort", node.peerPort()));
       }
       Status joined =
-          waitUntil(client, target, "added", status -> hasJoined(status, target.nodeIds));
+          waitUntil(
+              client, target, changeTime, "added", status -> hasJoined(status, target.nodeIds));
       recordMembers(target.path, joined);
+      if (!joined.waitingFor().isEmpty()) {
+        // Waiting here would block the replacement of a dead node, which is removed next.
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "Rebalancing is paused, waiting for: " + String.join(", ", joined.waitingFor()));
+      }
     }
   }
 
@@ -98,12 +110,14 @@ final class NodesCommand {
       description = "Moves the nodes' replicas and votes elsewhere. They continue as gateways.")
   void drainNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+      Instant changeTime = Instant.EPOCH;
       for (String nodeId : target.nodeIds) {
-        client.sendRequest("POST", formatNodePath(nodeId) + "/drain");
+        changeTime = client.sendChange("POST", formatNodePath(nodeId) + "/drain", new byte[0]);
       }
       waitUntil(
           client,
           target,
+          changeTime,
           "drained",
           status ->
               status.selectNodes(target.nodeIds).stream()
@@ -119,10 +133,16 @@ final class NodesCommand {
       })
   void removeNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+      Instant changeTime = Instant.EPOCH;
       for (String nodeId : target.nodeIds) {
-        client.sendRequest("DELETE", formatNodePath(nodeId));
+        changeTime = client.sendChange("DELETE", formatNodePath(nodeId), new byte[0]);
       }
-      waitUntil(client, target, "removed", status -> status.selectNodes(target.nodeIds).isEmpty());
+      waitUntil(
+          client,
+          target,
+          changeTime,
+          "removed",
+          status -> status.selectNodes(target.nodeIds).isEmpty());
     }
     if (LocalCluster.exists(target.path)) {
       LocalCluster cluster = LocalCluster.open(target.path);
@@ -150,11 +170,18 @@ final class NodesCommand {
   }
 
   private Status waitUntil(
-      OperatorClient client, Target target, String outcome, Predicate<Status> condition)
+      OperatorClient client,
+      Target target,
+      Instant changeTime,
+      String outcome,
+      Predicate<Status> condition)
       throws IOException, InterruptedException {
     Status status =
         client.waitUntil(
-            condition, Duration.ofSeconds(target.timeoutSeconds), command.commandLine().getErr());
+            changeTime,
+            condition,
+            Duration.ofSeconds(target.timeoutSeconds),
+            command.commandLine().getErr());
     target.nodeIds.forEach(id -> command.commandLine().getOut().println(id + "  " + outcome));
     return status;
   }

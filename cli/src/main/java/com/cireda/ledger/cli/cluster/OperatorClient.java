@@ -12,13 +12,24 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends an operator's requests with the admin token of a cluster directory. */
 final class OperatorClient implements AutoCloseable {
-  record Status(List<String> waitingFor, boolean settled, List<NodeStatus.Member> nodes) {
+  record Status(
+      boolean ready,
+      Instant systemTime,
+      List<String> waitingFor,
+      boolean settled,
+      List<NodeStatus.Member> nodes) {
+    /** A node that is starting lists no nodes, and one that is behind lists outdated ones. */
+    boolean reflectsChange(Instant changeTime) {
+      return ready && !systemTime.isBefore(changeTime);
+    }
+
     List<NodeStatus.Member> selectNodes(List<String> nodeIds) {
       return nodes.stream().filter(node -> nodeIds.contains(node.id())).toList();
     }
@@ -60,12 +71,21 @@ final class OperatorClient implements AutoCloseable {
     return sendRequest(method, path, new byte[0]);
   }
 
-  /** Returns the first status that satisfies {@code condition}, reporting what it waits for. */
-  Status waitUntil(Predicate<Status> condition, Duration timeout, PrintWriter progress)
+  /** Sends a change of the nodes and returns its system time. */
+  Instant sendChange(String method, String path, Object body) throws IOException {
+    return Instant.parse(sendRequest(method, path, body).required("systemTime").asText());
+  }
+
+  /**
+   * Returns the first status after {@code changeTime} that satisfies {@code condition}, reporting
+   * what it waits for.
+   */
+  Status waitUntil(
+      Instant changeTime, Predicate<Status> condition, Duration timeout, PrintWriter progress)
       throws IOException, InterruptedException {
     var poller = new Poller(timeout, "timeout; the change continues in the cluster, ", progress);
     Status status = readStatus();
-    for (; !condition.test(status); status = readStatus()) {
+    for (; !status.reflectsChange(changeTime) || !condition.test(status); status = readStatus()) {
       String summary =
           "waiting for: "
               + (status.waitingFor().isEmpty()
