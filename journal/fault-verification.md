@@ -6,6 +6,7 @@ the history checker. It then wrote the fixes below, which have had no second rea
 
 Twenty runs with faults or overload were checked, with 100 million verdicts. One had violations.
 After the later speed work, another such model made a [second check](#second-check), which found none.
+Two more made the [release check](#release-check).
 
 ## Setup
 
@@ -98,7 +99,8 @@ so requests queued before admission and were hedged. More event loops are the ne
 
 The write ring, sync memos, key claims, compressed entries, hedged tails, digest confirmation, prefix
 retractions and idle-priority threads all came after the first check. Nineteen runs were checked, with 46 million
-verdicts and no violation, so the product was not changed. One further run gave no result; see [Open](#open).
+verdicts and no violation, so the product was not changed. One further run, an overload during a partition,
+hung in the simulator's proxy and gave no result.
 
 The guarantees lacked the promises about concurrent writers, backups and changes of nodes. They also
 said that nothing is stored that no client sent, although reissues derive revisions.
@@ -168,15 +170,141 @@ On a4de245, all 53 operations were called without a token and with another devic
 revoked, an auditor's and a steward's token. Only what `docs/security.md` lists got past 401 or 403. Truncated, deeply
 nested, binary and 100 MB bodies, and 1 GB compressed, were refused within 0.3 s.
 
+## Release check
+
+The release's node code is c194b51. It replaced 98ec228 after two consensus defects were found by
+[reading Ratis](raft-library.md#found-by-reading-the-source); no run below had shown either. No checked history of unmodified
+code had a violation. On c194b51 they hold 44 million verdicts, and one further run is void.
+
+The guarantees had no promise about quarantine, reviews, audit, revocation, key rotation or restored tablets, and the history
+checker models none of them. Extending its model would have taken a second implementation of each. The
+[fault workloads](../docs/guarantees.md#the-fault-workloads) instead give each round its own ids, so that its outcome can be asserted directly.
+
+| Found by | Defect | Fix |
+|---|---|---|
+| Designing the workloads; then 1 of 4 trials | An attempt that waited in a paused node restored a visit whose cancellation had been acknowledged. | e20adf0: [late attempts](late-attempts.md) |
+| Only 14 activations in 5 minutes, then reading | From the ninth bundle on, each activation compiled all earlier ones again. | ae861f2 |
+| A void overload with 8,000 devices | The simulator's proxy reached 20,000 descriptors, and the run aborted. That is probably what hung the second check's run. | None; the limit is documented |
+
+### Three and five nodes on one machine
+
+The runs had 4 to 16 of a VM's 32 CPUs, shared with builds and other clusters at a load average of mostly 70 to 180. A node took up to 45 s
+to start, so **few faults fitted into a run, the rates were low, and the waits say nothing about the product.** `flushIntervalMiB`
+was 1 to 16 and `logRetentionMiB` 4 to 64, except in the overloads. The workloads and seeds 92, 97 and 98 used only the C1 compiler.
+
+| `chaos` on | Seed | Nodes | Members | Syncs/s offered, served | Faults | Verdicts | Violations |
+|---|---|---|---|---|---|---|---|
+| e785c66 | 71 | 3 | 120,000 | 250, 90 | 4 | 4.9M | 0 |
+| 98ec228 | 81 | 3 | 120,000 | 200, 140 | 5 | 8.7M | 0 |
+| **c194b51** | 91, 92 | 3 | 40,000; 20,000 | 100, 88; 80, 79 | 11, of all kinds but a graceful restart | 7.0M | 0 |
+| **c194b51** | 97, 98 | 5 | 20,000; 8,000 | 50, 49; 25, 25 | 10, of all eight kinds; seed 98 drew only the four that 97 had missed | 1.4M | 0 |
+
+Seeds 92, 97 and 98 had 100 actions per sync. Each overload lasted 60 or 70 s, with the client faults of `chaos`, and cut off the
+leader fully, outbound and inbound, and a follower fully. Nodes had 2 CPUs (1 on c8db0fd). The 10 s limit on recovery was lifted beforehand.
+
+| Overload on | Devices | Syncs/s offered, served | Backlog gone after | Verdicts | Violations |
+|---|---|---|---|---|---|
+| c8db0fd | 2,000 | 2,000, 5 | 52 s | 0.5M | 0 |
+| e785c66 | 8,000 | 3,000 | | None | **Void** |
+| 98ec228 | 3,000, with 19,369 descriptors | 3,000, 22 | 117 s | 0.9M | 0 |
+| **c194b51** | 2,000 | 3,000, 19 | 43 s | 0.7M | 0 |
+
+| `LongFaultTest` on | Seeds | Nodes | Faults | Checked | Violations |
+|---|---|---|---|---|---|
+| Commits before 98ec228 | 2, 6, 7 | 3, 5, 3 | 34, of all eight kinds in each run | 16,111 rounds | 0 |
+| Commits before 98ec228 | 4 | 3 | 8 | Restore: 8 tablets resent 3,263 acknowledged actions | 0 |
+| 98ec228 | 84 | 3 | 12, of all eight kinds | 6,373 rounds | 0 |
+| **c194b51** | 94 | 3 | 7, of all kinds but a plain kill | 3,822 rounds | 0 |
+| **c194b51** | 95 | 3 | 5 | Restore: 16 tablets resent 3,850 | 0 |
+
+About 60% of the rounds are single writes of `RefusalWorkload`.
+
+### Can the checks fail?
+
+On c194b51, `planted-bugs/run` caught four bugs: 73 `AS_OF_CHANGED`, 522 `LOST_WRITE`, 14,154 `EXACTLY_ONCE` and 2,545 `SILENT_WIN`. Our own
+time limit ended it before the fifth. **Its scenario then missed `no-vote-gate`**, probably because the wiped node needed longer to start than the 18 s
+for which the complete copy is paused. With a pause of 50 s, the checker reported 27,342 `LOST_WRITE`. Two runs of that scenario on earlier commits
+ended without a report, because the damaged cluster never served again.
+
+Each workload was run against a mutation, up to six at a time. Failed rounds were attributed by their assertion.
+
+| Mutation | Failed rounds |
+|---|---|
+| `ClaimTable` finds no conflict | 56 of competing writers |
+| A resent report counts as new | 103 of reissues |
+| A resend reopens a quarantine item | 77 |
+| The last review resolution stands; a resolution ignores `asOf` | 15; 53 |
+| A revocation voids no concurrent request | 45 |
+| A sync signs with the key of 0.1 s earlier | All but one |
+| Activations are not exclusive; they make no member pending | 2; 14 |
+| A read with `asOf` is not audited | The final audit |
+| `Idempotency-Key` is ignored | 17 |
+| A tablet resends placeholders for its decided actions | The restore test |
+| 503 instead of 504 | 0 and 0, then 1 |
+| Early acknowledgement | 0, then 10 |
+
+The last two first survived, because no write was in flight through a long enough loss of the quorum, and the leader was never fully cut off.
+Refused writes are now sent without waiting for each other, faults last up to 10 s and also hit all followers, and the runs that caught them drew only pauses or only partitions.
+
+### Three and five voters on separate machines
+
+A model that had written none of the system ran three voters and five voters on separate VMs, about 2 ms apart. Nodes had 4 cores
+(3 in the first run of five) and a 4 GiB heap; each cluster had a load VM of 8 cores (6 on c194b51). The tunnels between VMs use the same cores, and
+processors can differ by a factor of 2. With five voters, most faults hit two nodes at once.
+
+The load was that of `chaos` at 220 full syncs/s beside 5,000 rows/s, with its client faults, two merges and splits a second, and an identity split
+with offline tablets every 6 s. Every verdict was checked, and about 28% of the packages in full. `flushIntervalMiB` was 32 and `logRetentionMiB` 192
+(256 on c8db0fd). Except on c8db0fd, `deadNodeTimeoutSeconds` was 45, so a destroyed machine's replicas moved.
+
+The *common faults* were full, one-way and single-link partitions; 2% loss with 5% duplication and 10% reordering; 20 IOPS; pause and kill of the leader;
+pause of followers; clocks stepped by ±1 h; a full disk on the leader, on all, and on followers that were restarted on it; power loss of a minority and of all;
+and empty, then old, disks while the only complete copy was down.
+
+| Commit | Voters | Seconds | Faults | Verdicts | Violations | Worst wait |
+|---|---|---|---|---|---|---|
+| c8db0fd | 3 | 690 | Common | 26.4M | 0 | 65 s |
+| c8db0fd | 5 | 690 | Common; the VMs were saturated | 21.3M | 0 | 92 s |
+| 98ec228 | 3 | 820 | Common; a machine destroyed and replaced | 28.1M | 0 | 167 s |
+| 98ec228 | 5 | 820 | Common; two machines destroyed and replaced, with the power loss of all during their copies | 27.5M | 0 | 172 s |
+| **c194b51** | 3, 5, 3 | 1,000 | Common; the leader's machine destroyed; two nodes added while it was down, with the leader killed at four voters and at five; a voter removed across the power loss of all | 35.0M | 0 | 97 s |
+| **c194b51** | 5, 3, 5 | 1,000 | Common; two machines destroyed; one removed while both were down, and the leader paused as the voters changed; a new node added across the power loss of all | None | **Void** | 68 s |
+
+**The last run has no verdict.** Its load and audit finished, every split had the expected trace, conflicts and recalls, and all five nodes were ready at the end,
+but the machine time ran out during the history check, and the history was lost with its VM. No node's log in any run reported a diverged replica.
+
+| Worst wait on c194b51, one run each | Three voters | Five voters |
+|---|---|---|
+| Partitions; loss, duplication and reordering | 3.4 s | 3.0 s |
+| Slow disk on the leader, then a partition and power loss of that minority | 3.4 s | 2.9 s |
+| Pause, 40 s after that power loss | 2.7 s | 6.0 s |
+| Clock step; leader killed | 0.9 s; 1.4 s | 0.4 s; 1.2 s |
+| Full disk on a minority; on all for 8 s | 2.2 s; 17 s | 4.0 s; 16 s |
+| Empty disk; old disk (each with 20 s without a quorum) | 86 s; 57 s | 68 s; 51 s |
+| Destroyed machines and the change of nodes | 97 s (45 s without a quorum) | 12 s |
+| Power loss of all | 81 s | 62 s |
+
+The goal of 1.5 s was missed for most faults on these VMs. With a quorum, the worst wait was 35 s, while the grown cluster copied and rebalanced; its clients knew only the first
+three gateways. Of its syncs 46% were refused at least once. A sampled row stayed `pendingRecompute` for up to 448 s, which the promise allows.
+
+| Found on | Finding | State when this check ended |
+|---|---|---|
+| c194b51 | `cluster nodes remove` printed `removed` and exited with 0, 14 s after a power loss. 47 s later the node was still a voter with 18 replicas. A starting node's status lists no nodes, which the command takes for success. By reading, `drain` has the same defect. | Fixed in 179f15d; not repeated on separate machines |
+| c194b51 | `cluster nodes add`, issued while a voter was down, returned early: 111 s later the new nodes served 14 and 16 of about 38 replicas. According to the system's author, the planner pauses while a replica is down. | The command says so since 179f15d |
+| 98ec228 | A node with an empty `log/identity` exits, and after a power loss of all the cluster waits for it. The test had copied an old disk back without `sync`, so the power loss emptied the copied files. Restoring that file ended the waits of 167 and 172 s, and the nodes replaced the stores with empty files by themselves. The next run synced the copy. | Documented in a2ce909 |
+| c8db0fd | A node that was started on a full disk exited. | Fixed in 92aa123; it waited in both later rounds |
+| c8db0fd | By reading: A2 omitted that one replica of each partition must keep its disk until it is copied. | Added to the guarantees |
+| c8db0fd | `operations.md` said that answers from three of the other four voters suffice. Restarted voters' answers rightly do not. | Corrected |
+
 ## Open
 
-- **Overload during a partition has no checked history on this code.** At 900 syncs/s on one VM, the simulator's
-  `TcpProxy` stopped accepting clients after the first partition, and the run never ended. The nodes were ready
-  on their own addresses. Its accept loop ended on any `IOException`, here probably the limit of 20,000 descriptors, and now continues.
-  A later `chaos` run at that rate, on 388fc80 and by an author of the system, had 61% of its syncs refused and no violation in 17M
-  verdicts. Its three faults were an old disk, a pause of all nodes and a kill, so it does not confirm that fix.
-  Recovery from overload is in [admission](admission.md#recovery-from-overload).
-- Partitions, clock steps, and slow and full disks on separate machines were not repeated on a4de245.
-- Not tested under faults: five voters on separate machines, the standard population, rule activation,
-  quarantine, reissues, the review queue, and tablets that are ahead of a restored backup.
-- The scenarios cannot inject a full disk or power loss, and the script of competing writers is not in the repository.
+- **Five voters on separate machines have no checked history of their own on c194b51.** That run is void. Five voters were checked on 98ec228, and on
+  c194b51 on one machine and in the cluster that grew to five.
+- The runs did not find the consensus defects that reading did, so they do not exclude others that need a narrow interleaving.
+- Overload during a partition was checked only on starved CPUs and with up to 3,000 devices. Its recovery took 43 to 117 s, and it is not known
+  how much of that is the proxy and the load generator.
+- The `no-vote-gate` scenario depends on how fast a node starts, and can miss its bug or hang on a busy machine.
+- The fault workloads ran only on one machine, so without power loss, full disks, clock steps or changes of nodes, and on c194b51 only with three nodes.
+  Their short test does not cause status 504.
+- Not tested under faults on the release: the standard population, the default `flushIntervalMiB`, a backup that is itself interrupted, and what the guarantees
+  [list](../docs/guarantees.md#not-checked-under-node-faults).
+- The scenarios cannot inject a full disk or power loss, and the scripts that did are not in the repository.
