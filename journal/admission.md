@@ -142,6 +142,8 @@ The last change stops two equally busy survivors from passing first attempts to 
 it was kept because no run with it fell into the 429 regime, as the 4.0 s run did. The partition itself is as strict as before, which the author of the
 fault check confirmed by reading.
 
+On an idle reference cluster with the standard population, `98ec228` then had worst waits of 1.03 and 1.33 s, checked.
+
 ## Restart
 
 After `kill -9` of one idle node, it served after 25.8 s: 8 s until its catalog was current and 17 s of replay, in which

@@ -74,6 +74,26 @@ The same procedure with `a4de245`, whose simulator also sends feed rows beside t
 
 The baseline's first run refused 3,522 syncs; the cause was not investigated.
 
+## The release
+
+The review's fixes changed how stores read and drain, so `storm` alternated before and after them. They cost nothing measurable. The first pair had the
+most contention from the host. The release was measured later on another machine, alone, with similar contention in its first run. No run had a violation.
+
+| | `c8db0fd` | `51dc566` | `c194b51`, not alternated |
+|---|---|---|---|
+| Sync p99, ms | 50, 30, **31** | 42, **31**, 30 | 47, 32, **37** |
+| Sync p50, ms | 14.8, 11.8, **11.8** | 14.5, 12.1, **12.4** | 15.0, 12.5, **13.5** |
+| Backfill saved, s | 21.5, 18.3, **19.6** | 21.2, **19.1**, 18.8 | 22.3, 19.6, **20.9** |
+| Backfill reflected, s | 45, **37**, 37 | 43, 37, **38** | 45, 39, **42** |
+| `backfill` alone until readable, s | | | 8.3, **8.2**, 7.9 |
+| `morning` p99, ms | | | 22, **20**, 18 |
+| `split`, ms | | | **117**, 111, 164 |
+
+The release's medians are worse, but within the range of the other two. Whether that is the machine or the commits after `51dc566` was not determined.
+
+`compare-postgres` at `e96bb3d`, on a less busy machine than the release's run, had these medians for the ledger and the peer: a p99 of 38 and 34 ms, 687 and 927 syncs/s, and
+384,000 and 176,000 rows/s. `overload` at `d63fe4b` is in [admission](admission.md#recovery-from-overload).
+
 ## Gaps found beyond the storm
 
 - **Memory.** `evening` first gave each node a 3 GiB heap and a 3 GiB budget inside 8 GiB. At about 170M facts the

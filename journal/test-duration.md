@@ -59,7 +59,8 @@ keep their worker processes, and restart nodes from a child process, so their ti
 
 In a quieter period, three consecutive runs took 52 s (after), 58 s (before) and 63 s (after). **The goal is therefore not
 demonstrated**: `smoke` needs about a fifth less CPU, but the load of the other CPUs decides whether it ends within a minute,
-and no run had an idle machine. About half of the remaining time is the start of three nodes.
+and no run had an idle machine. About half of the remaining time is the start of three nodes. On a quiet machine the release later took 58, 64 and 61 s.
+The whole test command took 9:14 on 14 CPUs with an empty Maven cache, and an earlier commit passed on 2 CPUs in 22:45 at a load average near 100.
 
 ## Tried and not kept
 
