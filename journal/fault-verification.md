@@ -302,7 +302,7 @@ three gateways. Of its syncs 46% were refused at least once. A sampled row staye
 - The runs did not find the consensus defects that reading did, so they do not exclude others that need a narrow interleaving.
 - Overload during a partition was checked only on starved CPUs and with up to 3,000 devices. Its recovery took 43 to 117 s, and it is not known
   how much of that is the proxy and the load generator.
-- The `no-vote-gate` scenario now has the 50 s pause. It can still end without a report if the damaged cluster halts a node.
+- With the 50 s pause in its scenario, `planted-bugs/run` caught all five bugs on a quiet machine. `no-vote-gate` can still end without a report if the damaged cluster halts a node.
 - The fault workloads ran only on one machine, so without power loss, full disks, clock steps or changes of nodes, and on c194b51 only with three nodes.
   Their short test does not cause status 504.
 - Not tested under faults on the release: the standard population, the default `flushIntervalMiB`, a backup that is itself interrupted, and what the guarantees
