@@ -110,10 +110,7 @@ final class NodesCommand {
       description = "Moves the nodes' replicas and votes elsewhere. They continue as gateways.")
   void drainNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
-      Instant changeTime = Instant.EPOCH;
-      for (String nodeId : target.nodeIds) {
-        changeTime = client.sendChange("POST", formatNodePath(nodeId) + "/drain", new byte[0]);
-      }
+      Instant changeTime = sendChanges(client, target, "POST", "/drain");
       waitUntil(
           client,
           target,
@@ -133,10 +130,7 @@ final class NodesCommand {
       })
   void removeNodes(@Mixin Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
-      Instant changeTime = Instant.EPOCH;
-      for (String nodeId : target.nodeIds) {
-        changeTime = client.sendChange("DELETE", formatNodePath(nodeId), new byte[0]);
-      }
+      Instant changeTime = sendChanges(client, target, "DELETE", "");
       waitUntil(
           client,
           target,
@@ -167,6 +161,16 @@ final class NodesCommand {
         client.sendRequest("POST", "/v1/admin/vouch");
       }
     }
+  }
+
+  /** Sends a request without a body for each node, and returns the last one's system time. */
+  private static Instant sendChanges(
+      OperatorClient client, Target target, String method, String pathSuffix) throws IOException {
+    Instant changeTime = Instant.EPOCH;
+    for (String nodeId : target.nodeIds) {
+      changeTime = client.sendChange(method, formatNodePath(nodeId) + pathSuffix, new byte[0]);
+    }
+    return changeTime;
   }
 
   private Status waitUntil(

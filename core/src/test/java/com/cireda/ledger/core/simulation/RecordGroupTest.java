@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.IngestionService;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.PageRequest;
@@ -16,7 +14,6 @@ import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,12 +33,9 @@ class RecordGroupTest {
     "Ga1 Xa2 Ga2 Xb3, ''"
   })
   void onlyAPrefixRetractionWithdrawsAndOnlyLowerRevisions(String rows, String expected) {
-    var random = new Random(0);
-    var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
-    var ledger = new Ledger(cluster.connectGateway(_ -> {}));
-    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
-    var source = Source.newBuilder().setSourceId("lab").setKind(Source.Kind.LAB);
-    Principal lab = ledger.getAccess().putSource(ROOT, source.build()).principal();
+    LabLedger fixture = LabLedger.create();
+    Ledger ledger = fixture.ledger();
+    Principal lab = fixture.lab();
 
     int orderCount = 0;
     for (List<String> order : Collections2.permutations(List.of(rows.split(" ", -1)))) {

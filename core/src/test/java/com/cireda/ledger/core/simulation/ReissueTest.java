@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.IngestionService;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.PageRequest;
@@ -17,7 +15,6 @@ import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,12 +71,9 @@ class ReissueTest {
     "Fa1 Da0 Fb1 Fa1, b1"
   })
   void theResultIsTheSameInEveryArrivalOrder(String messages, String expected) {
-    var random = new Random(0);
-    var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
-    var ledger = new Ledger(cluster.connectGateway(_ -> {}));
-    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
-    var source = Source.newBuilder().setSourceId("lab").setKind(Source.Kind.LAB);
-    Principal lab = ledger.getAccess().putSource(ROOT, source.build()).principal();
+    LabLedger fixture = LabLedger.create();
+    Ledger ledger = fixture.ledger();
+    Principal lab = fixture.lab();
     var sent = new ArrayList<Fact>();
     for (String message : messages.split(" ", -1)) {
       sent.add(createFact(message, 4L * sent.size()));
