@@ -20,11 +20,13 @@ public final class EvaluationPreparer {
   private static final int MAX_RESULT_BYTES = 64 << 10;
 
   private final MemberStore store;
+  private final ChartStore charts;
   private final PendingMembers pending;
 
-  EvaluationPreparer(MemberStore store, PendingMembers pending) {
+  EvaluationPreparer(MemberStore store, ChartStore charts, PendingMembers pending) {
     this.pending = pending;
     this.store = store;
+    this.charts = charts;
   }
 
   /** The replica must have committed every entry up to {@code appliedTime}, and may be past it. */
@@ -67,7 +69,7 @@ public final class EvaluationPreparer {
     }
     Triggers.Input input =
         Triggers.findChanges(
-            previous, environment, freshness, store.getChart(memberId), Long.MAX_VALUE);
+            previous, environment, freshness, charts.getChart(memberId), Long.MAX_VALUE);
     var prepared =
         Recomputation.newBuilder()
             .setPreparedAt(appliedTime)

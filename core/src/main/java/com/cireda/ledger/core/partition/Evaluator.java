@@ -24,17 +24,20 @@ import org.jspecify.annotations.Nullable;
 /** Brings members' recommendations up to date. */
 final class Evaluator {
   private final MemberStore store;
+  private final ChartStore charts;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
   private final ChangeTimes changeTimes;
 
   Evaluator(
       MemberStore store,
+      ChartStore charts,
       PendingMembers pending,
       DueMemberScanner scanner,
       ChangeTimes changeTimes) {
     this.changeTimes = changeTimes;
     this.store = store;
+    this.charts = charts;
     this.pending = pending;
     this.scanner = scanner;
   }
@@ -98,7 +101,11 @@ final class Evaluator {
     }
     Triggers.Input input =
         Triggers.findChanges(
-            evaluation, context.environment(), freshness, store.getChart(memberId), Long.MAX_VALUE);
+            evaluation,
+            context.environment(),
+            freshness,
+            charts.getChart(memberId),
+            Long.MAX_VALUE);
     return input == null
         ? head
         : evaluateMember(head, input.timeline(), input.relevantFacts(), input.causes(), context);

@@ -14,7 +14,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.timeline.Timeline;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -139,13 +138,5 @@ final class MemberStore {
   private List<Row> scanMember(Table table, String memberId) {
     byte[] prefix = Keys.encode(memberId);
     return reader.scan(table, prefix, Keys.getPrefixEnd(prefix), Integer.MAX_VALUE, false);
-  }
-
-  byte @Nullable [] getChart(String memberId) {
-    return reader.get(Table.CHARTS, Keys.encode(memberId));
-  }
-
-  Timeline getTimeline(String memberId) {
-    return Timeline.of(getChart(memberId), Long.MAX_VALUE);
   }
 }

@@ -1,12 +1,9 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.AuditRecord;
-import com.cireda.ledger.core.model.Cause;
-import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.HolderFacts;
@@ -17,9 +14,7 @@ import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.PackageRecord;
 import com.cireda.ledger.core.model.Recomputation;
-import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -28,34 +23,33 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * The deterministic state machine of one partition. One thread at a time applies slices, each after
  * the node's catalog has reached its entry. If a commit fails, discard the instance.
  */
 public final class Partition {
-  private final int number;
   private final KeyValueReader reader;
   private final MemberStore store;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
+  private final ChartStore charts;
   private final Evaluator evaluator;
+  private final MemberUpdates memberUpdates;
   private final ChangeTimes changeTimes = new ChangeTimes();
 
   /** {@code cacheBytes} bounds the cache of recent events, which no result depends on. */
   public Partition(int number, long cacheBytes, KeyValueReader reader) {
-    this.number = number;
     this.reader = reader;
     store = new MemberStore(reader, cacheBytes);
     pending = new PendingMembers(reader);
     scanner = new DueMemberScanner(reader);
-    evaluator = new Evaluator(store, pending, scanner, changeTimes);
+    charts = new ChartStore(number, reader, this::recordFacts);
+    evaluator = new Evaluator(store, charts, pending, scanner, changeTimes);
+    memberUpdates = new MemberUpdates(store, charts, evaluator, changeTimes);
   }
 
   /** Lists what {@code slice} takes from other holders, to be read at the preceding index. */
@@ -81,27 +75,8 @@ public final class Partition {
     var context =
         new ApplyContext(
             systemTime, environment, writer, new ReviewCollector(store, environment.rules()));
-    List<HolderFacts> facts =
-        slice.getRoutedByCatalog()
-            ? catalog.getRoutedFacts(systemTime, number)
-            : slice.getFactsList();
-    boolean rulesChanged =
-        !slice.getRoutedByCatalog()
-            && slice.getFactsRulesActivatedAt() != environment.rulesActivatedAt();
-    for (HolderFacts group : facts) {
-      appendFacts(rulesChanged ? RoutedFacts.summarizeAgain(group, environment) : group, context);
-    }
-    for (RecordUpdate update : slice.getRecordsList()) {
-      writer.put(Table.RECORDS, update.getKey().toByteArray(), update.getHolders().toByteArray());
-    }
-    for (Separation separation : slice.getSeparationsList()) {
-      MemberStore.Head merged = Objects.requireNonNull(store.getHead(separation.getMemberId()));
-      context.reviews().addAfterSplit(merged, separation.getIdentifiersList());
-    }
-    Iterator<List<Row>> answers = imported.iterator();
-    for (MemberUpdate update : slice.getMemberUpdatesList()) {
-      updateMember(update, Imports.parse(update, answers, systemTime), context);
-    }
+    charts.applyFacts(catalog, slice, context);
+    memberUpdates.applyUpdates(slice, imported, context);
     for (MemberSync sync : slice.getMemberSyncsList()) {
       syncMember(slice.getDeviceId(), sync, context);
       changeTimes.recordChange(sync.getMemberId(), systemTime);
@@ -132,53 +107,16 @@ public final class Partition {
   }
 
   public EvaluationPreparer getEvaluationPreparer() {
-    return new EvaluationPreparer(store, pending);
+    return new EvaluationPreparer(store, charts, pending);
   }
 
   public DueMemberScanner getDueMemberScanner() {
     return scanner;
   }
 
-  private void appendFacts(HolderFacts group, ApplyContext context) {
-    byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
-    context.writer().append(Table.CHARTS, Keys.encode(group.getHolder()), suffix);
+  private void recordFacts(HolderFacts group, ApplyContext context) {
     changeTimes.recordChange(group.getHolder(), context.systemTime());
     pending.recordFacts(group, context);
-  }
-
-  private void updateMember(MemberUpdate update, Imports imports, ApplyContext context) {
-    Member member = update.getMember();
-    String memberId = member.getMemberId();
-    Timeline timeline = store.getTimeline(memberId);
-    MemberStore.Head before = store.getHead(memberId);
-    if (before != null && update.getUnlinkedCount() > 0) {
-      // A correction that no evaluation has seen may be about to leave this chart.
-      evaluator.collectReviews(before, timeline, context);
-    }
-    var block =
-        ChartBlock.newBuilder()
-            .addAllUnlinked(update.getUnlinkedList())
-            .addAllFacts(imports.facts());
-    if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
-      HolderFacts group =
-          RoutedFacts.encodeHolderFacts(memberId, block.build(), context.environment());
-      appendFacts(group, context);
-      timeline.add(block.setSystemTime(context.systemTime()).build());
-    }
-    context.reviews().excludeImports(update);
-    store.putInheritedActions(memberId, imports.actions(), context);
-    if (before != null && update.getSplit()) {
-      context.reviews().addAfterSplit(before, update.getUnlinkedList());
-    }
-    MemberState state = before == null ? MemberState.getDefaultInstance() : before.state();
-    boolean identityChanged =
-        before != null && state.getIdentityVersion() != member.getIdentityVersion();
-    Cause cause = identityChanged ? Cause.IDENTITY : Cause.ENROLMENT;
-    var head = new MemberStore.Head(member, state);
-    store.putState(
-        memberId, evaluator.evaluateChanged(head, timeline, cause, context).state(), context);
-    changeTimes.recordChange(memberId, context.systemTime());
-    context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());
   }
 
   private void syncMember(String deviceId, MemberSync sync, ApplyContext context) {

@@ -1,0 +1,81 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.catalog.RoutedFacts;
+import com.cireda.ledger.core.model.Cause;
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.Separation;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+
+/** Applies enrolments, merges and splits. */
+final class MemberUpdates {
+  private final MemberStore store;
+  private final ChartStore charts;
+  private final Evaluator evaluator;
+  private final ChangeTimes changeTimes;
+
+  MemberUpdates(
+      MemberStore store, ChartStore charts, Evaluator evaluator, ChangeTimes changeTimes) {
+    this.store = store;
+    this.charts = charts;
+    this.evaluator = evaluator;
+    this.changeTimes = changeTimes;
+  }
+
+  /** {@code imported} answers {@link Partition#listImports}. */
+  void applyUpdates(Slice slice, List<List<Row>> imported, ApplyContext context) {
+    for (Separation separation : slice.getSeparationsList()) {
+      MemberStore.Head merged = Objects.requireNonNull(store.getHead(separation.getMemberId()));
+      context.reviews().addAfterSplit(merged, separation.getIdentifiersList());
+    }
+    Iterator<List<Row>> answers = imported.iterator();
+    for (MemberUpdate update : slice.getMemberUpdatesList()) {
+      updateMember(update, Imports.parse(update, answers, context.systemTime()), context);
+    }
+  }
+
+  private void updateMember(MemberUpdate update, Imports imports, ApplyContext context) {
+    Member member = update.getMember();
+    String memberId = member.getMemberId();
+    Timeline timeline = charts.getTimeline(memberId);
+    MemberStore.Head before = store.getHead(memberId);
+    if (before != null && update.getUnlinkedCount() > 0) {
+      // A correction that no evaluation has seen may be about to leave this chart.
+      evaluator.collectReviews(before, timeline, context);
+    }
+    var block =
+        ChartBlock.newBuilder()
+            .addAllUnlinked(update.getUnlinkedList())
+            .addAllFacts(imports.facts());
+    if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
+      HolderFacts group =
+          RoutedFacts.encodeHolderFacts(memberId, block.build(), context.environment());
+      charts.appendFacts(group, context);
+      timeline.add(block.setSystemTime(context.systemTime()).build());
+    }
+    context.reviews().excludeImports(update);
+    store.putInheritedActions(memberId, imports.actions(), context);
+    if (before != null && update.getSplit()) {
+      context.reviews().addAfterSplit(before, update.getUnlinkedList());
+    }
+    MemberState state = before == null ? MemberState.getDefaultInstance() : before.state();
+    boolean identityChanged =
+        before != null && state.getIdentityVersion() != member.getIdentityVersion();
+    Cause cause = identityChanged ? Cause.IDENTITY : Cause.ENROLMENT;
+    var head = new MemberStore.Head(member, state);
+    store.putState(
+        memberId, evaluator.evaluateChanged(head, timeline, cause, context).state(), context);
+    changeTimes.recordChange(memberId, context.systemTime());
+    context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());
+  }
+}
