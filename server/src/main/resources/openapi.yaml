@@ -1021,10 +1021,18 @@ components:
             is also stored under this revision if the record has a retraction below it, an active revision below that retraction,
             and no copy of this report (patientId, validFrom, value and comparator) below that retraction. If only the active
             revision is missing, the ledger opens a quarantine item. Ignored for claims sources.
-        type: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}
+        type: {$ref: "#/components/schemas/FactType"}
         system: {type: string, minLength: 1, maxLength: 256}
         code: {type: string, minLength: 1, maxLength: 256}
         display: {type: string}
+        otherCodings:
+          description: Further codings of the same concept. Rules read them all.
+          type: array
+          maxItems: 32
+          items:
+            type: object
+            required: [system, code]
+            properties: {system: {type: string}, code: {type: string}, display: {type: string}}
         value: {type: [number, string]}
         unit: {type: string}
         comparator: {enum: ["<", "<=", "=", ">=", ">"]}
@@ -1033,6 +1041,7 @@ components:
         qualifiers: {type: array, maxItems: 32, items: {type: string}}
         validFrom: {$ref: "#/components/schemas/TimeOrDate"}
         validTo: {$ref: "#/components/schemas/TimeOrDate"}
+    FactType: {enum: [lab, vital, medicationOrder, medicationDispense, medicationStatement, condition, allergy, encounter, procedure, claim]}
     ObservationBatch:
       type: object
       required: [observations]
@@ -1065,6 +1074,12 @@ components:
         cause: {type: string}
         format: {type: string}
         content: {type: string}
+        patientIds:
+          type: array
+          maxItems: 8
+          items: {$ref: "#/components/schemas/Id"}
+          description: The patients that the row names, whose dependent rules show `cannotAssess`. An item without one holds the source's watermark.
+        types: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FactType"}, description: "What the row may state. Default: by the source's kind."}
         systemTime: {type: string, format: date-time, readOnly: true}
     QuarantinePage:
       type: object

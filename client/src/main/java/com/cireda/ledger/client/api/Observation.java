@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reissueRevision the revision that it also takes if it is a new report after a retraction
  * @param prefix whether a retraction also covers the records whose ids start with {@code recordId}
  * @param groupPrefix a prefix of {@code recordId} whose retraction covers it under any patient id
+ * @param otherCodings further codings of the concept that {@code system} and {@code code} name
  * @param value a {@link Number} or a {@link String}
  * @param validFrom RFC 3339, or a partial date in the source's time zone
  */
@@ -25,6 +26,7 @@ public record Observation(
     @Nullable String system,
     @Nullable String code,
     @Nullable String display,
+    @Nullable List<Coding> otherCodings,
     @Nullable Object value,
     @Nullable String unit,
     @Nullable String comparator,
@@ -68,6 +70,7 @@ public record Observation(
     private @Nullable String system;
     private @Nullable String code;
     private @Nullable String display;
+    private final List<Coding> otherCodings = new ArrayList<>();
     private @Nullable Object value;
     private @Nullable String unit;
     private @Nullable String comparator;
@@ -106,6 +109,12 @@ public record Observation(
     public Builder code(String system, String code) {
       this.system = system;
       this.code = code;
+      return this;
+    }
+
+    /** Adds a coding after the first, which {@link #code} sets. */
+    public Builder otherCoding(String system, String code, @Nullable String display) {
+      otherCodings.add(new Coding(system, code, display));
       return this;
     }
 
@@ -168,6 +177,7 @@ public record Observation(
           system,
           code,
           display,
+          otherCodings.isEmpty() ? null : List.copyOf(otherCodings),
           value,
           unit,
           comparator,

@@ -94,6 +94,10 @@ public final class SourceRoutes {
         page,
         (json, item) -> {
           json.put("quarantineId", item.getQuarantineId());
+          if (item.getPatientIdsCount() > 0) {
+            json.putStrings("patientIds", item.getPatientIdsList());
+            json.putEnums("types", item.getTypesList());
+          }
           json.put("file", item.getFile());
           json.put("line", item.getLine());
           json.put("cause", item.getCause());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.format;
 
+import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
@@ -16,10 +17,11 @@ public final class FactJson {
   private static final int MAX_RECORD_ID_BYTES = 256;
   private static final int MAX_CODE_BYTES = 256;
   private static final int MAX_QUALIFIER_COUNT = 32;
+  private static final int MAX_OTHER_CODING_COUNT = 32;
   private static final int MAX_DAYS_SUPPLY = 36_500;
   private static final EnumNames<Fact.Status> STATUSES =
       new EnumNames<>(EnumSet.range(Fact.Status.ACTIVE, Fact.Status.REASSIGNED));
-  private static final EnumNames<Fact.Type> TYPES =
+  static final EnumNames<Fact.Type> TYPES =
       new EnumNames<>(EnumSet.range(Fact.Type.LAB, Fact.Type.CLAIM));
 
   private FactJson() {}
@@ -78,6 +80,8 @@ public final class FactJson {
       case "type" -> fact.setType(TYPES.parse(reader.getString()));
       case "system" -> fact.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
       case "code" -> fact.setCode(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
+      case "otherCodings" ->
+          reader.readArray(MAX_OTHER_CODING_COUNT, () -> fact.addOtherCodings(readCoding(reader)));
       case "value" -> {
         if (reader.isString()) {
           fact.setValueText(Texts.checkNote(reader.getString()));
@@ -114,6 +118,29 @@ public final class FactJson {
     }
   }
 
+  private static Coding readCoding(JsonReader reader) throws IOException {
+    Coding.Builder coding = Coding.newBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "system" ->
+            coding.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
+        case "code" -> coding.setCode(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
+        case "display" -> coding.setDisplay(Texts.checkNote(reader.getString()));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(!coding.getSystem().isEmpty(), "system");
+    reader.requireField(!coding.getCode().isEmpty(), "code");
+    return coding.build();
+  }
+
+  private static void writeCoding(JsonWriter json, Coding coding) throws IOException {
+    json.put("system", coding.getSystem());
+    json.put("code", coding.getCode());
+    json.putIfNotEmpty("display", coding.getDisplay());
+  }
+
   /** Writes the observation's fields, its {@code sourceId} and its {@code systemTime}. */
   public static void writeFact(JsonWriter json, Fact fact) throws IOException {
     json.put("sourceId", fact.getSourceId());
@@ -133,6 +160,9 @@ public final class FactJson {
     json.putIfNotEmpty("system", fact.getSystem());
     json.putIfNotEmpty("code", fact.getCode());
     json.putIfNotEmpty("display", fact.getDisplay());
+    if (fact.getOtherCodingsCount() > 0) {
+      json.putObjects("otherCodings", fact.getOtherCodingsList(), FactJson::writeCoding);
+    }
     json.putIfNotEmpty("comparator", fact.getComparator());
     if (fact.hasValue()) {
       json.putNumber("value", fact.getValue());

@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 public final class ObservationJson {
   public static final int MAX_ROW_COUNT = 10_000;
   private static final int MAX_QUARANTINED_CONTENT_BYTES = 1 << 20;
+  private static final int MAX_QUARANTINED_PATIENT_COUNT = 8;
 
   private ObservationJson() {}
 
@@ -63,6 +64,14 @@ public final class ObservationJson {
         case "line" -> item.setLine(reader.getLong(0, Long.MAX_VALUE));
         case "cause" -> item.setCause(Texts.checkNote(reader.getString()));
         case "format" -> item.setFormat(Texts.checkLabel(reader.getString()));
+        case "patientIds" ->
+            reader.readArray(
+                MAX_QUARANTINED_PATIENT_COUNT,
+                () -> item.addPatientIds(Texts.checkIdentifier(reader.getString())));
+        case "types" ->
+            reader.readArray(
+                Fact.Type.CLAIM_VALUE,
+                () -> item.addTypes(FactJson.TYPES.parse(reader.getString())));
         case "content" ->
             item.setContent(Texts.checkText(reader.getString(), MAX_QUARANTINED_CONTENT_BYTES));
         default -> throw InvalidValueException.ofUnknownField();
