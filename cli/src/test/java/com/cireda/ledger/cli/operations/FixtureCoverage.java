@@ -164,7 +164,7 @@ final class FixtureCoverage {
       case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
       case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
       case LINKS -> parseMessage(History.parser(), value);
-      case APPLIED_REQUESTS, PENDING, SOURCE_IDS, RULE_BUNDLES -> List.of();
+      case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, RULE_BUNDLES -> List.of();
     };
   }
 

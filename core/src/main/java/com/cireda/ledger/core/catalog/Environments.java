@@ -132,6 +132,11 @@ public final class Environments {
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     Environment before = get(systemTime);
     Environment after = before;
+    if (change.getEngineVersion() > before.engineVersion()) {
+      writer.put(
+          Table.ENGINE_VERSIONS, Keys.encode(systemTime), Keys.encode(change.getEngineVersion()));
+      after = after.withEngineVersion(change.getEngineVersion());
+    }
     if (change.hasSource()) {
       after = putSource(after, applyConfiguration(after, change.getSource()), systemTime, writer);
     }
@@ -147,7 +152,12 @@ public final class Environments {
     if (!change.getRuleBundle().isEmpty()) {
       writer.put(
           Table.RULE_BUNDLES, Keys.encode(systemTime), change.getRuleBundleBytes().toByteArray());
-      after = new Environment(after.sources(), compiler.apply(change.getRuleBundle()), systemTime);
+      after =
+          new Environment(
+              after.sources(),
+              compiler.apply(change.getRuleBundle()),
+              systemTime,
+              after.engineVersion());
     }
     if (!after.equals(before)) {
       if (change.hasSource() || after.rulesActivatedAt() == systemTime) {
@@ -207,6 +217,13 @@ public final class Environments {
     long activatedAt = findActivationTime(asOf);
     long startTime = activatedAt;
     long endTime = findFirstTime(Table.RULE_BUNDLES, Keys.encode(asOf + 1), Keys.LAST);
+    endTime =
+        Math.min(endTime, findFirstTime(Table.ENGINE_VERSIONS, Keys.encode(asOf + 1), Keys.LAST));
+    int engineVersion = 1;
+    for (Row row : reader.scan(Table.ENGINE_VERSIONS, Keys.FIRST, Keys.encode(asOf + 1), 1, true)) {
+      engineVersion = (int) Keys.decodeNumber(row.value());
+      startTime = Math.max(startTime, decodeTime(row));
+    }
     var sources = new TreeMap<String, Source>();
     for (Row row : reader.scan(Table.SOURCE_IDS, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
       byte[] boundary = Keys.append(row.key(), asOf + 1);
@@ -221,7 +238,10 @@ public final class Environments {
     }
     var environment =
         new Environment(
-            Collections.unmodifiableSortedMap(sources), bundles.get(activatedAt), activatedAt);
+            Collections.unmodifiableSortedMap(sources),
+            bundles.get(activatedAt),
+            activatedAt,
+            engineVersion);
     return new Period(environment, startTime, endTime);
   }
 

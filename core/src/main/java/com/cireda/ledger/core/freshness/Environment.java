@@ -10,9 +10,13 @@ import java.util.TreeMap;
  * The sources and rules in force over a span of system time. Immutable.
  *
  * @param rulesActivatedAt zero before the first activation, when {@code rules} is empty
+ * @param engineVersion the logic that decides entries: the highest version that an entry has named
  */
 public record Environment(
-    SortedMap<String, Source> sources, RuleBundle rules, long rulesActivatedAt) {
+    SortedMap<String, Source> sources, RuleBundle rules, long rulesActivatedAt, int engineVersion) {
+  /** Raise it with any change to how an entry is decided (docs/upgrades.md). */
+  public static final int ENGINE_VERSION = 2;
+
   public boolean hasLinkedSource() {
     return sources.values().stream().anyMatch(source -> source.getScope() == Source.Scope.LINKED);
   }
@@ -20,6 +24,11 @@ public record Environment(
   public Environment withSource(Source source) {
     var updated = new TreeMap<>(sources);
     updated.put(source.getSourceId(), source);
-    return new Environment(Collections.unmodifiableSortedMap(updated), rules, rulesActivatedAt);
+    return new Environment(
+        Collections.unmodifiableSortedMap(updated), rules, rulesActivatedAt, engineVersion);
+  }
+
+  public Environment withEngineVersion(int version) {
+    return new Environment(sources, rules, rulesActivatedAt, version);
   }
 }

@@ -56,7 +56,9 @@ public enum Table {
   /** Catalog: system time and partition to the {@code Slice} of facts that the catalog routed. */
   ROUTED_FACTS(43),
   /** Catalog: request id to the system time at which the request was applied. */
-  APPLIED_REQUESTS(44);
+  APPLIED_REQUESTS(44),
+  /** Catalog: system time to the engine version that decides entries from then on. */
+  ENGINE_VERSIONS(45);
 
   private final byte id;
 

@@ -48,7 +48,7 @@ class EnvironmentHistoryTest {
           .isEqualTo(original.getEnvironments().get(time).sources());
     }
 
-    long readsPerPeriod = 3 + 2 * SOURCE_COUNT;
+    long readsPerPeriod = 5 + 2 * SOURCE_COUNT;
     assertThat(store.getReadCount() - initialReadCount).isEqualTo(CHANGE_COUNT * readsPerPeriod);
   }
 

@@ -39,6 +39,7 @@ final class SimulatedCluster {
         IntStream.range(0, NODE_COUNT)
             .mapToObj(index -> new SimulatedNode(this, log, index == 0))
             .toList();
+    log.raiseEngineVersion();
   }
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.service.Cluster;
@@ -23,6 +24,13 @@ final class SimulatedLog {
 
   SimulatedLog(long startTime) {
     entries.add(new Entry(new Position(0, startTime), Map.of(), null));
+  }
+
+  /** As a node does for the first entry that this release has written. */
+  void raiseEngineVersion() {
+    var proposal = new Proposal();
+    proposal.editCatalog().setEngineVersion(Environment.ENGINE_VERSION);
+    appendProposal(proposal, 1);
   }
 
   Cluster.Commit appendProposal(Proposal proposal, long elapsedMicros) {

@@ -127,7 +127,7 @@ public final class LogWriter {
         updates,
         slices,
         change == null ? null : ByteBuffer.wrap(change.toByteArray()),
-        EntryControls.encodePlain(replicas.getTopology()),
+        EntryControls.encodePlain(),
         Duration.of(proposal.getClockAdvanceMicros(), ChronoUnit.MICROS),
         new Claims(proposal.getReadIndex(), proposal.getExclusiveKeys(), proposal.getSharedKeys()));
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -46,18 +47,22 @@ public final class CatalogReplica extends Replica {
       return;
     }
     var position = new Position(entry.index(), entry.systemTimeMicros());
-    ByteString encodedTopology = EntryControls.decode(entry).getTopology();
+    EntryControl control = EntryControls.decode(entry);
+    ByteString encodedTopology = control.getTopology();
+    boolean raisesEngineVersion = control.getEngineVersion() > catalog.getEnvironments().get(position.systemTime()).engineVersion();
     ByteBuffer broadcast = entry.broadcast();
-    if (broadcast != null || !encodedTopology.isEmpty()) {
+    if (broadcast != null || raisesEngineVersion || !encodedTopology.isEmpty()) {
       var writes = new WriteSet();
       Topology nextTopology = topology;
       if (!encodedTopology.isEmpty()) {
         nextTopology = decodeTopology(encodedTopology.toByteArray());
         writes.putAttachment(encodedTopology.toByteArray());
       }
-      if (broadcast != null) {
-        catalog.applyChange(position.systemTime(), CatalogChange.parseFrom(broadcast), writes);
+      CatalogChange change = broadcast == null ? CatalogChange.getDefaultInstance() : CatalogChange.parseFrom(broadcast);
+      if (raisesEngineVersion) {
+        change = change.toBuilder().setEngineVersion(control.getEngineVersion()).build();
       }
+      catalog.applyChange(position.systemTime(), change, writes);
       commitWrites(position, writes);
       topology = nextTopology;
     }

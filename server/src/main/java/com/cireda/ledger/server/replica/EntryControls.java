@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EntryControl;
@@ -9,29 +10,24 @@ import java.nio.ByteBuffer;
 
 /** The control part of log entries: the engine version, and sometimes a new topology. */
 public final class EntryControls {
-  /**
-   * Raise it with any change to what applying an entry writes, and keep the earlier logic for
-   * entries that name an earlier version (docs/upgrades.md).
-   */
-  public static final int ENGINE_VERSION = 1;
+  public static final int ENGINE_VERSION = Environment.ENGINE_VERSION;
 
   private EntryControls() {}
 
-  /** Names the version of {@code topology}, which is below this release's during an upgrade. */
-  public static ByteBuffer encodePlain(Topology topology) {
-    return ByteBuffer.wrap(createBuilder(topology).build().toByteArray());
+  public static ByteBuffer encodePlain() {
+    return ByteBuffer.wrap(createBuilder().build().toByteArray());
   }
 
   public static ByteBuffer encode(Topology topology) {
     return ByteBuffer.wrap(
-        createBuilder(topology)
+        createBuilder()
             .setTopology(ByteString.copyFrom(topology.encode()))
             .build()
             .toByteArray());
   }
 
-  private static EntryControl.Builder createBuilder(Topology topology) {
-    return EntryControl.newBuilder().setEngineVersion(topology.engineVersion());
+  private static EntryControl.Builder createBuilder() {
+    return EntryControl.newBuilder().setEngineVersion(ENGINE_VERSION);
   }
 
   static EntryControl decode(CommittedEntry entry) throws InvalidProtocolBufferException {
