@@ -1,6 +1,8 @@
 package com.cireda.ledger.log;
 
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param committedIndex the highest index that this node knows to be committed
  * @param firstRetainedIndex the lowest index in this node's own copy; 0 on a non-voter
  * @param retainedBytes the size of this node's own copy; 0 on a non-voter
+ * @param clockSkews how far this node's clock and each reachable voter's are ahead of the
+ *     majority's
  * @param waitingFor what this node is waiting for, in words; empty when it is healthy
  */
 public record LogStatus(
@@ -19,6 +23,7 @@ public record LogStatus(
     long committedIndex,
     long firstRetainedIndex,
     long retainedBytes,
+    Map<String, Duration> clockSkews,
     List<String> waitingFor) {
   public enum Role {
     LEADER,

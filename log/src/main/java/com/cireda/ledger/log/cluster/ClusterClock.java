@@ -2,20 +2,32 @@ package com.cireda.ledger.log.cluster;
 
 import com.cireda.ledger.log.format.proto.PeerAddress;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The median of the voters' clocks, so that one wrong clock cannot move system time. */
+/**
+ * The time on which a majority of the voters' clocks currently agree. It runs on the monotonic
+ * clock, and is corrected only when a majority is ahead of it or a majority is behind it.
+ */
 public final class ClusterClock {
+  /** How long the clock runs after the last update that had a majority of samples. */
+  private static final long HOLDOVER_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Estimate(long monotonicOffsetMicros, long updatedNanos) {}
+
   private final Clock localClock;
-  private final Map<String, Long> offsetsMicros = new ConcurrentHashMap<>();
-  private volatile long medianOffsetMicros;
-  private volatile boolean known;
+  private volatile @Nullable Estimate estimate;
+  private volatile Map<String, Duration> skews = Map.of();
 
   ClusterClock(Clock localClock) {
     this.localClock = localClock;
@@ -25,35 +37,55 @@ public final class ClusterClock {
     return ChronoUnit.MICROS.between(Instant.EPOCH, localClock.instant());
   }
 
-  /** Whether a majority of the voters has reported its clock. */
+  /** Whether a majority of the voters has reported its clock recently. */
   public boolean isKnown() {
-    return known;
+    Estimate current = estimate;
+    return current != null && System.nanoTime() - current.updatedNanos() < HOLDOVER_NANOS;
   }
 
+  /** Returns the time, which stands still while it is not {@linkplain #isKnown known}. */
   public long readMicros() {
-    return medianOffsetMicros + TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+    Estimate current = Objects.requireNonNull(estimate, "no majority has reported its clock");
+    long elapsedNanos = Math.min(System.nanoTime() - current.updatedNanos(), HOLDOVER_NANOS);
+    return current.monotonicOffsetMicros()
+        + TimeUnit.NANOSECONDS.toMicros(current.updatedNanos() + elapsedNanos);
   }
 
-  /**
-   * Keeps a reading as an offset from the monotonic clock. Network delay can only make it lag,
-   * which is the safe direction: system time never goes back.
-   */
-  void recordSample(String nodeId, long clockMicros, long receivedNanos) {
-    offsetsMicros.put(nodeId, clockMicros - TimeUnit.NANOSECONDS.toMicros(receivedNanos));
+  /** Returns how far this node's clock and each reachable voter's are ahead of this one. */
+  public Map<String, Duration> getSkews() {
+    return skews;
   }
 
-  void updateMedian(List<PeerAddress> voters) {
-    long[] offsets =
-        voters.stream()
-            .map(PeerAddress::getNodeId)
-            .filter(offsetsMicros::containsKey)
-            .mapToLong(nodeId -> Objects.requireNonNull(offsetsMicros.get(nodeId)))
-            .sorted()
-            .toArray();
-    if (offsets.length > voters.size() / 2) {
-      // Of two middle readings the earlier is taken, because a jump ahead cannot be undone.
-      medianOffsetMicros = offsets[(offsets.length - 1) / 2];
-      known = true;
+  /** {@code reports} must be current: a voter may have corrected its clock since an old one. */
+  void updateEstimate(List<PeerAddress> voters, List<StatusReport> reports, long nowNanos) {
+    // Network delay can only make a sample lag, which is safe: system time never goes back.
+    var offsetsByNodeId = new HashMap<String, Long>();
+    for (StatusReport report : reports) {
+      offsetsByNodeId.put(
+          report.status().getNodeId(),
+          report.status().getClockMicros() - TimeUnit.NANOSECONDS.toMicros(report.receivedNanos()));
     }
+    List<Long> offsets =
+        voters.stream()
+            .flatMap(voter -> Stream.ofNullable(offsetsByNodeId.get(voter.getNodeId())))
+            .sorted()
+            .toList();
+    int majority = voters.size() / 2 + 1;
+    if (offsets.size() < majority) {
+      return;
+    }
+    long lowerBound = offsets.get(offsets.size() - majority);
+    long upperBound = offsets.get(majority - 1);
+    Estimate previous = estimate;
+    // Without an earlier estimate the lower bound is taken, because a jump ahead cannot be undone.
+    long offset =
+        previous == null
+            ? lowerBound
+            : Math.clamp(previous.monotonicOffsetMicros(), lowerBound, upperBound);
+    estimate = new Estimate(offset, nowNanos);
+    var measured = new TreeMap<String, Duration>();
+    offsetsByNodeId.forEach(
+        (nodeId, sample) -> measured.put(nodeId, Duration.of(sample - offset, ChronoUnit.MICROS)));
+    skews = Collections.unmodifiableMap(measured);
   }
 }

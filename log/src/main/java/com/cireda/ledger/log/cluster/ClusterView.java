@@ -53,7 +53,7 @@ public final class ClusterView {
   public void refreshReports(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
     recordReport(new StatusReport(self, ownStatus, nowNanos, nowNanos));
-    clock.updateMedian(knownVoters.getVoterSet().getCurrentList());
+    clock.updateEstimate(knownVoters.getVoterSet().getCurrentList(), listReports(), nowNanos);
     StatusReport current = leader;
     boolean leaderSilent =
         current == null || nowNanos - current.receivedNanos() > 2 * POLL_INTERVAL_NANOS;
@@ -139,7 +139,6 @@ public final class ClusterView {
   private void recordReport(StatusReport report) {
     NodeStatus status = report.status();
     knownVoters.offerVoterSet(status.getVoters());
-    clock.recordSample(status.getNodeId(), status.getClockMicros(), report.receivedNanos());
     raiseCommittedIndex(status.getAppliedIndex());
     reports.put(status.getNodeId(), report);
     updateLeader();

@@ -142,6 +142,7 @@ public final class RatisLog implements ReplicatedLog {
         Math.max(view.getCommittedIndex(), own.getAppliedIndex()),
         own.getFirstRetainedIndex(),
         voter.getRetainedBytes(),
+        view.getClock().getSkews(),
         List.copyOf(waitingFor));
   }
 

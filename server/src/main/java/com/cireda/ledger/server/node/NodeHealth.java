@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -102,6 +103,8 @@ final class NodeHealth {
     if (replicas.isCaughtUp()) {
       waitingFor.addAll(listClusterProblems(topology, members));
     }
+    var clockSkewMillis = new TreeMap<String, Long>();
+    logStatus.clockSkews().forEach((id, skew) -> clockSkewMillis.put(id, skew.toMillis()));
     return new NodeStatus(
         nodeId,
         ready,
@@ -114,6 +117,7 @@ final class NodeHealth {
         sumOverStores(Store::getStoredBytes),
         sumOverStores(
             store -> store.estimateBytes(Table.CHARTS) + store.estimateBytes(Table.RECORDS)),
+        clockSkewMillis,
         members);
   }
 

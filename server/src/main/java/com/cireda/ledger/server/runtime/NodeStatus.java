@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.runtime;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether no move of a replica or a vote is planned or in progress
  * @param appliedIndex the highest log index that all serving replicas of this node have applied
  * @param systemTimeMicros the system time up to which they have applied every entry
+ * @param clockSkewMillis how far this node's clock and each reachable voter's are ahead of the
+ *     majority's
  */
 public record NodeStatus(
     String nodeId,
@@ -22,7 +25,23 @@ public record NodeStatus(
     long pendingRecomputeCount,
     long storedBytes,
     long factBytes,
+    Map<String, Long> clockSkewMillis,
     List<Member> nodes) {
+  /** Above the delay with which a clock reading can arrive. */
+  private static final long TOLERATED_SKEW_MILLIS = 2000;
+
+  /** Describes the faults that delay nothing yet, but need an operator. */
+  public List<String> listWarnings() {
+    return clockSkewMillis.entrySet().stream()
+        .filter(skew -> Math.abs(skew.getValue()) > TOLERATED_SKEW_MILLIS)
+        .map(skew ->
+            "the clock of %s is %d s %s the majority's"
+                .formatted(
+                    skew.getKey(),
+                    Math.round(Math.abs(skew.getValue()) / 1000.0),
+                    skew.getValue() > 0 ? "ahead of" : "behind"))
+        .toList();
+  }
 
   /**
    * A member of the cluster.

@@ -42,6 +42,7 @@ public final class NodeRoutes {
       json.put("nodeId", status.nodeId());
       json.put("ready", status.ready());
       json.putStrings("waitingFor", status.waitingFor());
+      json.putStrings("warnings", status.listWarnings());
       json.put("settled", status.settled());
       json.put("leaderId", status.leaderId());
       json.put("appliedIndex", status.appliedIndex());
@@ -49,6 +50,7 @@ public final class NodeRoutes {
       json.put("pendingRecomputeCount", status.pendingRecomputeCount());
       json.put("storedBytes", status.storedBytes());
       json.put("factBytes", status.factBytes());
+      json.putValue("clockSkewMillis", status.clockSkewMillis());
       json.putValue("nodes", status.nodes());
     });
   }

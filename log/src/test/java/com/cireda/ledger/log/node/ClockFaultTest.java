@@ -1,0 +1,72 @@
+package com.cireda.ledger.log.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClockFaultTest {
+  private final Map<Integer, Duration> clockErrors = new ConcurrentHashMap<>();
+
+  @Test
+  void wrongClockBesideADeadVoterNeitherAdvancesNorStopsSystemTime(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
+      for (int node : new int[] {0, 1, 2}) {
+        InstantSource source =
+            () -> Instant.now().plus(clockErrors.getOrDefault(node, Duration.ZERO));
+        cluster.clocks.put(node, source.withZone(ZoneOffset.UTC));
+      }
+      int leader = cluster.startAll().findLeader();
+      int deadNode = (leader + 1) % 3;
+      int follower = (leader + 2) % 3;
+      stepClock(cluster, leader, deadNode, Duration.ofDays(2));
+      cluster.crashNodes(deadNode);
+      TestCluster.waitUntil(
+          "the dead voter's sample has expired",
+          () ->
+              cluster.getLog(leader).getStatus().clockSkews().size() == 2
+                  && cluster.getLog(follower).getStatus().clockSkews().size() == 2);
+
+      stepClock(cluster, leader, follower, Duration.ofDays(2));
+      assertThat(readSystemTime(cluster, leader))
+          .isCloseTo(Instant.now(), within(Duration.ofMinutes(10)));
+
+      stepClock(cluster, leader, follower, Duration.ofDays(-2));
+      Instant expected = Instant.now().plusMillis(500);
+      TestCluster.waitUntil(
+          "system time advances", () -> readSystemTime(cluster, leader).isAfter(expected));
+    }
+  }
+
+  private void stepClock(TestCluster cluster, int observer, int node, Duration error) {
+    clockErrors.put(node, error);
+    TestCluster.waitUntil(
+        "the status shows the skew of n" + node,
+        () ->
+            cluster
+                    .getLog(observer)
+                    .getStatus()
+                    .clockSkews()
+                    .getOrDefault("n" + node, Duration.ZERO)
+                    .minus(error)
+                    .abs()
+                    .toMinutes()
+                == 0);
+  }
+
+  private static Instant readSystemTime(TestCluster cluster, int node) {
+    return Instant.EPOCH.plus(
+        cluster.getLog(node).submitBarrier().join().systemTimeMicros(), ChronoUnit.MICROS);
+  }
+}
