@@ -2,11 +2,16 @@ package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.Checkpoint;
@@ -20,6 +25,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -43,6 +49,7 @@ final class Database implements AutoCloseable {
 
   private final AtomicBoolean closed = new AtomicBoolean();
 
+  private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private volatile @Nullable StoreException failure;
 
   Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
@@ -105,6 +112,70 @@ final class Database implements AutoCloseable {
     // An iterator also becomes invalid on a read error.
     iterator.status();
     return rows;
+  }
+
+  Snapshot openSnapshot() {
+    return runNativeCall(() -> {
+      Snapshot snapshot = database.getSnapshot();
+      snapshots.add(snapshot);
+      return snapshot;
+    });
+  }
+
+  /** Does nothing if {@code snapshot} is already released, which {@link #close} also does. */
+  void releaseSnapshot(Snapshot snapshot) {
+    long stamp = closeLock.readLock();
+    try {
+      if (snapshots.remove(snapshot)) {
+        database.releaseSnapshot(snapshot);
+      }
+    } finally {
+      closeLock.unlockRead(stamp);
+    }
+  }
+
+  int countFamilies() {
+    return families.listHandles().size();
+  }
+
+  /**
+   * Passes about {@code byteCount} bytes of keys and values, alternately, to {@code visitor}.
+   * Returns the first key that it left out, or null at the end of the column family. Values stay
+   * off the heap, so their size does not matter.
+   */
+  byte @Nullable [] visitRows(
+      Snapshot snapshot,
+      int familyIndex,
+      byte[] from,
+      int byteCount,
+      Consumer<ByteBuffer> visitor) {
+    return this.<byte @Nullable []>runNativeCall(() -> {
+      try (Arena arena = Arena.ofConfined();
+          var readOptions = new ReadOptions();
+          RocksIterator iterator =
+              database.newIterator(
+                  families.listHandles().get(familyIndex),
+                  readOptions.setSnapshot(snapshot).setFillCache(false))) {
+        ByteBuffer value = arena.allocate(byteCount).asByteBuffer();
+        long visitedBytes = 0;
+        for (iterator.seek(from); iterator.isValid(); iterator.next()) {
+          byte[] key = iterator.key();
+          if (visitedBytes >= byteCount) {
+            return key;
+          }
+          int valueLength = iterator.value(value.clear());
+          if (valueLength > value.capacity()) {
+            value = arena.allocate(valueLength).asByteBuffer();
+            iterator.value(value);
+          }
+          visitor.accept(ByteBuffer.wrap(key));
+          visitor.accept(value);
+          visitedBytes += (long) key.length + valueLength;
+        }
+        iterator.status();
+        return null;
+      }
+    });
   }
 
   /** Writes atomically. Writes in key order are the cheapest. */
@@ -216,6 +287,8 @@ final class Database implements AutoCloseable {
     compactOptions.setCanceled(true);
     long stamp = closeLock.writeLock();
     try {
+      snapshots.forEach(database::releaseSnapshot);
+      snapshots.clear();
       database.close();
       compactOptions.close();
       writeOptions.close();

@@ -6,7 +6,9 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * rest. Thread-safe; every operation throws {@link StoreException} on failure.
  */
 public final class Store implements KeyValueReader, AutoCloseable {
-  private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final Database database;
   private final WriteBuffer buffer;
   private final AtomicLong flushedIndex = new AtomicLong();
+  private final PriorityQueue<ContentScan> uncapturedScans =
+      new PriorityQueue<>(Comparator.comparingLong(ContentScan::getSystemTime));
 
   Store(Database database, int bufferBytes, Executor drainExecutor, BackgroundRunner background) {
     this.database = database;
@@ -80,6 +84,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
       throw new IllegalArgumentException(
           "index " + position.index() + " is not after stored index " + state.position().index());
     }
+    captureDueScans(position.systemTime() - 1);
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
     buffer.commit(writes.getWrites(), new StoreState(position, position.index(), digest));
@@ -96,6 +101,33 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Replaces the attachment outside the log's order, for a store that starts a new cluster. */
   public synchronized void replaceAttachment(byte[] value) {
     buffer.commit(List.of(new Write(Write.Operation.PUT, StoreKeys.ATTACHMENT, value)), getState());
+  }
+
+  /** Returns a scan of the content as of {@code systemTime}, or null if the store is past it. */
+  public synchronized @Nullable ContentScan openContentScan(long systemTime) {
+    if (getState().position().systemTime() > systemTime) {
+      return null;
+    }
+    var scan = new ContentScan(this, database, systemTime);
+    uncapturedScans.add(scan);
+    return scan;
+  }
+
+  void captureScansThrough(long systemTime) {
+    // Draining ahead, without the lock, leaves little for the commit that makes the capture.
+    buffer.drainToDatabase();
+    captureDueScans(systemTime);
+  }
+
+  private synchronized void captureDueScans(long systemTime) {
+    while (!uncapturedScans.isEmpty() && uncapturedScans.element().getSystemTime() <= systemTime) {
+      buffer.drainToDatabase();
+      uncapturedScans.remove().captureContent(getState().commitIndex());
+    }
+  }
+
+  synchronized void cancelScan(ContentScan scan) {
+    uncapturedScans.remove(scan);
   }
 
   /** Makes every completed commit durable. */

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 final class StoreKeys {
   static final byte[] STATE = {0, 1};
   static final byte[] ATTACHMENT = {0, 2};
+  static final byte[] FIRST_ROW = {1};
 
   /** The tables whose keys start with an id, and that are scanned by that id. */
   private static final long GROUPED_TABLE_BITS =

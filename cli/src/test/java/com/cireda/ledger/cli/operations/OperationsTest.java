@@ -27,6 +27,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ConfigOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.OptionsUtil;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /** Every test starts and ends with the healthy nodes n1 to n3. */
 @Order(SharedCluster.BEFORE_START)
@@ -125,6 +133,38 @@ class OperationsTest {
     // Another gateway learns of it with the node's report, and drops its cached versions.
     cluster.waitForStatus("n2", status -> status.at("/nodes/0/ready").asBoolean());
     assertThat(cluster.readGauge("n2", "cireda_divergences")).isPositive();
+  }
+
+  @Test
+  void storeEditedBehindItsDigestIsRebuilt() throws Exception {
+    cluster.stopNode("n2");
+    deleteFirstFactRow(getStorePath("n2", "partition-0"));
+    Path quarantined = getStorePath("n2", "diverged");
+
+    try (var _ = writer.writeInBackground()) {
+      cluster.startNodes("n2");
+      EmbeddedCluster.POLLING.waitForValue(
+          "the edited store is set aside", () -> quarantined, Files::exists);
+      cluster.waitUntilHealthy();
+    }
+
+    writer.assertFacts(cluster, "n2", writer.writeBatch());
+    assertThat(getStorePath("n3", "diverged")).doesNotExist();
+  }
+
+  private static void deleteFirstFactRow(Path store) throws RocksDBException {
+    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
+    var families = new ArrayList<ColumnFamilyHandle>();
+    try (var configOptions = new ConfigOptions();
+        var options = new DBOptions()) {
+      OptionsUtil.loadLatestOptions(configOptions, store.toString(), options, descriptors);
+      try (RocksDB database = RocksDB.open(options, store.toString(), descriptors, families);
+          RocksIterator rows = database.newIterator(families.get(1))) {
+        rows.seekToFirst();
+        assertThat(rows.isValid()).isTrue();
+        database.delete(families.get(1), rows.key());
+      }
+    }
   }
 
   @Test

@@ -6,15 +6,19 @@ import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaException;
 import com.cireda.ledger.server.replica.Trust;
+import com.cireda.ledger.server.scrub.Finding;
+import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.topology.Topology;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 
 /**
  * Compares digests with the other replicas: lets a newly opened replica serve once one of them
- * agrees, suspends it at the first difference, and stops it when it is outvoted. For one thread.
+ * agrees, suspends it at the first difference in digests or content, and stops it when it is
+ * outvoted. For one thread.
  */
 public final class DigestAudit {
   /**
@@ -38,13 +42,15 @@ public final class DigestAudit {
 
   private final String nodeId;
   private final Reports reports;
+  private final Scrubber scrubber;
 
   private final Map<Replica, Audit> audits = new WeakHashMap<>();
   private long divergenceCount;
 
-  public DigestAudit(String nodeId, Reports reports) {
+  public DigestAudit(String nodeId, Reports reports, Scrubber scrubber) {
     this.nodeId = nodeId;
     this.reports = reports;
+    this.scrubber = scrubber;
   }
 
   public void auditReplicas(LocalReplicas replicas) {
@@ -69,18 +75,21 @@ public final class DigestAudit {
     int storeId = replica.getStoreId();
     Audit audit = audits.computeIfAbsent(replica, Audit::new);
     List<String> peerIds = placement.replicas().stream().filter(id -> !id.equals(nodeId)).toList();
-    DigestVotes.Finding finding =
+    Finding digestFinding =
         audit.votes.addDigests(
             peerIds.stream()
                 .collect(toMap(id -> id, id -> reports.getStore(id, storeId).getDigestsMap())),
             placement.countMajority());
-    if (finding == DigestVotes.Finding.OUTVOTED) {
+    Finding finding =
+        Collections.max(List.of(digestFinding, scrubber.getFinding(replica.getStore())));
+    if (finding == Finding.OUTVOTED) {
       replica.fail(
           new ReplicaException(
-              ReplicaException.Reason.DIVERGED, "its digest differs from the majority's"));
+              ReplicaException.Reason.DIVERGED,
+              "its digest or content differs from the majority's"));
     }
     boolean wasDisputed = audit.isDisputed;
-    audit.isDisputed = finding != DigestVotes.Finding.NO_DIFFERENCE;
+    audit.isDisputed = finding != Finding.NO_DIFFERENCE;
     if (audit.isDisputed) {
       divergenceCount += wasDisputed ? 0 : 1;
       return Trust.DISPUTED;

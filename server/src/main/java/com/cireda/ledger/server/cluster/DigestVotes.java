@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.server.replica.DigestHistory;
+import com.cireda.ledger.server.scrub.Finding;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,13 +14,6 @@ import java.util.TreeMap;
  */
 final class DigestVotes {
   private static final int MAX_INDEX_COUNT = 256;
-
-  enum Finding {
-    NO_DIFFERENCE,
-    /** Digests differ, and no majority shows which is wrong. */
-    UNDECIDED,
-    OUTVOTED
-  }
 
   private final DigestHistory own;
 

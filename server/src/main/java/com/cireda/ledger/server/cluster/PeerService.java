@@ -2,6 +2,7 @@ package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
+import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
@@ -25,6 +26,7 @@ public final class PeerService implements AutoCloseable {
   private final Reports reports;
   private final LocalReader reader;
   private final CheckpointServer checkpoints;
+  private final Scrubber scrubber;
 
   // A checkpoint blocks in native code for a whole flush, which would hold a carrier thread.
   private final ExecutorService fileThreads =
@@ -32,11 +34,16 @@ public final class PeerService implements AutoCloseable {
           FILE_THREAD_COUNT, Thread.ofPlatform().name("checkpoint-", 0).daemon().factory());
 
   public PeerService(
-      String nodeId, Reports reports, LocalReader reader, CheckpointServer checkpoints) {
+      String nodeId,
+      Reports reports,
+      LocalReader reader,
+      CheckpointServer checkpoints,
+      Scrubber scrubber) {
     this.nodeId = nodeId;
     this.reports = reports;
     this.reader = reader;
     this.checkpoints = checkpoints;
+    this.scrubber = scrubber;
   }
 
   public CompletableFuture<byte[]> handleRequest(PeerRequest request) {
@@ -55,6 +62,9 @@ public final class PeerService implements AutoCloseable {
                 checkpoints.closeCheckpoint(request.getCloseCheckpointId());
                 return new byte[0];
               });
+      case SCRUB ->
+          CompletableFuture.completedFuture(
+              scrubber.handleRequest(request.getScrub()).toByteArray());
       case KIND_NOT_SET -> CompletableFuture.failedFuture(new IOException("unknown request kind"));
     };
   }

@@ -33,15 +33,31 @@ final class NodeMetrics {
             .build();
     Supplier<NodeStatus> status = () -> statusCache.get(true, _ -> runtime.getStatus());
     Map.<String, Supplier<Number>>of(
-            "cireda.ready", () -> runtime.isReady() ? 1 : 0,
-            "cireda.apply.lag.seconds", () -> runtime.getLoad().applyLagMillis() / 1000.0,
-            "cireda.bulk.credit.bytes", () -> runtime.getLoad().bulkCreditBytes(),
-            "cireda.divergences", runtime::getDivergenceCount,
-            "cireda.applied.index", () -> status.get().appliedIndex(),
-            "cireda.pending.recompute.members", () -> status.get().pendingRecomputeCount(),
-            "cireda.stored.bytes", () -> status.get().storedBytes(),
+            "cireda.ready",
+            () -> runtime.isReady() ? 1 : 0,
+            "cireda.apply.lag.seconds",
+            () -> runtime.getLoad().applyLagMillis() / 1000.0,
+            "cireda.bulk.credit.bytes",
+            () -> runtime.getLoad().bulkCreditBytes(),
+            "cireda.divergences",
+            runtime::getDivergenceCount,
+            "cireda.unscrubbed.stores",
+            runtime::countUnscrubbedStores,
+            "cireda.applied.index",
+            () -> status.get().appliedIndex(),
+            "cireda.pending.recompute.members",
+            () -> status.get().pendingRecomputeCount(),
+            "cireda.clock.skew.seconds",
+            () ->
+                status.get().clockSkewMillis().values().stream()
+                        .mapToLong(Math::abs)
+                        .max()
+                        .orElse(0)
+                    / 1000.0,
+            "cireda.stored.bytes",
+            () -> status.get().storedBytes(),
             "cireda.unreachable.nodes",
-                () -> status.get().nodes().stream().filter(node -> !node.reachable()).count())
+            () -> status.get().nodes().stream().filter(node -> !node.reachable()).count())
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
 
     for (Lane lane : Lane.values()) {

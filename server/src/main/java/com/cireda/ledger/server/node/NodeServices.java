@@ -27,13 +27,19 @@ import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.server.replica.StorageMaintenance;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.scrub.ScrubTarget;
+import com.cireda.ledger.server.scrub.Scrubber;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
+import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.store.StorageEngine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -64,6 +70,7 @@ final class NodeServices implements NodeRuntime {
   private final Membership membership;
   private final ReplicaSupervisor supervisor;
   private final StorageMaintenance storage;
+  private final Scrubber scrubber;
   private final DigestAudit audit;
   private final RecomputeDriver recomputation;
   private final Backups backups;
@@ -101,13 +108,20 @@ final class NodeServices implements NodeRuntime {
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
-    audit = new DigestAudit(nodeId, reports);
+    scrubber =
+        new Scrubber(
+            this::listScrubTargets,
+            (peer, request) ->
+                transport.sendRequest(
+                    peer, PeerRequest.newBuilder().setScrub(request), ScrubReply::parseFrom));
+    audit = new DigestAudit(nodeId, reports, scrubber);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, load);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
     var peers =
-        resources.add(new PeerService(nodeId, reports, new LocalReader(replicas), checkpoints));
+        resources.add(
+            new PeerService(nodeId, reports, new LocalReader(replicas), checkpoints, scrubber));
     transport.listen(peers::handleRequest);
 
     var exchange = new ReportExchange(nodeId, log, replicas, transport, reports);
@@ -117,6 +131,7 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
+    tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
     tasks.schedulePeriodicTask(
         "housekeeping",
@@ -135,6 +150,19 @@ final class NodeServices implements NodeRuntime {
   private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
     return Executors.newFixedThreadPool(
         threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
+  }
+
+  private List<ScrubTarget> listScrubTargets() {
+    Topology topology = replicas.getTopology();
+    return replicas.listReplicas().stream()
+        .filter(Replica::isCaughtUp)
+        .map(replica ->
+            new ScrubTarget(
+                replica.getStoreId(),
+                replica.getStore(),
+                replica.getProgress().systemTime(),
+                topology.listPeers(replica.getStoreId(), config.node().id())))
+        .toList();
   }
 
   private void exchangeReports(ReportExchange exchange) {
@@ -220,6 +248,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public long getDivergenceCount() {
     return reports.getDivergenceCount();
+  }
+
+  @Override
+  public long countUnscrubbedStores() {
+    return scrubber.countUnscrubbedStores();
   }
 
   @Override

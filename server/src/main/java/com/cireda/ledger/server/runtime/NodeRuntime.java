@@ -32,6 +32,9 @@ public interface NodeRuntime {
   /** Rises after a replica on any node has stopped over its digest. Does not block. */
   long getDivergenceCount();
 
+  /** Counts the stores whose content was not compared with a peer's since they were opened. */
+  long countUnscrubbedStores();
+
   /** Returns the current load. Does not block. */
   LoadSignals getLoad();
 

@@ -106,6 +106,15 @@ public record Topology(
         : placements.get(storeId);
   }
 
+  /** Returns the nodes other than {@code nodeId} that have a complete replica of the store. */
+  public List<NodeAddress> listPeers(int storeId, String nodeId) {
+    return getPlacement(storeId).replicas().stream()
+        .filter(id -> !id.equals(nodeId))
+        .flatMap(id -> findMember(id).stream())
+        .map(Member::address)
+        .toList();
+  }
+
   /** Returns the ids of the members in the zone of {@code nodeId}; none if it is not a member. */
   public Set<String> findZoneMembers(String nodeId) {
     String zone = findMember(nodeId).map(member -> member.address().zone()).orElse(null);

@@ -3,8 +3,8 @@ package com.cireda.ledger.server.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.Position;
-import com.cireda.ledger.server.cluster.DigestVotes.Finding;
 import com.cireda.ledger.server.replica.DigestHistory;
+import com.cireda.ledger.server.scrub.Finding;
 import com.cireda.ledger.store.StoreState;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
