@@ -1459,11 +1459,16 @@ components:
     Status:
       description: Counts and sizes cover this node's replicas.
       type: object
-      required: [nodeId, ready, waitingFor, settled, leaderId, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes]
+      required: [nodeId, ready, waitingFor, warnings, clockSkewMillis, settled, leaderId, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes]
       properties:
         nodeId: {type: string}
         ready: {type: boolean}
         waitingFor: {type: array, items: {type: string}}
+        warnings: {type: array, items: {type: string}, description: "Faults that delay nothing yet, such as a wrong clock."}
+        clockSkewMillis:
+          description: By node id, how far this node's clock and each reachable voter's are ahead of the majority's.
+          type: object
+          additionalProperties: {type: integer}
         settled: {type: boolean, description: No move of a replica or a vote is planned or in progress.}
         leaderId: {type: [string, "null"]}
         appliedIndex: {type: integer}

@@ -15,7 +15,7 @@ import java.util.List;
 final class NodeProbe implements AutoCloseable {
   record Result(boolean ready, String description) {}
 
-  private record Status(boolean ready, List<String> waitingFor) {}
+  private record Status(boolean ready, List<String> waitingFor, List<String> warnings) {}
 
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -41,6 +41,9 @@ final class NodeProbe implements AutoCloseable {
     String description = status.ready() ? "ready" : "not ready";
     if (!status.waitingFor().isEmpty()) {
       description += ", waiting for: " + String.join(", ", status.waitingFor());
+    }
+    if (!status.warnings().isEmpty()) {
+      description += "; warning: " + String.join(", ", status.warnings());
     }
     return new Result(status.ready(), description);
   }
