@@ -29,12 +29,18 @@ public final class DeviceClient {
    */
   public Request createSyncRequest(SyncRequest body) {
     return Request.of("POST", Request.formatPath("/v1/devices/%s/sync", deviceId), token, body)
-        .withAffinityKey(deviceId);
+        .withAffinityKey(deviceId)
+        .withCompression();
   }
 
   /** Returns a reply of status 200 or 202, whose body is a {@link SyncReply}. */
   public Reply sendSync(SyncRequest body) {
     return transport.execute(createSyncRequest(body));
+  }
+
+  /** Like {@link #sendSync}, for a caller that can resend fewer actions if the link fails. */
+  public Reply sendSplittableSync(SyncRequest body) {
+    return transport.execute(createSyncRequest(body).withSplittable(body.actions().size() > 1));
   }
 
   public KeySet fetchKeys() {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.client;
 
 import com.cireda.ledger.client.api.Json;
+import com.github.luben.zstd.Zstd;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -66,7 +67,9 @@ final class StubGateways implements AutoCloseable {
             .createHttpServer(
                 new HttpServerOptions().setSsl(true).setKeyCertOptions(keyAndCertificate))
             .requestHandler(request ->
-                request.body().onSuccess(body -> handler.accept(request, body.getBytes())))
+                request
+                    .body()
+                    .onSuccess(body -> handler.accept(request, decodeBody(request, body))))
             .listen(0, "127.0.0.1")
             .await()
             .actualPort();
@@ -90,6 +93,12 @@ final class StubGateways implements AutoCloseable {
             .await()
             .actualPort();
     return URI.create("https://127.0.0.1:" + port);
+  }
+
+  private static byte[] decodeBody(HttpServerRequest request, Buffer body) {
+    return "zstd".equals(request.getHeader("Content-Encoding"))
+        ? Zstd.decompress(body.getBytes())
+        : body.getBytes();
   }
 
   static void sendJson(HttpServerRequest request, int status, Object body) {

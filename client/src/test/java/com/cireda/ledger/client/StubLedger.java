@@ -31,6 +31,7 @@ final class StubLedger {
   volatile boolean truncateReplies;
   volatile int undecidedReplyCount;
   volatile boolean recallHeld;
+  volatile int maxBodyBytes = 8 << 20;
   volatile boolean refusesActions;
   volatile String packageDeviceId = "d-1";
   volatile UnaryOperator<String> payloadAlteration = UnaryOperator.identity();
@@ -59,6 +60,10 @@ final class StubLedger {
               Map.of("kty", "OKP", "crv", "X25519", "kid", kid, "x", encodeBase64(new byte[32])),
               Map.of("kty", "OKP", "crv", "Ed25519", "kid", kid, "x", x));
       sendJson(request, 200, Map.of("keys", keys));
+      return;
+    }
+    if (body.length > maxBodyBytes) {
+      request.response().setStatusCode(413).end("<html>Too large</html>");
       return;
     }
     SyncRequest sync = Json.decode(body, SyncRequest.class);

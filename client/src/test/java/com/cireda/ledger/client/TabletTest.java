@@ -181,7 +181,7 @@ class TabletTest {
   }
 
   @Test
-  void refusesAlteredAndForeignPackagesButKeepsVerdicts() {
+  void storesNoVerdictWithAlteredOrForeignPackages() {
     recordDecisions(1);
     ledger.payloadAlteration = payload -> payload.replace("m-1", "m-2");
     assertThat(tablet.sync().failure()).hasMessageContaining("signature does not match");
@@ -189,7 +189,8 @@ class TabletTest {
     ledger.packageDeviceId = "d-2";
     assertThat(tablet.sync().failure()).hasMessageContaining("issued to device d-2");
     assertThat(getPackage().payload().packageId()).isEqualTo("p-1");
-    assertThat(tablet.getPendingActions()).isEmpty();
+    assertThat(tablet.getPendingActions()).hasSize(1);
+    assertThat(openTablet(transport).getPendingActions()).hasSize(1);
   }
 
   @Test
@@ -234,6 +235,21 @@ class TabletTest {
     deviceTime = deviceTime.plus(Duration.ofDays(3));
     assertThat(getPackage().isExpired()).isTrue();
     assertThat(getPackage().isStale(recommendation)).isTrue();
+
+    deviceTime = StubLedger.START;
+    tablet = openTablet(transport);
+    assertThat(getPackage().isExpired()).as("after the clock is set back").isTrue();
+    tablet.sync();
+    assertThat(getPackage().isStale()).isFalse();
+  }
+
+  @Test
+  void refusesANoteThatTheClusterWouldReject() {
+    MemberPackage shown = getPackage().payload();
+    var decision = new Decision("accept", null, "é".repeat(8193), null);
+    assertThatThrownBy(
+            () -> tablet.recordDecision(shown, shown.recommendations().getFirst(), decision))
+        .hasMessage("note exceeds 16384 bytes of UTF-8");
   }
 
   @Test

@@ -10,7 +10,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A TCP proxy that can discard bytes, reset connections, or close them after a number of bytes. */
+/**
+ * A TCP proxy that can throttle or discard bytes, reset connections, or close them after a number
+ * of bytes.
+ */
 public final class LossyProxy implements AutoCloseable {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -22,6 +25,9 @@ public final class LossyProxy implements AutoCloseable {
   private volatile boolean discarding;
   private volatile long maxUploadBytes = UNLIMITED;
   private volatile long maxDownloadBytes = UNLIMITED;
+
+  private volatile Throttle uplink = Throttle.NONE;
+  private volatile Throttle downlink = Throttle.NONE;
 
   private interface SocketTask {
     void run() throws IOException;
@@ -69,6 +75,12 @@ public final class LossyProxy implements AutoCloseable {
     cutCount.set(0);
   }
 
+  /** Slows later connections. Proxies with the same throttles share one link. */
+  public void setThrottles(Throttle uplink, Throttle downlink) {
+    this.uplink = uplink;
+    this.downlink = downlink;
+  }
+
   public int getCutCount() {
     return cutCount.get();
   }
@@ -83,14 +95,15 @@ public final class LossyProxy implements AutoCloseable {
     try (client;
         var server = new Socket(target.getAddress(), target.getPort())) {
       clients.add(client);
-      startThread(() -> relayBytes(server, client, maxDownloadBytes));
-      relayBytes(client, server, maxUploadBytes);
+      startThread(() -> relayBytes(server, client, maxDownloadBytes, downlink));
+      relayBytes(client, server, maxUploadBytes, uplink);
     } finally {
       clients.remove(client);
     }
   }
 
-  private void relayBytes(Socket from, Socket to, long maxBytes) throws IOException {
+  private void relayBytes(Socket from, Socket to, long maxBytes, Throttle throttle)
+      throws IOException {
     try (from;
         to) {
       to.setTcpNoDelay(true);
@@ -101,7 +114,7 @@ public final class LossyProxy implements AutoCloseable {
           discardedByteCount.addAndGet(length);
           continue;
         }
-        to.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
+        throttle.writeBytes(to.getOutputStream(), buffer, (int) Math.min(length, remainingBytes));
         remainingBytes -= length;
         if (remainingBytes < 0) {
           cutCount.incrementAndGet();

@@ -19,6 +19,7 @@ import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.testing.LossyProxy;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -53,7 +55,11 @@ class TabletResilienceTest {
     var storage = new MemoryTabletStorage();
     Tablet online = createTablet(device, ledger.getTransport(), storage);
     assertThat(online.sync().failure()).isNull();
-    queueDecisions(online, 200);
+    // Even alone and compressed, the first action is longer than the upload limit below.
+    String text = new BigInteger(80_000, new Random(1)).toString(36);
+    String reversed = new StringBuilder(text).reverse().toString();
+    queueDecisions(online, 1, new Decision("dismiss", text, reversed, null));
+    queueDecisions(online, 199);
     List<MemberPackage> packages = online.getPackages().stream().map(PackageView::payload).toList();
 
     URI gateway = ledger.getClusterFile().nodes().getFirst().url();
@@ -215,13 +221,17 @@ class TabletResilienceTest {
   }
 
   private void queueDecisions(Tablet tablet, int count) {
+    queueDecisions(tablet, count, Decision.of("accept"));
+  }
+
+  private void queueDecisions(Tablet tablet, int count, Decision decision) {
     MemberPackage shown =
         tablet.getPackages().stream()
             .map(PackageView::payload)
             .min(Comparator.comparing(MemberPackage::memberId))
             .orElseThrow();
     for (int index = 0; index < count; index++) {
-      tablet.recordDecision(shown, shown.recommendations().getFirst(), Decision.of("accept"));
+      tablet.recordDecision(shown, shown.recommendations().getFirst(), decision);
     }
   }
 }

@@ -20,8 +20,16 @@ final class Outbox {
   private long lastSequence;
 
   Outbox(TabletState state) {
-    state.outbox().forEach(entry -> entries.put(entry.action().sequence(), entry));
-    lastSequence = state.lastSequence();
+    this(state.outbox(), state.lastSequence());
+  }
+
+  private Outbox(List<OutboxEntry> initialEntries, long lastSequence) {
+    initialEntries.forEach(entry -> entries.put(entry.action().sequence(), entry));
+    this.lastSequence = lastSequence;
+  }
+
+  Outbox copy() {
+    return new Outbox(getEntries(), lastSequence);
   }
 
   long getLastSequence() {

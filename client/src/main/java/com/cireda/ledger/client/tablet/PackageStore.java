@@ -17,15 +17,29 @@ final class PackageStore {
   record Verified(SignedPackage signed, MemberPackage payload) {}
 
   private final Map<String, Verified> packagesByMember = new LinkedHashMap<>();
-  private final String deviceId;
-  private KeySet keys;
-  private Instant keysFetchedAt;
+  private final KeySet keys;
+  private final Instant keysFetchedAt;
 
+  /** Loads the stored packages that still verify. */
   PackageStore(String deviceId, TabletState state) {
-    this.deviceId = deviceId;
     keys = state.keys();
     keysFetchedAt = state.keysFetchedAt();
-    retainVerified(state.packages());
+    for (SignedPackage signed : state.packages()) {
+      try {
+        addPackage(signed, PackageVerifier.verifyOrigin(signed, keys, deviceId));
+      } catch (InvalidPackageException _) {
+        // An altered package is not shown; the next sync replaces it.
+      }
+    }
+  }
+
+  /** Holds every package of {@code reply}, or throws {@link InvalidPackageException}. */
+  PackageStore(String deviceId, SyncReply reply, KeySet keys, Instant keysFetchedAt) {
+    this.keys = keys;
+    this.keysFetchedAt = keysFetchedAt;
+    for (SignedPackage signed : reply.packages()) {
+      addPackage(signed, PackageVerifier.verifyPackage(signed, keys, deviceId, reply.systemTime()));
+    }
   }
 
   KeySet getKeys() {
@@ -50,28 +64,6 @@ final class PackageStore {
         .toList();
   }
 
-  /** Adopts {@code keys} and drops the packages whose key was revoked. */
-  void replaceKeys(KeySet keys, Instant fetchedAt) {
-    boolean changed = !keys.equals(this.keys);
-    this.keys = keys;
-    keysFetchedAt = fetchedAt;
-    if (changed) {
-      retainVerified(getPackages().stream().map(Verified::signed).toList());
-    }
-  }
-
-  /** Replaces every package, or none if one of them is invalid as of {@code systemTime}. */
-  void replacePackages(List<SignedPackage> packages, Instant systemTime) {
-    List<Verified> verified =
-        packages.stream()
-            .map(signed ->
-                new Verified(
-                    signed, PackageVerifier.verifyPackage(signed, keys, deviceId, systemTime)))
-            .toList();
-    packagesByMember.clear();
-    verified.forEach(held -> packagesByMember.put(held.payload().memberId(), held));
-  }
-
   void removeRecalled(List<SyncReply.Recall> recalls) {
     for (SyncReply.Recall recall : recalls) {
       packagesByMember
@@ -82,15 +74,7 @@ final class PackageStore {
     }
   }
 
-  private void retainVerified(List<SignedPackage> packages) {
-    packagesByMember.clear();
-    for (SignedPackage signed : packages) {
-      try {
-        MemberPackage payload = PackageVerifier.verifyOrigin(signed, keys, deviceId);
-        packagesByMember.put(payload.memberId(), new Verified(signed, payload));
-      } catch (InvalidPackageException _) {
-        // An altered or revoked package is not shown; the next sync replaces it.
-      }
-    }
+  private void addPackage(SignedPackage signed, MemberPackage payload) {
+    packagesByMember.put(payload.memberId(), new Verified(signed, payload));
   }
 }

@@ -20,6 +20,15 @@ public record PackageView(MemberPackage payload, Instant now) {
     return isStale(recommendation.stale(), recommendation.staleAt());
   }
 
+  /** Whether anything has become stale or expired after {@code earlier}. */
+  boolean hasAgedSince(Instant earlier) {
+    var before = new PackageView(payload, earlier);
+    return before.isExpired() != isExpired()
+        || before.isStale() != isStale()
+        || payload.recommendations().stream()
+            .anyMatch(item -> before.isStale(item) != isStale(item));
+  }
+
   private boolean isStale(boolean flagged, @Nullable Instant staleAt) {
     return flagged || isExpired() || (staleAt != null && now.isAfter(staleAt));
   }

@@ -1,8 +1,9 @@
 package com.cireda.ledger.client.tablet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
-import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.SyncReply;
@@ -12,6 +13,7 @@ import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -21,10 +23,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /** A device that works offline. Thread-safe: decisions can be recorded while a sync runs. */
 public final class Tablet {
-  private static final int ACTIONS_PER_REQUEST = 1000;
+  private static final int TEXT_BYTES_MAX = 16 * 1024;
   private static final int RESEND_COUNT_MAX = 8;
   private static final Duration KEY_MAX_AGE = Duration.ofHours(12);
 
@@ -32,13 +35,19 @@ public final class Tablet {
   private final TabletStorage storage;
   private final InstantSource clock;
   private Outbox outbox;
-  private final PackageStore packages;
+  private PackageStore packages;
+
+  /** The clock's highest reading since the last download, so that packages never get younger. */
+  private Instant latestDeviceTime;
 
   /** Serializes syncs. The monitor guards the state and is never held across a request. */
   private final ReentrantLock syncLock = new ReentrantLock();
 
-  /** Guarded by {@link #syncLock}. 1 while looking for a reused sequence. */
-  private int batchSize = ACTIONS_PER_REQUEST;
+  /** Guarded by {@link #syncLock}. */
+  private final BatchLimit batchLimit = new BatchLimit();
+
+  /** Guarded by {@link #syncLock}. True while looking for a reused sequence. */
+  private boolean sendsSingly;
 
   public Tablet(DeviceClient client, TabletStorage storage, InstantSource clock) {
     this.client = client;
@@ -47,16 +56,33 @@ public final class Tablet {
     TabletState state = storage.loadState();
     outbox = new Outbox(state);
     packages = new PackageStore(client.getDeviceId(), state);
+    latestDeviceTime = state.latestDeviceTime();
   }
 
   public synchronized List<PackageView> getPackages() {
+    Instant now = readDeviceTime();
     return packages.getPackages().stream()
-        .map(held -> new PackageView(held.payload(), clock.instant()))
+        .map(held -> new PackageView(held.payload(), now))
         .toList();
   }
 
   public synchronized Optional<PackageView> findPackage(String memberId) {
-    return packages.findPackage(memberId).map(payload -> new PackageView(payload, clock.instant()));
+    return packages
+        .findPackage(memberId)
+        .map(payload -> new PackageView(payload, readDeviceTime()));
+  }
+
+  private Instant readDeviceTime() {
+    Instant previous = latestDeviceTime;
+    Instant now = clock.instant();
+    if (now.isAfter(previous)) {
+      latestDeviceTime = now;
+      if (packages.getPackages().stream()
+          .anyMatch(held -> new PackageView(held.payload(), now).hasAgedSince(previous))) {
+        saveState(outbox, packages);
+      }
+    }
+    return latestDeviceTime;
   }
 
   /** Returns pending actions and retained ones with their verdicts, in sequence order. */
@@ -68,9 +94,15 @@ public final class Tablet {
     return outbox.getPendingActions();
   }
 
-  /** Durably queues a decision on {@code recommendation} as {@code shown} presented it. */
+  /**
+   * Durably queues a decision on {@code recommendation} as {@code shown} presented it.
+   *
+   * @throws IllegalArgumentException if the reason or the note exceeds 16 KiB
+   */
   public synchronized Action recordDecision(
       MemberPackage shown, Recommendation recommendation, Decision decision) {
+    checkText("overrideReason", decision.overrideReason());
+    checkText("note", decision.note());
     var action =
         new Action(
             outbox.getLastSequence() + 1,
@@ -88,6 +120,12 @@ public final class Tablet {
     return action;
   }
 
+  private static void checkText(String field, @Nullable String text) {
+    if (text != null && text.getBytes(UTF_8).length > TEXT_BYTES_MAX) {
+      throw new IllegalArgumentException(field + " exceeds " + TEXT_BYTES_MAX + " bytes of UTF-8");
+    }
+  }
+
   /** Uploads the outbox and replaces the packages. An incomplete sync keeps both. */
   public SyncReport sync() {
     return runSync(true);
@@ -103,7 +141,8 @@ public final class Tablet {
     List<SyncReply.Recall> recalls = new ArrayList<>();
     syncLock.lock();
     try {
-      batchSize = ACTIONS_PER_REQUEST;
+      batchLimit.startSync();
+      sendsSingly = false;
       int resendCount = 0;
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
@@ -141,19 +180,33 @@ public final class Tablet {
   private Progress sendSync(
       boolean download, List<SyncReply.Result> results, List<SyncReply.Recall> recalls) {
     SyncRequest request;
+    BatchLimit.Batch batch;
     boolean lastBatch;
     long sentThrough;
     synchronized (this) {
       List<Action> pending = outbox.getPendingActions();
-      lastBatch = pending.size() <= batchSize;
-      List<Action> batch = lastBatch ? pending : pending.subList(0, batchSize);
-      sentThrough = batch.isEmpty() ? outbox.getLastSequence() : batch.getLast().sequence();
-      request = new SyncRequest(batch, packages.getHeld(), download && lastBatch ? null : "none");
+      batch = batchLimit.selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending);
+      List<Action> actions = batch.actions();
+      lastBatch = actions.size() == pending.size();
+      sentThrough = actions.isEmpty() ? outbox.getLastSequence() : actions.getLast().sequence();
+      request = new SyncRequest(actions, packages.getHeld(), download && lastBatch ? null : "none");
     }
     Reply httpReply;
     try {
-      httpReply = client.sendSync(request);
+      long startNanos = System.nanoTime();
+      httpReply = client.sendSplittableSync(request);
+      batchLimit.recordSuccess(batch, Duration.ofNanos(System.nanoTime() - startNanos));
+    } catch (UnavailableException e) {
+      if (!e.isSplitAdvised()) {
+        throw e;
+      }
+      batchLimit.recordFailure(batch);
+      return Progress.PARTIAL;
     } catch (ApiException e) {
+      if ((e.getStatus() == 408 || e.getStatus() == 413) && batch.actions().size() > 1) {
+        batchLimit.recordFailure(batch);
+        return Progress.PARTIAL;
+      }
       return switch (e.getCode()) {
         case "sequenceGap" -> rewindOutbox(getAcknowledgedThrough(e));
         case "sequenceReused" -> resolveReuse(request, getAcknowledgedThrough(e));
@@ -164,11 +217,12 @@ public final class Tablet {
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
     }
-    results.addAll(reply.results());
+    deleteRecalled(reply.recalls());
     recalls.addAll(reply.recalls());
     boolean decided =
         httpReply.status() == 200 && reply.results().size() == request.actions().size();
     applyReply(reply, decided && request.packages() == null);
+    results.addAll(reply.results());
     if (!decided) {
       return Progress.RESEND;
     }
@@ -177,7 +231,7 @@ public final class Tablet {
 
   private synchronized Progress rewindOutbox(long acknowledgedThrough) {
     outbox.rewindTo(acknowledgedThrough);
-    saveState();
+    saveState(outbox, packages);
     return Progress.RESEND;
   }
 
@@ -185,15 +239,14 @@ public final class Tablet {
     if (refused.actions().size() > 1) {
       // The batch may begin with actions that were saved without a reply, and must keep their
       // numbers.
-      batchSize = 1;
+      sendsSingly = true;
       return Progress.PARTIAL;
     }
     // The new numbers are durable before they are sent, or a restart would send the actions twice.
-    var resolved = new Outbox(createState(outbox));
+    Outbox resolved = outbox.copy();
     resolved.resolveReuse(acknowledgedThrough);
-    storage.saveState(createState(resolved));
-    outbox = resolved;
-    batchSize = ACTIONS_PER_REQUEST;
+    saveState(resolved, packages);
+    sendsSingly = false;
     return Progress.PARTIAL;
   }
 
@@ -201,48 +254,59 @@ public final class Tablet {
     return refusal.getProblem().required("acknowledgedThrough").asLong();
   }
 
-  /** Verdicts and recalls are saved even if the packages turn out to be invalid. */
+  /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
+  private synchronized void deleteRecalled(List<SyncReply.Recall> recalls) {
+    if (!recalls.isEmpty()) {
+      packages.removeRecalled(recalls);
+      saveState(outbox, packages);
+    }
+  }
+
+  /**
+   * Stores the verdicts and the packages together or not at all: beside the earlier packages, a
+   * decided recommendation would look open.
+   */
   private void applyReply(SyncReply reply, boolean hasPackages) {
+    // Only a sync replaces the packages, so they can be verified outside the monitor.
+    PackageStore newPackages = hasPackages ? verifyPackages(reply) : packages;
     synchronized (this) {
-      outbox.recordResults(reply);
-      packages.removeRecalled(reply.recalls());
+      Outbox newOutbox = outbox.copy();
+      newOutbox.recordResults(reply);
+      Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
+      saveState(newOutbox, newPackages, deviceTime);
     }
-    try {
-      if (hasPackages && !installWithCachedKeys(reply)) {
-        KeySet keys = client.fetchKeys();
-        synchronized (this) {
-          packages.replaceKeys(keys, reply.systemTime());
-          packages.replacePackages(reply.packages(), reply.systemTime());
-        }
+  }
+
+  /** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
+  private PackageStore verifyPackages(SyncReply reply) {
+    Instant fetchedAt = packages.getKeysFetchedAt();
+    if (!reply.systemTime().isAfter(fetchedAt.plus(KEY_MAX_AGE))) {
+      try {
+        return new PackageStore(client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
+      } catch (InvalidPackageException _) {
+        // Verified again below, with the current keys.
       }
-    } finally {
-      saveState();
     }
+    return new PackageStore(client.getDeviceId(), reply, client.fetchKeys(), reply.systemTime());
   }
 
-  /** Returns false if the keys are old enough to hide a revocation, or may have been rotated. */
-  private synchronized boolean installWithCachedKeys(SyncReply reply) {
-    if (reply.systemTime().isAfter(packages.getKeysFetchedAt().plus(KEY_MAX_AGE))) {
-      return false;
-    }
-    try {
-      packages.replacePackages(reply.packages(), reply.systemTime());
-      return true;
-    } catch (InvalidPackageException _) {
-      return false;
-    }
+  private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {
+    saveState(newOutbox, newPackages, latestDeviceTime);
   }
 
-  private synchronized void saveState() {
-    storage.saveState(createState(outbox));
-  }
-
-  private TabletState createState(Outbox savedOutbox) {
-    return new TabletState(
-        savedOutbox.getLastSequence(),
-        savedOutbox.getEntries(),
-        packages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
-        packages.getKeys(),
-        packages.getKeysFetchedAt());
+  /** Adopts the arguments only once they are durable. */
+  private synchronized void saveState(
+      Outbox newOutbox, PackageStore newPackages, Instant deviceTime) {
+    storage.saveState(
+        new TabletState(
+            newOutbox.getLastSequence(),
+            newOutbox.getEntries(),
+            newPackages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
+            newPackages.getKeys(),
+            newPackages.getKeysFetchedAt(),
+            deviceTime));
+    outbox = newOutbox;
+    packages = newPackages;
+    latestDeviceTime = deviceTime;
   }
 }

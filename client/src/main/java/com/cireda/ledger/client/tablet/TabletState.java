@@ -6,21 +6,28 @@ import com.cireda.ledger.client.api.SignedPackage;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Everything that a tablet keeps across restarts.
  *
  * @param lastSequence the highest sequence used so far
  * @param outbox pending and retained actions, in sequence order
+ * @param latestDeviceTime the device time that the packages are known to have reached
  */
 public record TabletState(
     long lastSequence,
     List<OutboxEntry> outbox,
     List<SignedPackage> packages,
     KeySet keys,
-    Instant keysFetchedAt) {
+    Instant keysFetchedAt,
+    Instant latestDeviceTime) {
   static final TabletState EMPTY =
-      new TabletState(0, List.of(), List.of(), new KeySet(List.of()), Instant.EPOCH);
+      new TabletState(0, List.of(), List.of(), new KeySet(List.of()), Instant.EPOCH, Instant.EPOCH);
+
+  public TabletState {
+    latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
+  }
 
   /** Returns this state with those of {@code actions} that follow {@code lastSequence}. */
   TabletState withActions(List<Action> actions) {
@@ -32,6 +39,6 @@ public record TabletState(
         sequence = action.sequence();
       }
     }
-    return new TabletState(sequence, entries, packages, keys, keysFetchedAt);
+    return new TabletState(sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime);
   }
 }

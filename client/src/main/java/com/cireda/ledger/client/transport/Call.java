@@ -1,5 +1,7 @@
 package com.cireda.ledger.client.transport;
 
+import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused or partitioned gateway is indistinguishable from a slow one, so an unanswered attempt
  * is hedged on the next gateway, not abandoned. Each gateway has at most one attempt in flight.
+ *
+ * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
+ * hide how far an upload has come. So a hedge first opens a new connection. The duration of that
+ * handshake bounds the link's rate from below, and with it the time that the upload can take.
  */
 final class Call {
   private static final long BACKOFF_MIN_MILLIS = 50;
@@ -29,16 +36,30 @@ final class Call {
   /** After a 429 a slow reply means load, which a hedge would add to, more often than a failure. */
   private static final int HEDGE_DELAY_FACTOR_IN_OVERLOAD = 4;
 
+  /** A TLS handshake uploads at least this much: the hybrid key share. */
+  private static final int HANDSHAKE_BYTES = 1200;
+
+  /** More lost connections than the failure of one or two gateways explains. */
+  private static final int LOST_CONNECTION_COUNT_BEFORE_SPLIT = 3;
+
   /** This request's state at one gateway. */
   private static final class Target {
     final int index;
     boolean inFlight;
-    boolean sent;
     int failureCount;
     long notBeforeMillis;
+    long handshakeMillis;
+    long sentAtMillis;
 
-    /** Whether the attempt in flight may no longer send the request once it has connected. */
-    boolean superseded;
+    /** Present from when the attempt in flight has connected. */
+    @Nullable ProgressMonitor progress;
+
+    /** Present while the attempt has connected and not sent. */
+    @Nullable Promise<Boolean> permit;
+
+    boolean hasSent() {
+      return progress != null && permit == null;
+    }
 
     Target(int index) {
       this.index = index;
@@ -58,6 +79,7 @@ final class Call {
   private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
 
   private int attemptCount;
+  private int lostConnectionCount;
   private long hedgeDelayMillis;
   private long hedgeAtMillis;
   private long timerId = -1;
@@ -83,13 +105,28 @@ final class Call {
   /** Starts the next attempt if one is due, and sets the timer for the next decision. */
   void scheduleAttempts() {
     vertx.cancelTimer(timerId);
-    if (result.isDone()) {
-      return;
-    }
     long nowMillis = getElapsedMillis();
-    long wakeMillis = options.timeouts().request().toMillis();
+    long timeoutMillis = options.timeouts().request().toMillis();
+    // A transfer that progresses outlives the timeout.
+    long wakeMillis = timeoutMillis + (nowMillis < timeoutMillis ? 0 : getLastProgressMillis());
     if (nowMillis >= wakeMillis) {
-      failRequest("no final reply within requestTimeout " + options.timeouts().request());
+      failRequest("no final reply within requestTimeout " + options.timeouts().request(), false);
+    }
+    for (Target target : targets) {
+      Promise<Boolean> permit = target.permit;
+      if (permit != null) {
+        long dueMillis = getSendDueMillis(target);
+        if (dueMillis <= nowMillis || result.isDone()) {
+          target.permit = null;
+          target.sentAtMillis = nowMillis;
+          permit.complete(!result.isDone());
+          scheduleAttempts();
+          return;
+        }
+        wakeMillis = Math.min(wakeMillis, dueMillis);
+      }
+    }
+    if (result.isDone()) {
       return;
     }
     long inFlightCount = targets.stream().filter(target -> target.inFlight).count();
@@ -97,11 +134,13 @@ final class Call {
         targets.stream()
             .filter(target -> !target.inFlight)
             .min(Comparator.comparingLong(target -> target.notBeforeMillis));
-    if (next.isPresent() && (inFlightCount == 0 || request.idempotent())) {
+    if (next.isPresent()
+        && nowMillis < timeoutMillis
+        && (inFlightCount == 0 || request.idempotent())) {
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
         hedgeAtMillis = nowMillis + (hedgeDelayMillis << inFlightCount);
-        startAttempt(next.get());
+        startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
       }
@@ -110,10 +149,33 @@ final class Call {
     timerId = vertx.setTimer(wakeMillis - nowMillis, _ -> scheduleAttempts());
   }
 
-  private void startAttempt(Target target) {
+  /** Returns when the attempts that have sent can no longer be filling the link. */
+  private long getSendDueMillis(Target connected) {
+    long uploadMillis =
+        connected.handshakeMillis * (1 + request.getWireBody().length / HANDSHAKE_BYTES);
+    return targets.stream()
+        .filter(Target::hasSent)
+        .mapToLong(other ->
+            Math.max(other.sentAtMillis + uploadMillis, getLastProgressMillis() + hedgeDelayMillis))
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the last progress of the attempts that have sent, or 0 if there are none. */
+  private long getLastProgressMillis() {
+    long lastMillis = 0;
+    for (Target target : targets) {
+      if (target.progress != null && target.hasSent()) {
+        long progressNanos = target.progress.getLastProgressNanos() - startNanos;
+        lastMillis = Math.max(lastMillis, TimeUnit.NANOSECONDS.toMillis(progressNanos));
+      }
+    }
+    return lastMillis;
+  }
+
+  private void startAttempt(Target target, boolean isHedge) {
     target.inFlight = true;
-    target.superseded = false;
-    target.sent = false;
+    long startMillis = getElapsedMillis();
     Map<String, String> headers =
         attemptCount == 0 && targets.size() > 1
             ? Map.of("Idempotency-Key", idempotencyKey, "Prefer", "fail-fast")
@@ -124,24 +186,26 @@ final class Call {
             ++attemptCount,
             options.gateways().get(target.index),
             headers,
-            () -> claimSend(target))
-        .onComplete(attempt -> finishAttempt(target, attempt), result::completeExceptionally);
+            isHedge,
+            progress -> requestPermit(target, progress, getElapsedMillis() - startMillis))
+        .onComplete(attempt -> finishAttempt(target, attempt), result::completeExceptionally)
+        .onComplete(_ -> scheduleAttempts());
   }
 
-  /** Of the attempts that are connecting at the same time, only the first to connect may send. */
-  private boolean claimSend(Target target) {
-    if (target.superseded || result.isDone()) {
-      return false;
-    }
-    targets.stream()
-        .filter(other -> other.index != target.index)
-        .forEach(other -> other.superseded = true);
-    target.sent = true;
-    return true;
+  private Future<Boolean> requestPermit(
+      Target target, ProgressMonitor progress, long handshakeMillis) {
+    Promise<Boolean> permit = Promise.promise();
+    target.progress = progress;
+    target.handshakeMillis = handshakeMillis;
+    target.permit = permit;
+    scheduleAttempts();
+    return permit.future();
   }
 
   private void finishAttempt(Target target, Attempt attempt) {
     target.inFlight = false;
+    target.progress = null;
+    target.permit = null;
     if (result.isDone()) {
       return;
     }
@@ -153,14 +217,22 @@ final class Call {
           .filter(other -> other.inFlight)
           .forEach(other -> gateways.markSuspect(other.index));
       result.complete(reply);
-    } else if (target.sent || !target.superseded) {
-      lastFailure = attempt;
-      if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
-        failRequest("the outcome is unknown and the request is not idempotent");
-      }
-      backOff(target, reply);
+      return;
     }
-    scheduleAttempts();
+    lastFailure = attempt;
+    if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
+      failRequest("the outcome is unknown and the request is not idempotent", false);
+    }
+    if (request.splittable() && attempt.sent() && reply == null) {
+      lostConnectionCount++;
+      boolean isStalled =
+          attempt.failure() instanceof TimeoutException
+              && targets.stream().noneMatch(Target::hasSent);
+      if (isStalled || lostConnectionCount >= LOST_CONNECTION_COUNT_BEFORE_SPLIT) {
+        failRequest("the link did not carry " + request.getWireBody().length + " bytes", true);
+      }
+    }
+    backOff(target, reply);
   }
 
   /** 429 reports the cluster's load, so it delays every gateway; other failures delay one. */
@@ -194,7 +266,7 @@ final class Call {
     hedgeAtMillis = 0;
   }
 
-  private void failRequest(String cause) {
+  private void failRequest(String cause, boolean isSplitAdvised) {
     result.completeExceptionally(
         new UnavailableException(
             "%s failed after %d attempts: %s%s"
@@ -202,9 +274,8 @@ final class Call {
                     request,
                     attemptCount,
                     cause,
-                    lastFailure == null
-                        ? ""
-                        : "; last failure: " + lastFailure.describeOutcome())));
+                    lastFailure == null ? "" : "; last failure: " + lastFailure.describeOutcome()),
+            isSplitAdvised));
   }
 
   private long getElapsedMillis() {

@@ -19,19 +19,26 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** Performs single HTTP exchanges. Its methods run on an event loop. */
 final class Connector {
   private static final int POOL_SIZE = 256;
 
+  /** Decides whether and when an attempt that has connected sends its request. */
+  interface SendGate {
+    /** A result of false ends the attempt without sending. */
+    Future<Boolean> requestPermit(ProgressMonitor progress);
+  }
+
+  private final Vertx vertx;
   private final HttpClientAgent client;
   private final TransportOptions options;
   private final Set<Future<Attempt>> inFlight = ConcurrentHashMap.newKeySet();
 
   Connector(Vertx vertx, TransportOptions options) {
+    this.vertx = vertx;
     this.options = options;
     client =
         vertx.createHttpClient(
@@ -44,19 +51,19 @@ final class Connector {
   }
 
   /**
-   * Reports the attempt to the listener and then succeeds, within {@code attemptTimeout}; a failure
-   * is part of the attempt. Only the listener's exception fails the future.
-   *
-   * @param maySend asked once the connection is open; false ends the attempt without sending
+   * Reports the attempt to the listener and then succeeds; a failure is part of the attempt. Only
+   * the listener's exception fails the future.
    */
   Future<Attempt> sendAttempt(
       Request request,
       int number,
       URI gateway,
       Map<String, String> headers,
-      BooleanSupplier maySend) {
+      boolean needsNewConnection,
+      SendGate gate) {
     Future<Attempt> attempt =
-        startExchange(request, number, gateway, headers, maySend)
+        new Exchange(request, headers, gate)
+            .start(number, gateway, needsNewConnection)
             .andThen(result -> options.listener().accept(result.result()));
     inFlight.add(attempt);
     return attempt.onComplete(_ -> inFlight.remove(attempt));
@@ -67,47 +74,78 @@ final class Connector {
     inFlight.forEach(attempt -> attempt.await());
   }
 
-  private Future<Attempt> startExchange(
-      Request request,
-      int number,
-      URI gateway,
-      Map<String, String> headers,
-      BooleanSupplier maySend) {
-    long startNanos = System.nanoTime();
-    Promise<Reply> outcome = Promise.promise();
-    Future<Reply> bounded =
-        outcome.future().timeout(options.timeouts().attempt().toMillis(), TimeUnit.MILLISECONDS);
-    Future<HttpClientRequest> opened =
-        openRequest(request, gateway, bounded)
-            .compose(httpRequest -> {
-              // Failures reach the attempt through the response; without a handler Vert.x logs
-              // them.
-              httpRequest.exceptionHandler(_ -> {});
-              if (bounded.isComplete() || !maySend.getAsBoolean()) {
-                httpRequest.reset();
-                return Future.failedFuture(
-                    "connected after attemptTimeout or after another attempt");
-              }
-              bounded.onFailure(_ -> httpRequest.reset());
-              httpRequest.headers().addAll(headers);
-              return Future.succeededFuture(httpRequest);
-            });
-    opened.compose(httpRequest -> sendRequest(request, httpRequest)).onComplete(outcome);
-    return bounded.transform(result ->
-        Future.succeededFuture(
-            new Attempt(
-                request,
-                number,
-                gateway,
-                opened.succeeded(),
-                startNanos,
-                System.nanoTime(),
-                result.result(),
-                result.cause())));
+  /** One attempt, which fails after {@code attemptTimeout} without progress. */
+  private final class Exchange {
+    private final long startNanos = System.nanoTime();
+    private final Promise<Reply> outcome = Promise.promise();
+    private final Request request;
+    private final Map<String, String> headers;
+    private final SendGate gate;
+    private long timerId;
+
+    /** Null until the request is sent. */
+    private @Nullable ProgressMonitor progress;
+
+    Exchange(Request request, Map<String, String> headers, SendGate gate) {
+      this.request = request;
+      this.headers = headers;
+      this.gate = gate;
+    }
+
+    Future<Attempt> start(int number, URI gateway, boolean needsNewConnection) {
+      checkProgress();
+      openRequest(request, gateway, needsNewConnection, outcome.future())
+          .compose(this::sendWhenPermitted)
+          .onComplete(outcome::tryComplete, outcome::tryFail);
+      return outcome
+          .future()
+          .transform(result -> {
+            vertx.cancelTimer(timerId);
+            return Future.succeededFuture(
+                new Attempt(
+                    request,
+                    number,
+                    gateway,
+                    progress != null,
+                    startNanos,
+                    System.nanoTime(),
+                    result.result(),
+                    result.cause()));
+          });
+    }
+
+    private Future<Reply> sendWhenPermitted(HttpClientRequest httpRequest) {
+      // Failures reach the attempt through the response; without a handler Vert.x logs them.
+      httpRequest.exceptionHandler(_ -> {});
+      outcome.future().onFailure(_ -> httpRequest.reset());
+      Future<Boolean> permit =
+          outcome.future().isComplete()
+              ? Future.succeededFuture(false)
+              : gate.requestPermit(ProgressMonitor.attachTo(httpRequest.connection()));
+      return permit.compose(isPermitted -> {
+        if (!isPermitted || outcome.future().isComplete()) {
+          return Future.failedFuture("the request ended before this attempt could send it");
+        }
+        progress = ProgressMonitor.attachTo(httpRequest.connection());
+        httpRequest.headers().addAll(headers);
+        return sendRequest(request, httpRequest);
+      });
+    }
+
+    private void checkProgress() {
+      Duration timeout = options.timeouts().attempt();
+      long sinceNanos = progress == null ? startNanos : progress.getLastProgressNanos();
+      long remainingMillis = timeout.minusNanos(System.nanoTime() - sinceNanos).toMillis();
+      if (remainingMillis > 0) {
+        timerId = vertx.setTimer(remainingMillis, _ -> checkProgress());
+      } else {
+        outcome.tryFail(new TimeoutException("no progress within attemptTimeout " + timeout));
+      }
+    }
   }
 
   private Future<HttpClientRequest> openRequest(
-      Request request, URI gateway, Future<Reply> outcome) {
+      Request request, URI gateway, boolean needsNewConnection, Future<Reply> outcome) {
     int port = gateway.getPort() < 0 ? 443 : gateway.getPort();
     var requestOptions =
         new RequestOptions()
@@ -115,7 +153,7 @@ final class Connector {
             .setHost(gateway.getHost())
             .setPort(port)
             .setURI(request.path());
-    if (options.connections().reuse()) {
+    if (options.connections().reuse() && !needsNewConnection) {
       return client.request(requestOptions);
     }
     return client
@@ -131,12 +169,15 @@ final class Connector {
     if (request.token() != null) {
       httpRequest.putHeader("Authorization", "Bearer " + request.token());
     }
+    if (request.compressedBody() != null) {
+      httpRequest.putHeader("Content-Encoding", "zstd");
+    }
     Future<HttpClientResponse> response =
         request.body().length == 0
             ? httpRequest.send()
             : httpRequest
                 .putHeader("Content-Type", request.contentType())
-                .send(Buffer.buffer(request.body()));
+                .send(Buffer.buffer(request.getWireBody()));
     return response.compose(head ->
         head.body()
             .map(body ->

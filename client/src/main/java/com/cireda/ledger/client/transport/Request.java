@@ -3,6 +3,7 @@ package com.cireda.ledger.client.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
+import com.github.luben.zstd.Zstd;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param idempotent false forbids resending after an unknown outcome
  * @param tag any value of the caller's, passed through to the listener
  * @param affinityKey requests with equal keys try the same gateway first
+ * @param compressedBody the zstd form of {@code body}, which is sent instead of it
+ * @param splittable whether the caller can send less; if so, the request fails early on a link that
+ *     cannot carry it
  */
 @SuppressWarnings("ArrayRecordComponent") // Bodies are large and never compared.
 public record Request(
@@ -24,8 +28,23 @@ public record Request(
     byte[] body,
     boolean idempotent,
     @Nullable Object tag,
-    @Nullable String affinityKey) {
+    @Nullable String affinityKey,
+    byte @Nullable [] compressedBody,
+    boolean splittable) {
   private static final String JSON = "application/json";
+  private static final int COMPRESSED_BYTES_MIN = 1024;
+
+  public Request(
+      String method,
+      String path,
+      @Nullable String token,
+      String contentType,
+      byte[] body,
+      boolean idempotent,
+      @Nullable Object tag,
+      @Nullable String affinityKey) {
+    this(method, path, token, contentType, body, idempotent, tag, affinityKey, null, false);
+  }
 
   public static Request get(String path, @Nullable String token) {
     return new Request("GET", path, token, JSON, new byte[0], true, null, null);
@@ -45,15 +64,81 @@ public record Request(
   }
 
   public Request withTag(Object tag) {
-    return new Request(method, path, token, contentType, body, idempotent, tag, affinityKey);
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        idempotent,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable);
   }
 
   public Request withAffinityKey(String affinityKey) {
-    return new Request(method, path, token, contentType, body, idempotent, tag, affinityKey);
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        idempotent,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable);
   }
 
   public Request withoutResend() {
-    return new Request(method, path, token, contentType, body, false, tag, affinityKey);
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        false,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable);
+  }
+
+  public Request withSplittable(boolean splittable) {
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        idempotent,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable);
+  }
+
+  /** Compresses the body on the caller's thread, unless it is small. */
+  public Request withCompression() {
+    return body.length < COMPRESSED_BYTES_MIN
+        ? this
+        : new Request(
+            method,
+            path,
+            token,
+            contentType,
+            body,
+            idempotent,
+            tag,
+            affinityKey,
+            Zstd.compress(body),
+            splittable);
+  }
+
+  /** Returns the body as it is sent. */
+  public byte[] getWireBody() {
+    return compressedBody == null ? body : compressedBody;
   }
 
   /** Substitutes percent-encoded {@code values} for the {@code %s} in {@code template}. */

@@ -76,7 +76,8 @@ public final class Transport implements AutoCloseable {
     chooseEventLoop()
         .runOnContext(_ ->
             connector
-                .sendAttempt(request, 1, gateway, Map.of(), () -> true)
+                .sendAttempt(
+                    request, 1, gateway, Map.of(), false, _ -> Future.succeededFuture(true))
                 .onComplete(result::complete, result::completeExceptionally));
     return result;
   }
@@ -100,7 +101,7 @@ public final class Transport implements AutoCloseable {
 
   private void failPending() {
     pending.forEach(result ->
-        result.completeExceptionally(new UnavailableException("the transport is closed")));
+        result.completeExceptionally(new UnavailableException("the transport is closed", false)));
   }
 
   private Context chooseEventLoop() {

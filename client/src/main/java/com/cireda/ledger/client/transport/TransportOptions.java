@@ -26,7 +26,12 @@ public record TransportOptions(
    */
   public record Failover(Duration hedgeDelay, Duration suspectDuration) {}
 
-  /** The limits for one {@code attempt}, and for a {@code request} with all its attempts. */
+  /**
+   * When to give up.
+   *
+   * @param attempt how long an attempt may send and receive nothing
+   * @param request how long new attempts are started
+   */
   public record Timeouts(Duration attempt, Duration request) {}
 
   public TransportOptions {

@@ -4,7 +4,15 @@ package com.cireda.ledger.client.transport;
 public final class UnavailableException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  UnavailableException(String message) {
+  private final boolean isSplitAdvised;
+
+  UnavailableException(String message, boolean isSplitAdvised) {
     super(message);
+    this.isSplitAdvised = isSplitAdvised;
+  }
+
+  /** Whether a {@link Request#splittable} request ended early, so that less can be sent. */
+  public boolean isSplitAdvised() {
+    return isSplitAdvised;
   }
 }

@@ -1,0 +1,54 @@
+package com.cireda.ledger.client.tablet;
+
+import com.cireda.ledger.client.api.Action;
+import com.cireda.ledger.client.api.Json;
+import java.time.Duration;
+import java.util.List;
+
+/** Adapts the size of an upload, in bytes of JSON before compression, to the link. */
+final class BatchLimit {
+  private static final int ACTION_COUNT_MAX = 1000;
+
+  /** Holds 200 actions with short notes, and takes at most 12 s at 50 kbit/s. */
+  private static final int INITIAL_BYTES = 96 * 1024;
+
+  private static final int MAX_BYTES = 2 << 20;
+  private static final Duration FAST_EXCHANGE = Duration.ofSeconds(2);
+
+  /** A prefix of the pending actions. */
+  record Batch(List<Action> actions, int byteCount) {}
+
+  private int limitBytes = INITIAL_BYTES;
+  private int ceilingBytes = MAX_BYTES;
+
+  /** A raised limit is dropped, as the link may have changed. A lowered one may grow again. */
+  void startSync() {
+    limitBytes = Math.min(limitBytes, INITIAL_BYTES);
+    ceilingBytes = MAX_BYTES;
+  }
+
+  /** Includes the first action whatever its size. */
+  Batch selectBatch(List<Action> pending) {
+    int count = 0;
+    int byteCount = 0;
+    for (; count < Math.min(pending.size(), ACTION_COUNT_MAX); count++) {
+      int actionBytes = Json.encode(pending.get(count)).length;
+      if (count > 0 && byteCount + actionBytes > limitBytes) {
+        break;
+      }
+      byteCount += actionBytes;
+    }
+    return new Batch(pending.subList(0, count), byteCount);
+  }
+
+  void recordSuccess(Batch batch, Duration duration) {
+    if (duration.compareTo(FAST_EXCHANGE) < 0) {
+      limitBytes = Math.clamp(2L * batch.byteCount(), limitBytes, ceilingBytes);
+    }
+  }
+
+  void recordFailure(Batch batch) {
+    ceilingBytes = batch.byteCount() / 2;
+    limitBytes = batch.byteCount() / 4;
+  }
+}

@@ -1,0 +1,54 @@
+package com.cireda.ledger.client.transport;
+
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.ChannelPromise;
+import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.impl.HttpClientConnection;
+import io.vertx.core.http.impl.UnpooledHttpClientConnection;
+
+/**
+ * Records when a socket last delivered or accepted bytes. It sits below TLS, because a slow link
+ * takes seconds to complete one TLS record.
+ */
+final class ProgressMonitor extends ChannelDuplexHandler {
+  private volatile long lastProgressNanos;
+
+  private ProgressMonitor() {}
+
+  /** Returns the monitor of {@code connection}, which counts this call as progress. */
+  static ProgressMonitor attachTo(HttpConnection connection) {
+    HttpClientConnection actual =
+        connection instanceof UnpooledHttpClientConnection unpooled
+            ? unpooled.unwrap()
+            : (HttpClientConnection) connection;
+    ChannelPipeline pipeline = actual.channelHandlerContext().pipeline();
+    ProgressMonitor monitor = pipeline.get(ProgressMonitor.class);
+    if (monitor == null) {
+      monitor = new ProgressMonitor();
+      pipeline.addFirst("progress", monitor);
+    }
+    monitor.recordProgress();
+    return monitor;
+  }
+
+  long getLastProgressNanos() {
+    return lastProgressNanos;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    recordProgress();
+    context.fireChannelRead(message);
+  }
+
+  @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+    var _ = context.write(message, promise.unvoid()).addListener(_ -> recordProgress());
+  }
+
+  private void recordProgress() {
+    lastProgressNanos = System.nanoTime();
+  }
+}
