@@ -1,25 +1,16 @@
 // Runs against `cireda demo`, which DemoTest in the cli module starts.
 import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
-import type { Locator, Page } from "playwright-core";
+import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { CONSOLE_URL, callAsAdmin, launchBrowser, openPage, startTabletLink } from "./demo";
+import { CONSOLE_URL, callAsAdmin, clickButton, launchBrowser, openPage, saveScreenshot, startTabletLink, waitForText } from "./demo";
 
 const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
 
 const browser = await launchBrowser();
 after(() => browser.close());
 
-function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
-  return scope.getByText(text).first().waitFor();
-}
-
-function clickButton(scope: Page | Locator, name: string): Promise<void> {
-  return scope.getByRole("button", { name }).first().click();
-}
-
-async function saveScreenshot(page: Page, name: string): Promise<void> {
-  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+").first().waitFor({ state: "detached" });
   await page.screenshot({ path: `target/screenshots/${name}.png` });
 }
 

@@ -4,7 +4,7 @@ import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream";
 import type { TestContext } from "node:test";
-import { type Browser, chromium, type Page } from "playwright-core";
+import { type Browser, chromium, type Locator, type Page } from "playwright-core";
 
 const TIMEOUT_MS = 90_000;
 
@@ -51,11 +51,32 @@ export async function openPage(test: TestContext, browser: Browser, url: URL, wi
   return page;
 }
 
-/** Calls the API as the admin, from the origin of `page`. */
-export function callAsAdmin<Reply>(page: Page, path: string, body?: object): Promise<Reply> {
+export function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
+  return scope.getByText(text).first().waitFor();
+}
+
+export function clickButton(scope: Page | Locator, name: string): Promise<void> {
+  return scope.getByRole("button", { name }).first().click();
+}
+
+export async function saveScreenshot(page: Page, name: string): Promise<void> {
+  await page.getByText("Loading…").first().waitFor({ state: "detached" });
+  await page.screenshot({ path: `target/screenshots/${name}.png` });
+}
+
+/** Calls the API from the origin of `page`, as the admin unless `token` is given. */
+export function callAsAdmin<Reply>(
+  page: Page,
+  path: string,
+  body?: object,
+  {
+    method = body ? "POST" : "GET",
+    token = CONSOLE_URL.hash.replace("#token=", ""),
+  }: { method?: string; token?: string } = {},
+): Promise<Reply> {
   const request = {
-    method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${CONSOLE_URL.hash.replace("#token=", "")}` },
+    method,
+    headers: { Authorization: `Bearer ${token}` },
     body: JSON.stringify(body),
   };
   return page.evaluate(
