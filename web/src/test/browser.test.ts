@@ -3,16 +3,21 @@ import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { CONSOLE_URL, callAsAdmin, clickButton, launchBrowser, openPage, saveScreenshot, startTabletLink, waitForText } from "./demo";
+import {
+  CONSOLE_URL,
+  callAsAdmin,
+  clickButton,
+  launchBrowser,
+  openPage,
+  saveScreenshot,
+  startTabletLink,
+  waitForText,
+} from "./demo";
 
 const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
 
 const browser = await launchBrowser();
 after(() => browser.close());
-
-").first().waitFor({ state: "detached" });
-  await page.screenshot({ path: `target/screenshots/${name}.png` });
-}
 
 async function openConsole(context: TestContext, route: string): Promise<Page> {
   const page = await openPage(context, browser, CONSOLE_URL);
