@@ -31,6 +31,7 @@
     <assertj.version>3.27.7</assertj.version>
     <bouncycastle.version>1.87</bouncycastle.version>
     <caffeine.version>3.3.1</caffeine.version>
+    <guava.version>33.7.2-jre</guava.version>
     <commons-io.version>2.22.0</commons-io.version>
     <corretto.version>2.5.0</corretto.version>
     <cel.version>0.15.0</cel.version>

@@ -1,7 +1,10 @@
 package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -9,6 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
@@ -37,6 +43,9 @@ final class Database implements AutoCloseable {
   private interface NativeCall<T extends @Nullable Object> {
     T call() throws RocksDBException;
   }
+
+  private static final int READ_BUFFER_BYTES = 128 << 10;
+  private static final Queue<byte[]> READ_BUFFERS = new ArrayBlockingQueue<>(32);
 
   private final RocksDB database;
   private final ColumnFamilies families;
@@ -67,13 +76,43 @@ final class Database implements AutoCloseable {
     return runNativeCall(() -> database.get(families.selectHandle(key), key));
   }
 
+  /** Returns the value, empty if absent. A large one is allocated in {@code arena}. */
+  ByteString getLargeValue(byte[] key, Arena arena) {
+    return runNativeCall(() -> {
+      ColumnFamilyHandle family = families.selectHandle(key);
+      byte[] buffer =
+          Objects.requireNonNullElseGet(READ_BUFFERS.poll(), () -> new byte[READ_BUFFER_BYTES]);
+      int length = database.get(family, key, buffer);
+      ByteString value =
+          length > buffer.length ? null : ByteString.copyFrom(buffer, 0, Math.max(0, length));
+      var _ = READ_BUFFERS.offer(buffer);
+      while (value == null) {
+        ByteBuffer target = arena.allocate(length).asByteBuffer();
+        try (var readOptions = new ReadOptions()) {
+          length =
+              database.get(
+                  family,
+                  readOptions,
+                  arena.allocate(key.length).asByteBuffer().put(key).flip(),
+                  target);
+        }
+        // An append between two reads makes the buffer too small.
+        value =
+            length > target.capacity()
+                ? null
+                : UnsafeByteOperations.unsafeWrap(target.slice(0, Math.max(0, length)));
+      }
+      return value;
+    });
+  }
+
   /**
-   * Returns, as puts, at most {@code limit} rows of one table with {@code from <= key < to}, or
+   * Returns, as puts, up to {@code limit}, the rows of one table with {@code from <= key < to}, or
    * null if a batch after {@code sequence} was written before the scan began. Later ones are
    * invisible.
    */
   @Nullable List<Write> scanAtSequence(
-      long sequence, byte[] from, byte[] to, long limit, boolean reverse) {
+      long sequence, byte[] from, byte[] to, ScanLimit limit, boolean reverse) {
     return runNativeCall(() -> {
       try (var lower = new Slice(from);
           var upper = new Slice(to);
@@ -95,12 +134,14 @@ final class Database implements AutoCloseable {
     });
   }
 
-  private static List<Write> readRows(RocksIterator iterator, long limit, boolean reverse)
+  private static List<Write> readRows(RocksIterator iterator, ScanLimit limit, boolean reverse)
       throws RocksDBException {
     var rows = new ArrayList<Write>();
+    long valueBytes = 0;
     while (iterator.isValid()) {
       rows.add(new Write(Write.Operation.PUT, iterator.key(), iterator.value()));
-      if (rows.size() == limit) {
+      valueBytes += rows.getLast().value().length;
+      if (limit.isReachedBy(rows.size(), valueBytes)) {
         return rows;
       }
       if (reverse) {

@@ -3,7 +3,9 @@ package com.cireda.ledger.store;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +49,13 @@ public final class Store implements KeyValueReader, AutoCloseable {
   }
 
   @Override
-  public List<Row> scan(Table table, byte[] from, byte[] to, int limit, boolean reverse) {
-    if (limit <= 0 || Arrays.compareUnsigned(from, to) >= 0) {
+  public <T> T decodeValue(Table table, byte[] key, Function<ByteString, T> decoder) {
+    return buffer.decodeValue(StoreKeys.encode(table, key), decoder);
+  }
+
+  @Override
+  public List<Row> scan(Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse) {
+    if (limit.rowCount() <= 0 || Arrays.compareUnsigned(from, to) >= 0) {
       return List.of();
     }
     return buffer

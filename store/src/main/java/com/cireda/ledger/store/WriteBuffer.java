@@ -1,14 +1,20 @@
 package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.store.Write.Operation;
 import com.cireda.ledger.store.WriteRing.Range;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.lang.foreign.Arena;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -155,29 +161,75 @@ final class WriteBuffer {
     return combined.operation() == Operation.DELETE ? null : combined.value();
   }
 
+  /** As {@link Store#decodeValue}. */
+  <T> T decodeValue(byte[] key, Function<ByteString, T> decoder) {
+    while (true) {
+      try (Arena arena = Arena.ofConfined()) {
+        long sequence = database.getSequence();
+        List<Write> writes = ring.findWrites(key, findUndrainedRange(sequence));
+        ByteString stored =
+            writes.isEmpty() || writes.getLast().operation() == Operation.APPEND
+                ? database.getLargeValue(key, arena)
+                : ByteString.EMPTY;
+        VarHandle.acquireFence();
+        if (database.getSequence() == sequence) {
+          return decoder.apply(
+              writes.isEmpty()
+                  ? stored
+                  : stored.concat(UnsafeByteOperations.unsafeWrap(Write.combine(writes).value())));
+        }
+      }
+    }
+  }
+
   /**
-   * Returns, as puts or appends, at most {@code limit} whole rows with {@code from <= key < to}.
-   * Only a batch that is written while the ring is read causes a retry, and it leaves the ring
-   * nearly empty.
+   * Returns, as puts or appends, whole rows with {@code from <= key < to} up to {@code limit}. A
+   * batch that is written while the ring is read causes a retry, and it leaves the ring nearly
+   * empty.
    */
-  List<Write> scan(byte[] from, byte[] to, int limit, boolean reverse) {
+  List<Write> scan(byte[] from, byte[] to, ScanLimit limit, boolean reverse) {
+    long maxStoredBytes = limit.byteCount();
     while (true) {
       long sequence = database.getSequence();
       List<Write> writes = ring.findWrites(from, to, findUndrainedRange(sequence));
       VarHandle.acquireFence();
       // Each deletion can hide one stored row.
-      List<Write> stored =
-          database.scanAtSequence(sequence, from, to, limit + countDeletions(writes), reverse);
+      var storedLimit =
+          new ScanLimit(
+              Math.clamp(limit.rowCount() + countDeletions(writes), 0, Integer.MAX_VALUE),
+              maxStoredBytes);
+      List<Write> stored = database.scanAtSequence(sequence, from, to, storedLimit, reverse);
       if (stored == null) {
         continue;
       }
       if (writes.isEmpty()) {
         return stored;
       }
+      boolean isPartial =
+          storedLimit.isReachedBy(
+              stored.size(), stored.stream().mapToLong(row -> row.value().length).sum());
+      if (isPartial) {
+        writes.removeIf(write ->
+            Arrays.compareUnsigned(write.key(), stored.getLast().key()) * (reverse ? -1 : 1) > 0);
+      }
       writes.addAll(stored);
-      List<Write> rows = Write.combineByKey(writes);
-      return (reverse ? rows.reversed() : rows)
-          .stream().filter(row -> row.operation() != Operation.DELETE).limit(limit).toList();
+      List<Write> combined = Write.combineByKey(writes);
+      var rows = new ArrayList<Write>();
+      long valueBytes = 0;
+      for (Write row : reverse ? combined.reversed() : combined) {
+        if (row.operation() != Operation.DELETE) {
+          rows.add(row);
+          valueBytes += row.value().length;
+          if (limit.isReachedBy(rows.size(), valueBytes)) {
+            return rows;
+          }
+        }
+      }
+      if (!isPartial) {
+        return rows;
+      }
+      // The ring has deleted or shortened rows that counted toward the byte limit.
+      maxStoredBytes *= 2;
     }
   }
 

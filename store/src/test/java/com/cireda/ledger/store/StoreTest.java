@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.store.StoreException.Reason;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -58,8 +60,8 @@ class StoreTest {
     var expected = new TreeMap<byte[], String>(Arrays::compareUnsigned);
     for (int index = 1; index <= 4000; index++) {
       byte[] key = createKey(random);
-      // A few values exceed the ring.
-      String value = "v".repeat(random.nextInt(200) == 0 ? 20_000 : random.nextInt(50)) + index;
+      // A few values exceed the ring and the read buffer.
+      String value = "v".repeat(random.nextInt(200) == 0 ? 140_000 : random.nextInt(50)) + index;
       var writes = new WriteSet();
       // The adjacent tables must never appear in a scan.
       writes.put(Table.CHARTS, key, key);
@@ -106,6 +108,18 @@ class StoreTest {
                       .limit(limit)
                       .map(entry -> Arrays.toString(entry.getKey()) + entry.getValue())
                       .toList());
+      var byteLimit = new ScanLimit(Integer.MAX_VALUE, 1 + random.nextInt(500));
+      List<Row> rows = store.scan(table, from, to, byteLimit, reverse);
+      assertThat(rows)
+          .map(row -> new String(row.value(), UTF_8))
+          .isEqualTo(
+              (reverse ? range.reversed() : range)
+                  .values().stream()
+                      .limit(byteLimit.isReachedBy(rows) ? rows.size() : range.size())
+                      .toList());
+      assertThat(byteLimit.isReachedBy(rows.subList(0, Math.max(0, rows.size() - 1)))).isFalse();
+      assertThat(store.decodeValue(table, key, ByteString::toStringUtf8))
+          .isEqualTo(expected.getOrDefault(key, ""));
     }
   }
 

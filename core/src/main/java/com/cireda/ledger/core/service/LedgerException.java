@@ -23,6 +23,7 @@ public final class LedgerException extends RuntimeException {
     SOURCE_KIND_FIXED(409),
     SEQUENCE_GAP(409),
     SEQUENCE_REUSED(409),
+    REQUEST_TOO_LARGE(413),
     UNAVAILABLE(503),
     OUTCOME_UNKNOWN(504);
 

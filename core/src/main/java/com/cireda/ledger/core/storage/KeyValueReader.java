@@ -1,12 +1,28 @@
 package com.cireda.ledger.core.storage;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Thread-safe reads of committed data. Keys are ordered as unsigned bytes. */
 public interface KeyValueReader {
   byte @Nullable [] get(Table table, byte[] key);
 
-  /** Returns at most {@code limit} rows with {@code from <= key < to}, last first if reversed. */
-  List<Row> scan(Table table, byte[] from, byte[] to, int limit, boolean reverse);
+  /**
+   * Passes a value that may not fit the heap, empty if absent, to {@code decoder}. The value is
+   * valid only during that call.
+   */
+  default <T> T decodeValue(Table table, byte[] key, Function<ByteString, T> decoder) {
+    byte[] value = get(table, key);
+    return decoder.apply(value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
+  }
+
+  /** Returns the rows with {@code from <= key < to} up to {@code limit}, last first if reversed. */
+  List<Row> scan(Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse);
+
+  default List<Row> scan(Table table, byte[] from, byte[] to, int rowCount, boolean reverse) {
+    return scan(table, from, to, ScanLimit.ofRows(rowCount), reverse);
+  }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.storage;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -7,7 +8,7 @@ import java.util.List;
  * every replica at or past an index gives the same answer as of that index.
  */
 @SuppressWarnings("ArrayRecordComponent")
-public sealed interface Read {
+public interface Read {
   int partition();
 
   List<Row> execute(KeyValueReader reader);
@@ -22,11 +23,26 @@ public sealed interface Read {
   }
 
   /** A range, as {@link KeyValueReader#scan}. */
-  record Scan(int partition, Table table, byte[] from, byte[] to, int limit, boolean reverse)
+  record Scan(int partition, Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse)
       implements Read {
+    public Scan(int partition, Table table, byte[] from, byte[] to, int rowCount, boolean reverse) {
+      this(partition, table, from, to, ScanLimit.ofRows(rowCount), reverse);
+    }
+
     @Override
     public List<Row> execute(KeyValueReader reader) {
       return reader.scan(table, from, to, limit, reverse);
+    }
+  }
+
+  /** A point lookup whose value is cut after {@code maxBytes}. */
+  record TruncatedGet(int partition, Table table, byte[] key, int maxBytes) implements Read {
+    @Override
+    public List<Row> execute(KeyValueReader reader) {
+      byte[] value = reader.get(table, key);
+      return value == null
+          ? List.of()
+          : List.of(new Row(key, value.length > maxBytes ? Arrays.copyOf(value, maxBytes) : value));
     }
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
@@ -31,17 +32,22 @@ final class InMemoryStore implements KeyValueReader, KeyValueWriter {
   }
 
   @Override
-  public List<Row> scan(Table table, byte[] from, byte[] to, int limit, boolean reverse) {
+  public List<Row> scan(Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse) {
     readCount++;
     if (Arrays.compareUnsigned(from, to) >= 0) {
       return List.of();
     }
     var range = getRows(table).subMap(from, true, to, false);
-    return (reverse ? range.descendingMap() : range)
-        .entrySet().stream()
-            .limit(limit)
-            .map(row -> new Row(row.getKey(), row.getValue()))
-            .toList();
+    var rows = new ArrayList<Row>();
+    long valueBytes = 0;
+    for (var row : (reverse ? range.descendingMap() : range).entrySet()) {
+      if (limit.isReachedBy(rows.size(), valueBytes)) {
+        break;
+      }
+      rows.add(new Row(row.getKey(), row.getValue()));
+      valueBytes += row.getValue().length;
+    }
+    return rows;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
 import com.cireda.ledger.server.transport.wire.ReadResults;
@@ -34,30 +35,38 @@ public final class ReadCodec {
                 item.setTableId(scan.table().getId())
                     .setKey(unsafeWrap(scan.from()))
                     .setEndKey(unsafeWrap(scan.to()))
-                    .setLimit(scan.limit())
+                    .setLimit(scan.limit().rowCount())
+                    .setMaxBytes(scan.limit().byteCount())
                     .setReverse(scan.reverse());
+            case Read.TruncatedGet get ->
+                item.setTableId(get.table().getId())
+                    .setKey(unsafeWrap(get.key()))
+                    .setMaxBytes(get.maxBytes());
+            default -> throw new IllegalArgumentException("no wire format for " + read.getClass());
           });
     }
     return batch.build();
   }
 
   public static List<Read> decodeReads(ReadBatch batch) {
-    var reads = new ArrayList<Read>(batch.getItemsCount());
-    for (ReadBatch.Item item : batch.getItemsList()) {
-      Table table = Objects.requireNonNull(TABLES_BY_ID.get(item.getTableId()), "unknown table id");
-      byte[] key = item.getKey().toByteArray();
-      reads.add(
-          item.hasEndKey()
-              ? new Read.Scan(
-                  item.getPartition(),
-                  table,
-                  key,
-                  item.getEndKey().toByteArray(),
-                  item.getLimit(),
-                  item.getReverse())
-              : new Read.Get(item.getPartition(), table, key));
+    return batch.getItemsList().stream().map(ReadCodec::decodeRead).toList();
+  }
+
+  private static Read decodeRead(ReadBatch.Item item) {
+    Table table = Objects.requireNonNull(TABLES_BY_ID.get(item.getTableId()), "unknown table id");
+    byte[] key = item.getKey().toByteArray();
+    if (item.hasEndKey()) {
+      return new Read.Scan(
+          item.getPartition(),
+          table,
+          key,
+          item.getEndKey().toByteArray(),
+          new ScanLimit(item.getLimit(), item.getMaxBytes()),
+          item.getReverse());
     }
-    return reads;
+    return item.hasMaxBytes()
+        ? new Read.TruncatedGet(item.getPartition(), table, key, (int) item.getMaxBytes())
+        : new Read.Get(item.getPartition(), table, key);
   }
 
   public static byte[] encodeResults(List<List<Row>> results) {

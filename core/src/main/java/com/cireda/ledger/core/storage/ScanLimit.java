@@ -1,0 +1,26 @@
+package com.cireda.ledger.core.storage;
+
+import java.util.List;
+
+/** Ends a scan with the row that reaches either count, so a scan returns at least one row. */
+public record ScanLimit(int rowCount, long byteCount) {
+  /** One step of a scan whose length depends on stored data. */
+  public static final ScanLimit BATCH = new ScanLimit(4096, 1 << 20);
+
+  public static ScanLimit ofRows(int rowCount) {
+    return new ScanLimit(rowCount, Long.MAX_VALUE);
+  }
+
+  /** Returns whether the scan that returned {@code rows} may have left others unread. */
+  public boolean isReachedBy(List<Row> rows) {
+    long valueBytes = 0;
+    for (Row row : rows) {
+      valueBytes += row.value().length;
+    }
+    return isReachedBy(rows.size(), valueBytes);
+  }
+
+  public boolean isReachedBy(int scannedRowCount, long scannedBytes) {
+    return scannedRowCount >= rowCount || scannedBytes >= byteCount;
+  }
+}
