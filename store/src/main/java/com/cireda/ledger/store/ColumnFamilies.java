@@ -2,6 +2,7 @@ package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Table;
 import java.util.List;
+import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
 
 /**
@@ -14,8 +15,18 @@ record ColumnFamilies(ColumnFamilyHandle other, ColumnFamilyHandle facts) {
   /** Part of the storage format. */
   static final String FACTS_NAME = "hashed";
 
+  private static final long FACT_TABLE_BITS =
+      Stream.of(
+              Table.LEGACY_CHARTS,
+              Table.RECORDS,
+              Table.CHARTS,
+              Table.CHART_SEGMENTS,
+              Table.CHART_FINGERPRINTS)
+          .mapToLong(table -> 1L << table.getId())
+          .sum();
+
   static boolean isFactKey(byte[] encodedKey) {
-    return encodedKey[0] == Table.CHARTS.getId() || encodedKey[0] == Table.RECORDS.getId();
+    return (FACT_TABLE_BITS >>> encodedKey[0] & 1) != 0;
   }
 
   ColumnFamilyHandle selectHandle(byte[] encodedKey) {

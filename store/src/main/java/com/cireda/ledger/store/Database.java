@@ -10,11 +10,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
@@ -65,6 +65,8 @@ final class Database implements AutoCloseable {
     this.families = families;
     this.database = database;
     this.options = options;
+    // JNI attaches the flag at the first call, which must precede the compaction that it cancels.
+    compactOptions.setCanceled(false);
   }
 
   /** Returns a number that each batch raises at the moment that it becomes visible. */

@@ -14,15 +14,18 @@ public record StoreState(Position position, long commitIndex, long digest) {
   static final StoreState EMPTY = new StoreState(new Position(0, 0), 0, 0);
 
   /** Covers key layout, value encodings and this record. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   static StoreState decode(byte[] value) {
     ByteBuffer buffer = ByteBuffer.wrap(value);
     int formatVersion = buffer.getInt();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new StoreException(
           StoreException.Reason.UNSUPPORTED_FORMAT,
-          "store has format version " + formatVersion + "; this release reads " + FORMAT_VERSION,
+          "store has format version "
+              + formatVersion
+              + "; this release reads 1 to "
+              + FORMAT_VERSION,
           null);
     }
     return new StoreState(

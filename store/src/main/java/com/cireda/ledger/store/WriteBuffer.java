@@ -148,7 +148,7 @@ final class WriteBuffer {
     VarHandle.acquireFence();
     if (database.getSequence() != sequence) {
       // A batch has moved writes from the ring to the database, which could apply an append twice.
-      List<Write> rows = scan(key, Keys.getSuccessor(key), 1, false);
+      List<Write> rows = scan(key, Keys.getSuccessor(key), ScanLimit.ofRows(1), false);
       return rows.isEmpty() ? null : rows.getFirst().value();
     }
     if (writes.isEmpty()) {
@@ -202,7 +202,7 @@ final class WriteBuffer {
       if (stored == null) {
         continue;
       }
-      if (writes.isEmpty()) {
+      if (writes.isEmpty() && maxStoredBytes == limit.byteCount()) {
         return stored;
       }
       boolean isPartial =

@@ -1,49 +1,170 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 
-/** Joins a member's applied actions with the evidence that supported them. */
+/**
+ * A bounded selection of one member's applied actions, which are offered newest first. Past half of
+ * the limit it keeps one action per version. An action that it drops is counted in a later one's
+ * {@code omitted_count}.
+ */
 final class AppliedActions {
-  private AppliedActions() {}
+  private static final int MAX_BYTES = 2 << 20;
 
-  /** Lists the actions in {@code events} that were applied to one of {@code versions}. */
-  static List<AppliedAction> joinWithVersions(
-      String memberId, List<MemberEvent> events, List<RecommendationVersion> versions) {
-    var versionsById = new HashMap<VersionId, RecommendationVersion>();
-    versions.forEach(version -> versionsById.put(VersionId.of(version), version));
-    var actions = new ArrayList<AppliedAction>();
-    for (MemberEvent event : events) {
-      for (DecidedAction decided : ActionBatches.unpackActions(event)) {
-        RecommendationVersion version =
-            versionsById.get(VersionId.of(memberId, decided.getAction()));
-        if (version != null && decided.getVerdict().getReason() == Verdict.Reason.APPLIED) {
-          var action =
-              AppliedAction.newBuilder()
-                  .setDeviceId(event.getDeviceId())
-                  .setActionTime(event.getSystemTime())
-                  .setAction(decided)
-                  .setRuleId(version.getRuleId());
-          for (Fact fact : version.getSupportingList()) {
-            action
-                .addSupportingBuilder()
-                .setSourceId(fact.getSourceId())
-                .setPatientId(fact.getPatientId())
-                .setRecordId(fact.getRecordId());
-          }
-          // The action may be filed under another member later.
-          action.getActionBuilder().getActionBuilder().setMemberId(memberId);
-          actions.add(action.build());
+  /**
+   * Engine version 1 had no limit. This one only keeps the replay of its entries within the heap.
+   */
+  private static final int MAX_LEGACY_BYTES = 64 << 20;
+
+  private final int maxBytes;
+  private final List<AppliedAction.Builder> newestFirst = new ArrayList<>();
+  private final Map<VersionId, AppliedAction.Builder> oldestByVersion = new HashMap<>();
+  private int byteCount;
+
+  AppliedActions(int engineVersion) {
+    maxBytes = engineVersion == 1 ? MAX_LEGACY_BYTES : MAX_BYTES;
+  }
+
+  /**
+   * Adds the member's own actions before {@code beforeTime} on the versions that pass {@code
+   * filter}.
+   */
+  AppliedActions addOwn(
+      KeyValueReader reader,
+      String memberId,
+      long beforeTime,
+      Predicate<RecommendationVersion> filter) {
+    var numbersByRule = new HashMap<String, BitSet>();
+    long earliestTime = beforeTime;
+    byte[] prefix = Keys.encode(memberId);
+    for (RecommendationVersion version :
+        RowScanner.parseRows(
+            RecommendationVersion.parser(),
+            RowScanner.scanRows(
+                reader, Table.VERSIONS, prefix, Keys.getPrefixEnd(prefix), false))) {
+      if (filter.test(version)) {
+        numbersByRule
+            .computeIfAbsent(version.getRuleId(), _ -> new BitSet())
+            .set(version.getVersion());
+        earliestTime = Math.min(earliestTime, version.getSystemTime());
+      }
+    }
+    for (MemberEvent event : scanEventsNewestFirst(reader, memberId, earliestTime, beforeTime)) {
+      for (DecidedAction decided : ActionBatches.unpackActions(event).reversed()) {
+        VersionId id = VersionId.of(memberId, decided.getAction());
+        BitSet numbers = numbersByRule.get(id.ruleId());
+        if (decided.getVerdict().getReason() == Verdict.Reason.APPLIED
+            && numbers != null
+            && numbers.get(id.version())) {
+          offerAction(id, 1, () -> joinWithVersion(reader, id, event, decided));
         }
       }
     }
-    return actions;
+    return this;
+  }
+
+  /**
+   * Adds the actions that pass {@code filter} among those that the member inherited before {@code
+   * beforeTime}.
+   */
+  AppliedActions addInherited(
+      KeyValueReader reader, String memberId, long beforeTime, Predicate<AppliedAction> filter) {
+    Iterable<Row> rows =
+        RowScanner.scanRows(
+            reader,
+            Table.INHERITED_ACTIONS,
+            Keys.encode(memberId),
+            Keys.encode(memberId, beforeTime),
+            true);
+    for (InheritedActions inherited : RowScanner.parseRows(InheritedActions.parser(), rows)) {
+      for (AppliedAction applied : inherited.getActionsList().reversed()) {
+        if (filter.test(applied)) {
+          Action action = applied.getAction().getAction();
+          offerAction(
+              VersionId.of(action.getMemberId(), action),
+              1 + applied.getOmittedCount(),
+              () -> applied);
+        }
+      }
+    }
+    return this;
+  }
+
+  /** Lists the selected actions, oldest first. */
+  List<AppliedAction> toList() {
+    return newestFirst.reversed().stream().map(AppliedAction.Builder::build).distinct().toList();
+  }
+
+  private static Iterable<MemberEvent> scanEventsNewestFirst(
+      KeyValueReader reader, String memberId, long fromTime, long beforeTime) {
+    return RowScanner.parseRows(
+        MemberEvent.parser(),
+        RowScanner.scanRows(
+            reader,
+            Table.EVENTS,
+            Keys.encode(memberId, fromTime),
+            Keys.encode(memberId, beforeTime),
+            true));
+  }
+
+  private void offerAction(VersionId id, long actionCount, Supplier<AppliedAction> factory) {
+    AppliedAction.Builder later = oldestByVersion.get(id);
+    if (byteCount < (later == null ? maxBytes : maxBytes / 2)) {
+      AppliedAction action = factory.get();
+      byteCount += action.getSerializedSize();
+      newestFirst.add(action.toBuilder());
+      oldestByVersion.put(id, newestFirst.getLast());
+    } else {
+      AppliedAction.Builder counter = later == null ? newestFirst.getLast() : later;
+      counter.setOmittedCount(counter.getOmittedCount() + actionCount);
+    }
+  }
+
+  private AppliedAction joinWithVersion(
+      KeyValueReader reader, VersionId id, MemberEvent event, DecidedAction decided) {
+    var action =
+        AppliedAction.newBuilder()
+            .setDeviceId(event.getDeviceId())
+            .setActionTime(event.getSystemTime())
+            .setAction(decided)
+            .setRuleId(id.ruleId());
+    AppliedAction.Builder later = oldestByVersion.get(id);
+    List<Fact> supporting =
+        later != null
+            ? later.getSupportingList()
+            : Messages.parse(
+                    RecommendationVersion.parser(),
+                    Objects.requireNonNull(reader.get(Table.VERSIONS, id.encodeKey())))
+                .getSupportingList();
+    for (Fact fact : supporting) {
+      action.addSupporting(
+          Fact.newBuilder()
+              .setSourceId(fact.getSourceId())
+              .setPatientId(fact.getPatientId())
+              .setRecordId(fact.getRecordId()));
+    }
+    // The action may be filed under another member later.
+    action.getActionBuilder().getActionBuilder().setMemberId(id.memberId());
+    return action.build();
   }
 }

@@ -2,12 +2,21 @@ package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.RoutedFacts;
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.Evaluation;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartHandle;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -17,12 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class ChartStore {
   private final int partition;
   private final KeyValueReader reader;
+  private final ChartWriter chartWriter;
   private final BiConsumer<HolderFacts, ApplyContext> appendListener;
 
   ChartStore(
       int partition, KeyValueReader reader, BiConsumer<HolderFacts, ApplyContext> appendListener) {
     this.partition = partition;
     this.reader = reader;
+    chartWriter = new ChartWriter(reader);
     this.appendListener = appendListener;
   }
 
@@ -36,8 +47,11 @@ final class ChartStore {
         !slice.getRoutedByCatalog()
             && slice.getFactsRulesActivatedAt() != context.environment().rulesActivatedAt();
     for (HolderFacts group : facts) {
-      appendFacts(
-          rulesChanged ? RoutedFacts.summarizeAgain(group, context.environment()) : group, context);
+      var _ =
+          appendFacts(
+              rulesChanged ? RoutedFacts.summarizeAgain(group, context.environment()) : group,
+              false,
+              context);
     }
     for (RecordUpdate update : slice.getRecordsList()) {
       context
@@ -46,17 +60,45 @@ final class ChartStore {
     }
   }
 
-  void appendFacts(HolderFacts group, ApplyContext context) {
-    byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
-    context.writer().append(Table.CHARTS, Keys.encode(group.getHolder()), suffix);
-    appendListener.accept(group, context);
+  /** Appends the block of a link change, and returns it as the chart has stored it. */
+  ChartBlock appendMoved(String memberId, ChartBlock block, ApplyContext context) {
+    HolderFacts group = RoutedFacts.encodeHolderFacts(memberId, block, context.environment());
+    List<Fact> refused = appendFacts(group, true, context);
+    return ChartLimits.replaceRefused(block, refused).setSystemTime(context.systemTime()).build();
   }
 
-  byte @Nullable [] getChart(String memberId) {
-    return reader.get(Table.CHARTS, Keys.encode(memberId));
+  /** As {@link Triggers#findChanges}, for the member's current chart. */
+  Triggers.@Nullable Input findChanges(
+      String memberId, Evaluation evaluation, Environment environment, Freshness freshness) {
+    ChartHandle chart = ChartHandle.open(reader, memberId);
+    return ChartMemory.EVALUATIONS.<Triggers.@Nullable Input>runTask(
+        chart.estimateHeapBytes(),
+        () ->
+            Triggers.findChanges(
+                evaluation, environment, freshness, chart.loadChart(), Long.MAX_VALUE));
   }
 
   Timeline getTimeline(String memberId) {
-    return Timeline.of(getChart(memberId), Long.MAX_VALUE);
+    ChartHandle chart = ChartHandle.open(reader, memberId);
+    return ChartMemory.EVALUATIONS.runTask(
+        chart.estimateHeapBytes(), () -> Timeline.of(chart.loadChart(), Long.MAX_VALUE));
+  }
+
+  /** Returns the facts that the chart refused. */
+  private List<Fact> appendFacts(HolderFacts group, boolean isMoved, ApplyContext context) {
+    String holder = group.getHolder();
+    byte[] suffix = RoutedFacts.encodeChartSuffix(group, context.systemTime());
+    List<Fact> refused = List.of();
+    if (context.environment().engineVersion() == 1) {
+      context.writer().append(Table.LEGACY_CHARTS, Keys.encode(holder), suffix);
+    } else if (isMoved) {
+      refused = chartWriter.appendMoved(holder, context.systemTime(), suffix, context.writer());
+    } else {
+      refused = chartWriter.appendArrivals(holder, context.systemTime(), suffix, context.writer());
+    }
+    // Every rule reads the marker that replaces refused facts.
+    appendListener.accept(
+        refused.isEmpty() ? group : group.toBuilder().setRelevant(true).build(), context);
+    return refused;
   }
 }

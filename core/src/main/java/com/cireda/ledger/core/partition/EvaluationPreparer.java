@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.storage.KeyValueReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,15 @@ public final class EvaluationPreparer {
   /** Keeps log entries small; replicas evaluate a member with more evidence themselves. */
   private static final int MAX_RESULT_BYTES = 64 << 10;
 
+  private final KeyValueReader reader;
   private final MemberStore store;
   private final ChartStore charts;
   private final PendingMembers pending;
 
-  EvaluationPreparer(MemberStore store, ChartStore charts, PendingMembers pending) {
+  EvaluationPreparer(
+      KeyValueReader reader, MemberStore store, ChartStore charts, PendingMembers pending) {
     this.pending = pending;
+    this.reader = reader;
     this.store = store;
     this.charts = charts;
   }
@@ -67,9 +71,7 @@ public final class EvaluationPreparer {
         && Triggers.listWithoutFacts(previous, environment, freshness).isEmpty()) {
       return null;
     }
-    Triggers.Input input =
-        Triggers.findChanges(
-            previous, environment, freshness, charts.getChart(memberId), Long.MAX_VALUE);
+    Triggers.Input input = charts.findChanges(memberId, previous, environment, freshness);
     var prepared =
         Recomputation.newBuilder()
             .setPreparedAt(appliedTime)
@@ -89,7 +91,7 @@ public final class EvaluationPreparer {
               environment, freshness, store, head, input.timeline(), input.causes());
       prepared.setResult(evaluation.run(input.relevantFacts()));
       validUntil = Math.min(validUntil, evaluation.getValidUntil());
-      var reviews = new ReviewCollector(store, environment.rules());
+      var reviews = new ReviewCollector(reader, environment);
       reviews.addAfterRetractions(head, prepared.getResult().getState(), input.timeline());
       if (!reviews.isEmpty() || prepared.getResult().getSerializedSize() > MAX_RESULT_BYTES) {
         return null;

@@ -100,12 +100,7 @@ final class Evaluator {
       return head;
     }
     Triggers.Input input =
-        Triggers.findChanges(
-            evaluation,
-            context.environment(),
-            freshness,
-            charts.getChart(memberId),
-            Long.MAX_VALUE);
+        charts.findChanges(memberId, evaluation, context.environment(), freshness);
     return input == null
         ? head
         : evaluateMember(head, input.timeline(), input.relevantFacts(), input.causes(), context);

@@ -101,21 +101,10 @@ final class MemberStore {
         MemberEvent.parser(), cached != null ? cached : reader.get(Table.EVENTS, key));
   }
 
-  List<MemberEvent> listEventsFrom(String memberId, long systemTime) {
-    byte[] from = Keys.encode(memberId, systemTime);
-    byte[] to = Keys.getPrefixEnd(Keys.encode(memberId));
-    return Messages.parseAll(
-        MemberEvent.parser(), reader.scan(Table.EVENTS, from, to, Integer.MAX_VALUE, false));
-  }
-
   RecommendationVersion getVersion(String memberId, RecommendationState state) {
     byte[] key = Keys.encodeVersion(memberId, state.getRuleId(), state.getVersion());
     return Messages.parse(
         RecommendationVersion.parser(), Objects.requireNonNull(reader.get(Table.VERSIONS, key)));
-  }
-
-  List<RecommendationVersion> listVersions(String memberId) {
-    return Messages.parseAll(RecommendationVersion.parser(), scanMember(Table.VERSIONS, memberId));
   }
 
   void putInheritedActions(String memberId, List<AppliedAction> actions, ApplyContext context) {
@@ -125,18 +114,5 @@ final class MemberStore {
       byte[] key = Keys.encode(memberId, context.systemTime());
       context.writer().put(Table.INHERITED_ACTIONS, key, row.build().toByteArray());
     }
-  }
-
-  List<AppliedAction> listInheritedActions(String memberId) {
-    return Messages.parseAll(
-            InheritedActions.parser(), scanMember(Table.INHERITED_ACTIONS, memberId))
-        .stream()
-        .flatMap(row -> row.getActionsList().stream())
-        .toList();
-  }
-
-  private List<Row> scanMember(Table table, String memberId) {
-    byte[] prefix = Keys.encode(memberId);
-    return reader.scan(table, prefix, Keys.getPrefixEnd(prefix), Integer.MAX_VALUE, false);
   }
 }

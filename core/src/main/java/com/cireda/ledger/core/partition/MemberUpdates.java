@@ -1,9 +1,7 @@
 package com.cireda.ledger.core.partition;
 
-import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.ChartBlock;
-import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -58,10 +56,7 @@ final class MemberUpdates {
             .addAllUnlinked(update.getUnlinkedList())
             .addAllFacts(imports.facts());
     if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
-      HolderFacts group =
-          RoutedFacts.encodeHolderFacts(memberId, block.build(), context.environment());
-      charts.appendFacts(group, context);
-      timeline.add(block.setSystemTime(context.systemTime()).build());
+      timeline.add(charts.appendMoved(memberId, block.build(), context));
     }
     context.reviews().excludeImports(update);
     store.putInheritedActions(memberId, imports.actions(), context);

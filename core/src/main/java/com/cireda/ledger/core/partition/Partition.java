@@ -53,12 +53,10 @@ public final class Partition {
   }
 
   /** Lists what {@code slice} takes from other holders, to be read at the preceding index. */
-  public static List<Read> listImports(Catalog catalog, Slice slice) {
+  public static List<Read> listImports(Catalog catalog, long systemTime, Slice slice) {
     var reads = new ArrayList<Read>();
     for (MemberUpdate update : slice.getMemberUpdatesList()) {
-      for (MemberUpdate.Import source : update.getImportsList()) {
-        reads.addAll(Imports.listReads(source, catalog.getPartition(source.getHolder())));
-      }
+      reads.addAll(Imports.listReads(catalog, systemTime, update));
     }
     return reads;
   }
@@ -73,8 +71,7 @@ public final class Partition {
     changeTimes.recordEntry(systemTime);
     Environment environment = catalog.getEnvironments().get(systemTime);
     var context =
-        new ApplyContext(
-            systemTime, environment, writer, new ReviewCollector(store, environment.rules()));
+        new ApplyContext(systemTime, environment, writer, new ReviewCollector(reader, environment));
     charts.applyFacts(catalog, slice, context);
     memberUpdates.applyUpdates(slice, imported, context);
     for (MemberSync sync : slice.getMemberSyncsList()) {
@@ -107,7 +104,7 @@ public final class Partition {
   }
 
   public EvaluationPreparer getEvaluationPreparer() {
-    return new EvaluationPreparer(store, charts, pending);
+    return new EvaluationPreparer(reader, store, charts, pending);
   }
 
   public DueMemberScanner getDueMemberScanner() {

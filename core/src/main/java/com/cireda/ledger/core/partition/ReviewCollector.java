@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.Fact;
@@ -10,7 +11,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
-import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
@@ -18,6 +19,7 @@ import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,14 +30,14 @@ import java.util.function.Predicate;
 
 /** Collects the review items that one slice raises. */
 final class ReviewCollector {
-  private final MemberStore store;
-  private final RuleBundle rules;
+  private final KeyValueReader reader;
+  private final Environment environment;
   private final Map<String, Set<ReviewItem>> itemsByMember = new LinkedHashMap<>();
   private final Map<String, List<Identifier>> importedByMember = new HashMap<>();
 
-  ReviewCollector(MemberStore store, RuleBundle rules) {
-    this.store = store;
-    this.rules = rules;
+  ReviewCollector(KeyValueReader reader, Environment environment) {
+    this.reader = reader;
+    this.environment = environment;
   }
 
   void addConflicts(String memberId, MemberEventOrBuilder event) {
@@ -47,7 +49,8 @@ final class ReviewCollector {
               ReviewItem.Cause.CONFLICT,
               event.getDeviceId(),
               event.getSystemTime(),
-              action);
+              action,
+              0);
         }
       }
     }
@@ -58,7 +61,8 @@ final class ReviewCollector {
       ReviewItem.Cause cause,
       String deviceId,
       long actionTime,
-      DecidedAction action) {
+      DecidedAction action,
+      long omittedCount) {
     itemsByMember
         .computeIfAbsent(memberId, _ -> new LinkedHashSet<>())
         .add(
@@ -67,6 +71,7 @@ final class ReviewCollector {
                 .setDeviceId(deviceId)
                 .setActionTime(actionTime)
                 .setAction(action)
+                .setOmittedCount(omittedCount)
                 .build());
   }
 
@@ -98,29 +103,39 @@ final class ReviewCollector {
    */
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
-    if (timeline.getRecords().values().stream().noneMatch(r -> r.isReplacedSince(evaluatedAt))) {
+    var imported =
+        new HashSet<>(importedByMember.getOrDefault(before.member().getMemberId(), List.of()));
+    var isEvidenceByReplacedRecord = new HashMap<RecordKey, Boolean>();
+    timeline
+        .getRecords()
+        .forEach((key, history) -> {
+          if (history.isReplacedSince(evaluatedAt)
+              && !Timeline.isFrom(history.getRevisions().getFirst(), imported)) {
+            isEvidenceByReplacedRecord.put(key, isEvidence(history));
+          }
+        });
+    if (isEvidenceByReplacedRecord.isEmpty()) {
       return;
     }
-    List<Identifier> imported =
-        importedByMember.getOrDefault(before.member().getMemberId(), List.of());
     BiPredicate<String, List<Fact>> isUndermined =
         (ruleId, supporting) -> {
           boolean withdrawnNow =
               Recommendations.findStanding(before.state(), ruleId) != null
                   && Recommendations.findStanding(after, ruleId) == null;
           return supporting.stream()
-              .filter(fact -> !Timeline.isFrom(fact, imported))
-              .map(fact -> timeline.getRecords().get(RecordKey.of(fact)))
-              .anyMatch(history ->
-                  history != null
-                      && history.isReplacedSince(evaluatedAt)
-                      && (withdrawnNow || !isEvidence(history)));
+              .map(fact -> isEvidenceByReplacedRecord.get(RecordKey.of(fact)))
+              .anyMatch(isEvidence -> isEvidence != null && (withdrawnNow || !isEvidence));
         };
     listApplied(
             before, version -> isUndermined.test(version.getRuleId(), version.getSupportingList()))
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
-    store.listInheritedActions(before.member().getMemberId()).stream()
-        .filter(action -> isUndermined.test(action.getRuleId(), action.getSupportingList()))
+    new AppliedActions(environment.engineVersion())
+        .addInherited(
+            reader,
+            before.member().getMemberId(),
+            Long.MAX_VALUE,
+            action -> isUndermined.test(action.getRuleId(), action.getSupportingList()))
+        .toList()
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
   }
 
@@ -143,7 +158,7 @@ final class ReviewCollector {
 
   private boolean isEvidence(RecordHistory history) {
     return history.getRevisions().stream()
-        .anyMatch(fact -> history.isEffective(fact) && rules.isRelevant(fact));
+        .anyMatch(fact -> history.isEffective(fact) && environment.rules().isRelevant(fact));
   }
 
   private void addApplied(MemberStore.Head head, ReviewItem.Cause cause, AppliedAction action) {
@@ -152,7 +167,8 @@ final class ReviewCollector {
         cause,
         action.getDeviceId(),
         action.getActionTime(),
-        action.getAction());
+        action.getAction(),
+        action.getOmittedCount());
   }
 
   private List<AppliedAction> listApplied(
@@ -161,17 +177,8 @@ final class ReviewCollector {
         .noneMatch(state -> state.hasDecision() || state.hasPreviousDecision())) {
       return List.of();
     }
-    String memberId = head.member().getMemberId();
-    List<RecommendationVersion> versions =
-        store.listVersions(memberId).stream().filter(filter).toList();
-    long earliest =
-        versions.stream()
-            .mapToLong(RecommendationVersion::getSystemTime)
-            .min()
-            .orElse(Long.MAX_VALUE);
-    return versions.isEmpty()
-        ? List.of()
-        : AppliedActions.joinWithVersions(
-            memberId, store.listEventsFrom(memberId, earliest), versions);
+    return new AppliedActions(environment.engineVersion())
+        .addOwn(reader, head.member().getMemberId(), Long.MAX_VALUE, filter)
+        .toList();
   }
 }

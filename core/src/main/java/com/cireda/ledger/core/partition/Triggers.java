@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.timeline.ChartChanges;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,7 +43,7 @@ public final class Triggers {
       Evaluation evaluation,
       Environment environment,
       Freshness freshness,
-      byte @Nullable [] chart,
+      StoredChart chart,
       long chartTime) {
     Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
     Predicate<Fact> isRelevant = environment.rules()::isRelevant;

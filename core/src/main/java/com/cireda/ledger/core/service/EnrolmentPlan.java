@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.ChartRead;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,9 @@ import java.util.function.Predicate;
 final class EnrolmentPlan {
   /** After this many attempts, the partitions look for earlier facts instead of the gateway. */
   private static final int MAX_CHART_READ_ATTEMPTS = 2;
+
+  /** About 40 MB of stored facts. */
+  private static final long MAX_IMPORTED_HEAP_BYTES = 256 << 20;
 
   /** A member as it will be, and the identifiers that it gains. */
   private record Enrolment(Member member, List<Identifier> added) {}
@@ -37,8 +41,11 @@ final class EnrolmentPlan {
     enrolments.forEach(enrolment -> added.addAll(enrolment.added()));
     List<String> sourceIds = added.stream().map(Identifier::getSourceId).distinct().toList();
     Predicate<String> mayHaveFacts;
+    List<String> holders = added.stream().map(Keys::formatHolder).toList();
+    Set<String> holdersWithFacts = findHoldersWithFacts(snapshot, holders);
     if (++attemptCount <= MAX_CHART_READ_ATTEMPTS) {
-      mayHaveFacts = findHoldersWithFacts(snapshot, added, proposal)::contains;
+      mayHaveFacts = holdersWithFacts::contains;
+      holders.forEach(holder -> proposal.claimExclusive(ClaimKeys.hashUnlinkedChart(holder)));
       sourceIds.forEach(
           id -> proposal.requireUnchanged(Registers.formatUnlinkedFacts(id), snapshot.index()));
     } else {
@@ -107,17 +114,26 @@ final class EnrolmentPlan {
    * An import makes its partition wait for the giving one, which for a batch means all partitions
    * in lockstep. Most new identifiers have no facts yet, so one read here avoids that.
    */
-  private static Set<String> findHoldersWithFacts(
-      Snapshot snapshot, List<Identifier> identifiers, Proposal proposal) {
-    List<String> holders = identifiers.stream().map(Keys::formatHolder).toList();
-    Iterator<List<Row>> charts =
-        snapshot.readRows(holders.stream().map(snapshot::planChartRead).toList()).iterator();
+  private static Set<String> findHoldersWithFacts(Snapshot snapshot, List<String> holders) {
+    Iterator<List<Row>> answers =
+        snapshot
+            .readRows(holders.stream().map(holder -> snapshot.planChartRead(holder, 0)).toList())
+            .iterator();
     var found = new HashSet<String>();
+    long totalHeapBytes = 0;
     for (String holder : holders) {
-      proposal.claimExclusive(ClaimKeys.hashUnlinkedChart(holder));
-      if (!charts.next().isEmpty()) {
+      long heapBytes = ChartRead.getOmittedHeapBytes(answers.next());
+      if (heapBytes > 0) {
         found.add(holder);
+        totalHeapBytes += heapBytes;
       }
+    }
+    if (totalHeapBytes > MAX_IMPORTED_HEAP_BYTES && found.size() > 1) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "the request links "
+              + found.size()
+              + " identifiers whose earlier facts total over 40 MB; link fewer in one request");
     }
     return found;
   }

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
@@ -25,6 +26,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what a device was shown, why a version exists, and what changed between two times. */
@@ -89,7 +91,7 @@ public final class ExplanationService {
       throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
     }
     Snapshot before = after.rewindTo(from);
-    byte[] chart = after.readChart(memberId);
+    StoredChart chart = after.readChart(memberId, Function.identity());
     List<Fact> factsBefore = Timeline.of(chart, from).listEffective(fact -> true);
     List<Fact> factsAfter = Timeline.of(chart, after.asOf()).listEffective(fact -> true);
     MemberState stateBefore = before.readState(memberId);

@@ -104,13 +104,12 @@ public final class ReadService {
     Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
     boolean pending =
         !Triggers.listWithoutFacts(state.getEvaluation(), environment, freshness).isEmpty()
-            || Triggers.findChanges(
-                    state.getEvaluation(),
-                    environment,
-                    freshness,
-                    snapshot.readChart(memberId),
-                    snapshot.asOf())
-                != null;
+            || snapshot.readChart(
+                memberId,
+                chart ->
+                    Triggers.findChanges(
+                            state.getEvaluation(), environment, freshness, chart, snapshot.asOf())
+                        != null);
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
         snapshot.asOf(),

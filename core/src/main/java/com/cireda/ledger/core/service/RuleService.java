@@ -28,6 +28,9 @@ import java.util.function.Function;
 public final class RuleService {
   private static final int PREVIEW_BATCH_MEMBER_COUNT = 500;
 
+  /** A larger chart is read alone. */
+  private static final int PREVIEW_BATCH_CHART_HEAP_BYTES = 256 << 10;
+
   /** Bounds one preview request; the page's cursor continues with the next member. */
   private static final int PREVIEW_MAX_BATCH_COUNT = 100;
 
@@ -99,7 +102,8 @@ public final class RuleService {
       List<List<Row>> charts =
           snapshot.readRows(
               members.stream()
-                  .map(member -> snapshot.planChartRead(member.getMemberId()))
+                  .map(member ->
+                      snapshot.planChartRead(member.getMemberId(), PREVIEW_BATCH_CHART_HEAP_BYTES))
                   .toList());
       for (int i = 0; i < members.size(); i++) {
         if (changes.size() >= page.limit()) {
@@ -107,7 +111,9 @@ public final class RuleService {
         }
         Member member = members.get(i);
         cursor = member.getMemberId();
-        Timeline timeline = Timeline.of(Row.getFirstValue(charts.get(i)), snapshot.asOf());
+        Timeline timeline =
+            snapshot.decodeChart(
+                cursor, charts.get(i), chart -> Timeline.of(chart, snapshot.asOf()));
         var freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
         var before = listFindings(oldRules, member, timeline, freshness);
         var after = listFindings(newRules, member, timeline, freshness);

@@ -15,6 +15,9 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +94,8 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return readRows(List.of(read)).getFirst();
   }
 
-  Read planChartRead(String holder) {
-    return new Read.Get(catalog.getPartition(holder), Table.CHARTS, Keys.encode(holder));
+  ChartRead planChartRead(String holder, long maxHeapBytes) {
+    return new ChartRead(catalog.getPartition(holder), holder, maxHeapBytes);
   }
 
   Read planEventRead(String memberId, long systemTime) {
@@ -106,12 +110,29 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return new Read.Scan(catalog.getPartition(id), table, from, to, limit, reverse);
   }
 
-  byte @Nullable [] readChart(String holder) {
-    return Row.getFirstValue(readRows(planChartRead(holder)));
+  /** A large chart waits for memory, which it holds until {@code decoder} returns. */
+  <T> T readChart(String holder, Function<StoredChart, T> decoder) {
+    return decodeChart(
+        holder, readRows(planChartRead(holder, ChartMemory.SMALL_CHART_HEAP_BYTES)), decoder);
+  }
+
+  /** As {@link #readChart}, given the {@code answer} to a planned read. */
+  <T> T decodeChart(String holder, List<Row> answer, Function<StoredChart, T> decoder) {
+    long heapBytes = ChartRead.getOmittedHeapBytes(answer);
+    return ChartMemory.READS.runTask(
+        heapBytes,
+        () ->
+            decoder.apply(
+                StoredChart.ofRows(
+                    heapBytes == 0 ? answer : readRows(planChartRead(holder, Long.MAX_VALUE)))));
+  }
+
+  <T> T readTimeline(String holder, Function<Timeline, T> selector) {
+    return readChart(holder, chart -> selector.apply(Timeline.of(chart, asOf)));
   }
 
   Timeline readTimeline(String holder) {
-    return Timeline.of(readChart(holder), asOf);
+    return readTimeline(holder, Function.identity());
   }
 
   MemberState readState(String memberId) {

@@ -93,6 +93,16 @@ public final class Keys {
     return (int) ((((hash * 0xC2B2AE3D27D4EB4FL) >>> 32) * slotCount) >>> 32);
   }
 
+  /**
+   * Selects a write of {@code byteCount} bytes with probability {@code byteCount / periodBytes},
+   * equally on every replica. A key takes 64 periods without a selected write with a probability
+   * below 1e-27, which bounds a value without a stored counter. Part of the storage format.
+   */
+  public static boolean isSampled(int keyHash, long systemTime, int byteCount, int periodBytes) {
+    long mixed = (systemTime + keyHash * 0xC2B2AE3D27D4EB4FL) * 0x9E3779B97F4A7C15L;
+    return getSlot(Long.hashCode(mixed), periodBytes) < byteCount;
+  }
+
   /** Returns the partition of a holder, device id or record. Part of the storage format. */
   public static int getPartition(String id, int partitionCount) {
     // String.hashCode is specified; the multiplication spreads ids that differ in one digit.

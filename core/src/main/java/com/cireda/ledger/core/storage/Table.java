@@ -2,8 +2,8 @@ package com.cireda.ledger.core.storage;
 
 /** A key space of a store. The ids are part of the storage format. */
 public enum Table {
-  /** Holder to {@code Chart}. Appended to, read by point lookup. */
-  CHARTS(1),
+  /** Holder to the {@code Chart}, of any size, that entries of engine version 1 appended to. */
+  LEGACY_CHARTS(1),
   /** Source and record id to {@code RecordHolders}. Read by point lookup, mostly of absent keys. */
   RECORDS(2),
   /** Member and system time to {@code MemberEvent}. */
@@ -30,6 +30,16 @@ public enum Table {
   SETTINGS(13),
   /** Member and system time to {@code InheritedActions}. */
   INHERITED_ACTIONS(14),
+  /** Holder to {@code ChartTail}. Appended to, read by point lookup. */
+  CHARTS(15),
+  /** Holder and segment number to an immutable {@code Chart}. */
+  CHART_SEGMENTS(16),
+  /** Holder to a 32-bit hash of each fact in its segments. */
+  CHART_FINGERPRINTS(17),
+  /** Holders whose every append is checked against the chart limits. */
+  NEARLY_FULL_CHARTS(18),
+  /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
+  QUARANTINED_FACTS(19),
 
   /** Catalog: source and system time to {@code Source}. */
   SOURCES(32),

@@ -7,10 +7,9 @@ import com.cireda.ledger.core.storage.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rules out a change of a chart's relevant facts without building its {@link Timeline}. Most rows
@@ -27,11 +26,9 @@ public final class ChartChanges {
    * as of both times.
    */
   public static boolean mayDiffer(
-      byte @Nullable [] chart, long earlierTime, long laterTime, Predicate<Fact> isRelevant) {
-    List<ChartOutline.Block> blocks =
-        chart == null
-            ? List.of()
-            : Messages.parseAliased(ChartOutline.parser(), chart).getBlocksList();
+      StoredChart chart, long earlierTime, long laterTime, Predicate<Fact> isRelevant) {
+    var blocks = new ArrayList<ChartOutline.Block>();
+    chart.segments().forEach(segment -> blocks.addAll(StoredChart.listBlocks(segment)));
     var addedRecordIds = new HashSet<ByteString>();
     for (ChartOutline.Block block : blocks) {
       if (block.getSystemTime() > earlierTime && block.getSystemTime() <= laterTime) {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.timeline;
 
-import com.cireda.ledger.core.model.Fact;
 import java.util.BitSet;
 import java.util.Map;
 
@@ -8,16 +7,17 @@ import java.util.Map;
 final class PrefixRetractions {
   private PrefixRetractions() {}
 
-  /** Costs one lookup per record and distinct prefix length. Repeating it changes no result. */
+  /**
+   * Links each record to its longest retracted prefix, at one lookup per distinct prefix length.
+   * Repeating it changes no result.
+   */
   static void applyAll(Map<RecordKey, RecordHistory> records) {
     var prefixLengths = new BitSet();
-    for (RecordHistory history : records.values()) {
-      for (Fact fact : history.getRevisions()) {
-        if (fact.getPrefix()) {
-          prefixLengths.set(fact.getRecordId().length());
-        }
+    records.forEach((key, history) -> {
+      if (history.hasPrefixRetraction()) {
+        prefixLengths.set(key.recordId().length());
       }
-    }
+    });
     records.forEach((key, history) -> {
       for (int length = prefixLengths.previousSetBit(key.recordId().length() - 1);
           length > 0;
@@ -25,10 +25,9 @@ final class PrefixRetractions {
         String prefix = key.recordId().substring(0, length);
         RecordHistory covering =
             records.get(new RecordKey(key.sourceId(), key.patientId(), prefix));
-        if (covering != null) {
-          covering.getRevisions().stream()
-              .filter(Fact::getPrefix)
-              .forEach(history::addPrefixRetraction);
+        if (covering != null && covering.hasPrefixRetraction()) {
+          history.setCoveringRecord(covering);
+          break;
         }
       }
     });

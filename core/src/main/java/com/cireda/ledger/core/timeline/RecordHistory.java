@@ -3,43 +3,67 @@ package com.cireda.ledger.core.timeline;
 import static java.util.stream.Collectors.toCollection;
 
 import com.cireda.ledger.core.model.Fact;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The distinct revisions of one source record, in arrival order. */
 public final class RecordHistory {
   private final List<Fact> revisions = new ArrayList<>(1);
   private long highestRevision = -1;
+  private long highestPrefixRevision = -1;
 
   /** The revisions without their system times; built only once one may be a redelivery. */
-  private @Nullable Set<Fact> contents;
+  private @Nullable Set<ByteString> contents;
 
-  /** The prefix retractions that cover this record's id. */
-  private List<Fact> prefixRetractions = List.of();
+  /** The record whose id is the longest retracted prefix of this one's. */
+  private @Nullable RecordHistory coveringRecord;
+
+  /** The number of variants by revision; built on first use. */
+  private @Nullable Map<Long, Integer> variantCounts;
+
+  /** Every covered record asks for the same system time, so one answer is kept. */
+  private @Nullable PrefixRevision lastPrefixRevision;
+
+  private record PrefixRevision(long asOf, long revision) {}
 
   /** Adds a revision unless it is a redelivery. */
   void add(Fact fact) {
     if (contents == null && fact.getRevision() <= highestRevision) {
       contents =
-          revisions.stream().map(RecordHistory::getContent).collect(toCollection(HashSet::new));
+          revisions.stream()
+              .map(RecordHistory::getContent)
+              .collect(
+                  toCollection(
+                      () -> new TreeSet<>(ByteString.unsignedLexicographicalComparator())));
     }
     if (contents != null && !contents.add(getContent(fact))) {
       return;
     }
     revisions.add(fact);
     highestRevision = Math.max(highestRevision, fact.getRevision());
+    if (fact.getPrefix()) {
+      highestPrefixRevision = Math.max(highestPrefixRevision, fact.getRevision());
+    }
+    variantCounts = null;
+    lastPrefixRevision = null;
   }
 
-  /** Withdraws the revisions below that of {@code retraction}. */
-  void addPrefixRetraction(Fact retraction) {
-    if (prefixRetractions.isEmpty()) {
-      prefixRetractions = new ArrayList<>(1);
-    }
-    prefixRetractions.add(retraction);
-    highestRevision = Math.max(highestRevision, retraction.getRevision());
+  boolean hasPrefixRetraction() {
+    return highestPrefixRevision >= 0;
+  }
+
+  /**
+   * Withdraws the revisions below a prefix retraction of {@code record}, or of one that covers it.
+   */
+  void setCoveringRecord(RecordHistory record) {
+    coveringRecord = record;
   }
 
   public List<Fact> getRevisions() {
@@ -48,18 +72,21 @@ public final class RecordHistory {
 
   /** Returns whether {@code fact}, one of this record's, is an active variant of the highest. */
   public boolean isEffective(Fact fact) {
-    return fact.getRevision() == highestRevision && fact.getStatus() == Fact.Status.ACTIVE;
+    return fact.getStatus() == Fact.Status.ACTIVE && fact.getRevision() == findHighestRevision();
   }
 
   /** Returns whether the source sent the revision of {@code fact} with other content too. */
   public boolean isContradicted(Fact fact) {
-    return fact.getStatus() != Fact.Status.REASSIGNED
-        && revisions.stream()
-                .filter(other -> other.getRevision() == fact.getRevision())
-                .filter(other -> other.getStatus() != Fact.Status.REASSIGNED)
-                .limit(2)
-                .count()
-            > 1;
+    if (contents == null || fact.getStatus() == Fact.Status.REASSIGNED) {
+      return false;
+    }
+    if (variantCounts == null) {
+      variantCounts =
+          revisions.stream()
+              .filter(variant -> variant.getStatus() != Fact.Status.REASSIGNED)
+              .collect(Collectors.toMap(Fact::getRevision, _ -> 1, Integer::sum));
+    }
+    return variantCounts.getOrDefault(fact.getRevision(), 0) > 1;
   }
 
   /** Returns whether the highest revision retracts the record or names another patient. */
@@ -71,24 +98,52 @@ public final class RecordHistory {
    * Returns whether a revision that was effective at {@code systemTime} has been replaced since.
    */
   public boolean isReplacedSince(long systemTime) {
-    long activeThen = -1;
-    for (Fact fact : revisions) {
-      if (fact.getSystemTime() <= systemTime && fact.getStatus() == Fact.Status.ACTIVE) {
-        activeThen = Math.max(activeThen, fact.getRevision());
+    long activeThen =
+        findHighestRevision(systemTime, fact -> fact.getStatus() == Fact.Status.ACTIVE);
+    if (activeThen < 0
+        || activeThen == findHighestRevision()
+        || findHighestRevision(systemTime, _ -> true) > activeThen) {
+      return false;
+    }
+    for (RecordHistory covering = coveringRecord;
+        covering != null;
+        covering = covering.coveringRecord) {
+      if (covering.findPrefixRevision(systemTime) > activeThen) {
+        return false;
       }
     }
-    return activeThen >= 0
-        && activeThen < highestRevision
-        && !hasHigherRevision(revisions, activeThen, systemTime)
-        && !hasHigherRevision(prefixRetractions, activeThen, systemTime);
+    return true;
   }
 
-  private static boolean hasHigherRevision(List<Fact> facts, long revision, long asOf) {
-    return facts.stream()
-        .anyMatch(fact -> fact.getRevision() > revision && fact.getSystemTime() <= asOf);
+  private long findHighestRevision() {
+    long highest = highestRevision;
+    for (RecordHistory covering = coveringRecord;
+        covering != null;
+        covering = covering.coveringRecord) {
+      highest = Math.max(highest, covering.highestPrefixRevision);
+    }
+    return highest;
   }
 
-  private static Fact getContent(Fact fact) {
-    return fact.toBuilder().clearSystemTime().build();
+  /** Considers only this record's own revisions, and returns -1 if none passes. */
+  private long findHighestRevision(long asOf, Predicate<Fact> filter) {
+    long highest = -1;
+    for (Fact fact : revisions) {
+      if (fact.getSystemTime() <= asOf && filter.test(fact)) {
+        highest = Math.max(highest, fact.getRevision());
+      }
+    }
+    return highest;
+  }
+
+  private long findPrefixRevision(long asOf) {
+    if (lastPrefixRevision == null || lastPrefixRevision.asOf() != asOf) {
+      lastPrefixRevision = new PrefixRevision(asOf, findHighestRevision(asOf, Fact::getPrefix));
+    }
+    return lastPrefixRevision.revision();
+  }
+
+  private static ByteString getContent(Fact fact) {
+    return fact.toBuilder().clearSystemTime().build().toByteString();
   }
 }

@@ -107,7 +107,7 @@ class RecordedLogTest {
           .slices()
           .forEach((number, slice) -> {
             List<List<Row>> importedRows =
-                Partition.listImports(catalog, slice).stream()
+                Partition.listImports(catalog, time, slice).stream()
                     .map(read -> read.execute(stores.get(read.partition())))
                     .toList();
             partitions
@@ -118,6 +118,8 @@ class RecordedLogTest {
     }
     var rows = new ArrayList<>(catalogStore.dumpRows());
     stores.forEach(store -> rows.addAll(store.dumpRows()));
+    // The name that the table had when version 1 was recorded.
+    rows.replaceAll(row -> row.replaceFirst("^LEGACY_CHARTS", "CHARTS"));
     return rows;
   }
 

@@ -148,7 +148,9 @@ final class SimulatedNode {
       advanceCatalog(appliedIndex + 1);
       Slice slice = entry.slices().get(number);
       if (slice != null) {
-        var imported = cluster.readReplicas(appliedIndex, Partition.listImports(catalog, slice));
+        var imported =
+            cluster.readReplicas(
+                appliedIndex, Partition.listImports(catalog, entry.position().systemTime(), slice));
         long readCount = store.getReadCount();
         partition.applySlice(
             catalog,

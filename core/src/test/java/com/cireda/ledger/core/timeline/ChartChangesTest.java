@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,7 @@ class ChartChangesTest {
     var random = new Random(1);
     int ruledOutCount = 0;
     for (int round = 0; round < 5000; round++) {
-      byte[] chart = generateChart(random);
+      StoredChart chart = generateChart(random);
       int earlierTime = random.nextInt(BLOCK_COUNT);
       int laterTime = earlierTime + 1 + random.nextInt(2);
       if (!ChartChanges.mayDiffer(chart, earlierTime, laterTime, ChartChangesTest::isRelevant)) {
@@ -32,7 +33,7 @@ class ChartChangesTest {
     return fact.getType() == Fact.Type.LAB;
   }
 
-  private static byte[] generateChart(Random random) {
+  private static StoredChart generateChart(Random random) {
     var chart = Chart.newBuilder();
     for (int time = 1; time <= BLOCK_COUNT; time++) {
       var block = chart.addBlocksBuilder().setSystemTime(time);
@@ -51,6 +52,6 @@ class ChartChangesTest {
         default -> fact.setType(Fact.Type.CLAIM);
       }
     }
-    return chart.build().toByteArray();
+    return new StoredChart(List.of(chart.build().toByteArray()));
   }
 }

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
 import com.google.protobuf.ByteString;
@@ -49,7 +49,9 @@ public final class CatalogReplica extends Replica {
     var position = new Position(entry.index(), entry.systemTimeMicros());
     EntryControl control = EntryControls.decode(entry);
     ByteString encodedTopology = control.getTopology();
-    boolean raisesEngineVersion = control.getEngineVersion() > catalog.getEnvironments().get(position.systemTime()).engineVersion();
+    boolean raisesEngineVersion =
+        control.getEngineVersion()
+            > catalog.getEnvironments().get(position.systemTime()).engineVersion();
     ByteBuffer broadcast = entry.broadcast();
     if (broadcast != null || raisesEngineVersion || !encodedTopology.isEmpty()) {
       var writes = new WriteSet();
@@ -58,7 +60,10 @@ public final class CatalogReplica extends Replica {
         nextTopology = decodeTopology(encodedTopology.toByteArray());
         writes.putAttachment(encodedTopology.toByteArray());
       }
-      CatalogChange change = broadcast == null ? CatalogChange.getDefaultInstance() : CatalogChange.parseFrom(broadcast);
+      CatalogChange change =
+          broadcast == null
+              ? CatalogChange.getDefaultInstance()
+              : CatalogChange.parseFrom(broadcast);
       if (raisesEngineVersion) {
         change = change.toBuilder().setEngineVersion(control.getEngineVersion()).build();
       }

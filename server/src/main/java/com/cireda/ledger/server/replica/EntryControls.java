@@ -20,10 +20,7 @@ public final class EntryControls {
 
   public static ByteBuffer encode(Topology topology) {
     return ByteBuffer.wrap(
-        createBuilder()
-            .setTopology(ByteString.copyFrom(topology.encode()))
-            .build()
-            .toByteArray());
+        createBuilder().setTopology(ByteString.copyFrom(topology.encode())).build().toByteArray());
   }
 
   private static EntryControl.Builder createBuilder() {

@@ -176,7 +176,8 @@ public final class PartitionReplica extends Replica {
       Task task = peekTask();
       for (int count = 0; task != null && count < MAX_SLICES_PER_RUN; count++) {
         Slice slice = Slice.parseFrom(task.data());
-        List<? extends Read> imports = Partition.listImports(catalog, slice);
+        List<? extends Read> imports =
+            Partition.listImports(catalog, task.position().systemTime(), slice);
         if (!imports.isEmpty()) {
           startImport(task.position(), slice, imports);
           return;

@@ -2,10 +2,14 @@ package com.cireda.ledger.server.transport;
 
 import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.partition.InheritanceRead;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
 import com.cireda.ledger.server.transport.wire.ReadResults;
 import java.io.IOException;
@@ -42,6 +46,15 @@ public final class ReadCodec {
                 item.setTableId(get.table().getId())
                     .setKey(unsafeWrap(get.key()))
                     .setMaxBytes(get.maxBytes());
+            case ChartRead chart ->
+                item.setChartHolder(chart.holder()).setMaxBytes(chart.maxHeapBytes());
+            case InheritanceRead inheritance ->
+                item.setInheritance(
+                    ReadBatch.Inheritance.newBuilder()
+                        .setSource(inheritance.source().toByteString())
+                        .setMemberId(inheritance.memberId())
+                        .setSystemTime(inheritance.systemTime())
+                        .setEngineVersion(inheritance.engineVersion()));
             default -> throw new IllegalArgumentException("no wire format for " + read.getClass());
           });
     }
@@ -53,6 +66,18 @@ public final class ReadCodec {
   }
 
   private static Read decodeRead(ReadBatch.Item item) {
+    if (item.hasChartHolder()) {
+      return new ChartRead(item.getPartition(), item.getChartHolder(), item.getMaxBytes());
+    }
+    if (item.hasInheritance()) {
+      ReadBatch.Inheritance inheritance = item.getInheritance();
+      return new InheritanceRead(
+          item.getPartition(),
+          Messages.parse(MemberUpdate.Import.parser(), inheritance.getSource()),
+          inheritance.getMemberId(),
+          inheritance.getSystemTime(),
+          inheritance.getEngineVersion());
+    }
     Table table = Objects.requireNonNull(TABLES_BY_ID.get(item.getTableId()), "unknown table id");
     byte[] key = item.getKey().toByteArray();
     if (item.hasEndKey()) {

@@ -1,0 +1,50 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.InheritedActions;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Selects, on a replica of the giving holder, the actions that {@code memberId} inherits with an
+ * import. The answer is one row of {@code InheritedActions}.
+ *
+ * @param systemTime of the importing entry, before which the holder's history is immutable
+ */
+public record InheritanceRead(
+    int partition, MemberUpdate.Import source, String memberId, long systemTime, int engineVersion)
+    implements Read {
+  @Override
+  public List<Row> execute(KeyValueReader reader) {
+    var identifiers = new HashSet<>(source.getIdentifiersList());
+    Predicate<List<Fact>> citesMovedFact =
+        facts -> facts.stream().anyMatch(fact -> Timeline.isFrom(fact, identifiers));
+    var actions = new AppliedActions(engineVersion);
+    // A split sends the holder's own actions to review at once, so only a merge passes them on.
+    if (source.getMerge()) {
+      actions.addOwn(
+          reader,
+          source.getHolder(),
+          systemTime,
+          version -> citesMovedFact.test(version.getSupportingList()));
+    }
+    actions.addInherited(
+        reader,
+        source.getHolder(),
+        systemTime,
+        action ->
+            !action.getAction().getAction().getMemberId().equals(memberId)
+                && citesMovedFact.test(action.getSupportingList()));
+    return List.of(
+        new Row(
+            Keys.FIRST,
+            InheritedActions.newBuilder().addAllActions(actions.toList()).build().toByteArray()));
+  }
+}

@@ -1,0 +1,177 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.Chart;
+import com.cireda.ledger.core.model.ChartIndex;
+import com.cireda.ledger.core.model.ChartOutline;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FactOrigin;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Messages;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Turns the blocks that follow a chart's sealed segments into bounded segments, without
+ * redeliveries and within {@link ChartLimits}. Each fact keeps its block's system time, and later
+ * blocks do not affect its fate, so compaction changes no as-of answer.
+ */
+final class ChartCompactor {
+  private static final int MAX_SEGMENT_BYTES = 128 << 10;
+
+  private final ChartIndex sealed;
+  private final FactSet facts;
+  private final Map<Identifier, ChartIndex.Usage.Builder> usages = new LinkedHashMap<>();
+  private final List<ChartOutline.Builder> segments = new ArrayList<>();
+  private ChartOutline.Block.Builder openBlock = ChartOutline.Block.newBuilder();
+  private int openSegmentBytes;
+  private int byteCount;
+
+  ChartCompactor(KeyValueReader reader, String holder, ChartIndex sealed) {
+    this.sealed = sealed;
+    facts = new FactSet(reader, holder, sealed);
+    byteCount = sealed.getByteCount();
+    sealed.getUsagesList().forEach(usage -> usages.put(usage.getIdentifier(), usage.toBuilder()));
+  }
+
+  /** Adds a serialized {@code Chart}, of which one block at a time is copied to the heap. */
+  void addStoredBlocks(ByteString chart, Consumer<Fact> onRefused) {
+    try {
+      CodedInputStream input = chart.newCodedInput();
+      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+        if (WireFormat.getTagFieldNumber(tag) == Chart.BLOCKS_FIELD_NUMBER) {
+          addBlock(
+              Messages.parseAliased(ChartOutline.Block.parser(), input.readByteArray()),
+              false,
+              onRefused);
+        } else {
+          var _ = input.skipField(tag);
+        }
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("corrupt stored chart", e);
+    }
+  }
+
+  /**
+   * @param isArrival whether the facts are new to the ledger, so that their identifier's limit
+   *     applies
+   */
+  void addBlock(ChartOutline.Block block, boolean isArrival, Consumer<Fact> onRefused) {
+    long systemTime = block.getSystemTime();
+    for (ByteString unlinked : block.getUnlinkedList()) {
+      Identifier identifier = Messages.parse(Identifier.parser(), unlinked);
+      if (usages.remove(identifier) != null) {
+        reserveBytes(systemTime, unlinked.size()).addUnlinked(identifier.toByteString());
+      }
+    }
+    for (ByteString fact : block.getFactsList()) {
+      FactOrigin origin = FactSet.parseOrigin(fact);
+      var identifier =
+          Identifier.newBuilder()
+              .setSourceId(origin.getSourceId())
+              .setPatientId(origin.getPatientId())
+              .build();
+      ChartIndex.Usage.Builder usage =
+          usages.computeIfAbsent(
+              identifier,
+              _ ->
+                  ChartIndex.Usage.newBuilder()
+                      .setIdentifier(identifier)
+                      .setFirstFactIndex(facts.size()));
+      if (!addFact(systemTime, fact, origin, usage, hasSpace(usage, isArrival))) {
+        long firstArrival = origin.getSystemTime() == 0 ? systemTime : origin.getSystemTime();
+        onRefused.accept(
+            Messages.parse(Fact.parser(), fact).toBuilder().setSystemTime(firstArrival).build());
+        var _ =
+            addFact(
+                systemTime,
+                ChartLimits.createMarker(origin.getSourceId(), origin.getPatientId())
+                    .toByteString(),
+                FactOrigin.getDefaultInstance(),
+                usage,
+                true);
+      }
+    }
+  }
+
+  List<ChartOutline.Builder> getSegments() {
+    return segments;
+  }
+
+  int getAddedBytes() {
+    return byteCount - sealed.getByteCount();
+  }
+
+  byte[] encodeAddedFingerprints() {
+    return facts.encodeAddedFingerprints();
+  }
+
+  /** Returns the index that the chart has if {@link #getSegments} are sealed. */
+  ChartIndex buildIndex() {
+    var index = sealed.toBuilder().setFactCount(facts.size()).setByteCount(byteCount).clearUsages();
+    for (ChartOutline.Builder segment : segments) {
+      index.addSegmentFactCounts(
+          segment.getBlocksBuilderList().stream()
+              .mapToInt(ChartOutline.Block.Builder::getFactsCount)
+              .sum());
+    }
+    usages.values().forEach(index::addUsages);
+    return index.build();
+  }
+
+  private boolean hasSpace(ChartIndex.Usage.Builder usage, boolean isArrival) {
+    return facts.size() < ChartLimits.MAX_FACT_COUNT
+        && byteCount < ChartLimits.MAX_BYTES
+        && (!isArrival
+            || (usage.getFactCount() < ChartLimits.MAX_IDENTIFIER_FACT_COUNT
+                && usage.getByteCount() < ChartLimits.MAX_IDENTIFIER_BYTES));
+  }
+
+  /** Returns whether the chart has {@code fact} afterwards. */
+  private boolean addFact(
+      long systemTime,
+      ByteString fact,
+      FactOrigin origin,
+      ChartIndex.Usage.Builder usage,
+      boolean hasSpace) {
+    ByteString content = FactSet.getContent(fact, origin);
+    int fingerprint = FactSet.computeFingerprint(content);
+    if (facts.containsFrom(usage.getFirstFactIndex(), content, fingerprint)) {
+      return true;
+    }
+    if (hasSpace) {
+      // A view would keep its whole block on the heap.
+      ByteString copy = UnsafeByteOperations.unsafeWrap(fact.toByteArray());
+      facts.add(copy, fingerprint);
+      usage.setFactCount(usage.getFactCount() + 1).setByteCount(usage.getByteCount() + copy.size());
+      reserveBytes(systemTime, copy.size()).addFacts(copy);
+    }
+    return hasSpace;
+  }
+
+  /**
+   * Returns the block that takes {@code addedBytes} more. A large block continues in the next
+   * segment.
+   */
+  private ChartOutline.Block.Builder reserveBytes(long systemTime, int addedBytes) {
+    if (segments.isEmpty() || openSegmentBytes >= MAX_SEGMENT_BYTES) {
+      segments.add(ChartOutline.newBuilder());
+      openSegmentBytes = 0;
+    }
+    if (openSegmentBytes == 0 || openBlock.getSystemTime() != systemTime) {
+      openBlock = segments.getLast().addBlocksBuilder().setSystemTime(systemTime);
+    }
+    openSegmentBytes += addedBytes;
+    byteCount += addedBytes;
+    return openBlock;
+  }
+}

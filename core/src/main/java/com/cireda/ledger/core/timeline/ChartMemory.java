@@ -1,0 +1,34 @@
+package com.cireda.ledger.core.timeline;
+
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds the heap that concurrent loads of large charts take in this process. */
+public enum ChartMemory {
+  EVALUATIONS,
+  /** Separate, so that reads never delay an evaluation. */
+  READS;
+
+  /** A chart with a lower estimate is loaded without waiting. */
+  public static final int SMALL_CHART_HEAP_BYTES = 1 << 20;
+
+  private static final int BUDGET_BYTES = 128 << 20;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The heap is shared by the whole process.
+  private final Semaphore freeBytes = new Semaphore(BUDGET_BYTES, true);
+
+  /** Runs {@code task}, which must not call this method, once {@code heapBytes} are free. */
+  public <T extends @Nullable Object> T runTask(long heapBytes, Supplier<T> task) {
+    if (heapBytes <= SMALL_CHART_HEAP_BYTES) {
+      return task.get();
+    }
+    int permitCount = (int) Math.min(heapBytes, BUDGET_BYTES);
+    freeBytes.acquireUninterruptibly(permitCount);
+    try {
+      return task.get();
+    } finally {
+      freeBytes.release(permitCount);
+    }
+  }
+}

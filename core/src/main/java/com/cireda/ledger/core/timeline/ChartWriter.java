@@ -1,0 +1,123 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.ChartIndex;
+import com.cireda.ledger.core.model.ChartOutline;
+import com.cireda.ledger.core.model.ChartTail;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Appends blocks to one partition's charts. Most appends read nothing; a sample of them compacts a
+ * tail that has grown (journal/chart-storage.md). The appends of one holder must be ordered, and
+ * each committed before the next.
+ */
+public final class ChartWriter {
+  /** The mean of the bytes appended between two reads of a tail. */
+  private static final int SAMPLE_PERIOD_BYTES = 16 << 10;
+
+  private static final int COMPACTED_TAIL_BYTES = 32 << 10;
+  private static final int MIN_SEALED_BYTES = COMPACTED_TAIL_BYTES / 2;
+
+  private final KeyValueReader reader;
+  private final Set<String> nearlyFullHolders = ConcurrentHashMap.newKeySet();
+
+  public ChartWriter(KeyValueReader reader) {
+    this.reader = reader;
+    for (Row row :
+        RowScanner.scanRows(reader, Table.NEARLY_FULL_CHARTS, Keys.FIRST, Keys.LAST, false)) {
+      nearlyFullHolders.add(Keys.decodeId(row.key()));
+    }
+  }
+
+  /**
+   * Appends {@code suffix}, a serialized {@code Chart} of one block that a source sent. Returns the
+   * facts that were quarantined instead.
+   */
+  public List<Fact> appendArrivals(
+      String holder, long systemTime, byte[] suffix, KeyValueWriter writer) {
+    if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
+        || nearlyFullHolders.contains(holder)) {
+      return appendChecked(holder, systemTime, suffix, true, writer);
+    }
+    writer.append(Table.CHARTS, Keys.encode(holder), suffix);
+    return List.of();
+  }
+
+  /** As {@link #appendArrivals}, for a block that a change of links moves here. */
+  public List<Fact> appendMoved(
+      String holder, long systemTime, byte[] suffix, KeyValueWriter writer) {
+    return appendChecked(holder, systemTime, suffix, false, writer);
+  }
+
+  private List<Fact> appendChecked(
+      String holder, long systemTime, byte[] suffix, boolean isArrival, KeyValueWriter writer) {
+    byte[] key = Keys.encode(holder);
+    byte[] tail = ChartHandle.readTail(reader, key);
+    if (tail.length + suffix.length < COMPACTED_TAIL_BYTES
+        && !nearlyFullHolders.contains(holder)
+        && (ChartHandle.parseTail(tail).hasIndex()
+            || reader.decodeValue(Table.LEGACY_CHARTS, key, ByteString::size)
+                < COMPACTED_TAIL_BYTES)) {
+      writer.append(Table.CHARTS, key, suffix);
+      return List.of();
+    }
+    ChartTail parsed = ChartHandle.parseTail(tail);
+    var compactor = new ChartCompactor(reader, holder, parsed.getIndex());
+    if (!parsed.hasIndex()) {
+      // The legacy row stays, with any facts that do not fit.
+      var _ =
+          reader.decodeValue(
+              Table.LEGACY_CHARTS,
+              key,
+              legacy -> {
+                compactor.addStoredBlocks(legacy, _ -> {});
+                return compactor;
+              });
+    }
+    var refused = new ArrayList<Fact>();
+    compactor.addStoredBlocks(UnsafeByteOperations.unsafeWrap(tail), refused::add);
+    compactor.addBlock(StoredChart.listBlocks(suffix).getFirst(), isArrival, refused::add);
+    writeSegments(holder, parsed.getIndex(), compactor, writer);
+    for (int number = 0; number < refused.size(); number++) {
+      Fact fact = refused.get(number);
+      byte[] prefix = Keys.append(Keys.encode(fact.getSourceId(), systemTime), holder);
+      writer.put(Table.QUARANTINED_FACTS, Keys.append(prefix, number), fact.toByteArray());
+    }
+    return refused;
+  }
+
+  private void writeSegments(
+      String holder, ChartIndex sealed, ChartCompactor compactor, KeyValueWriter writer) {
+    byte[] key = Keys.encode(holder);
+    ChartIndex index = compactor.buildIndex();
+    if (ChartLimits.isNearlyFull(index) && nearlyFullHolders.add(holder)) {
+      writer.put(Table.NEARLY_FULL_CHARTS, key, new byte[0]);
+    }
+    if (compactor.getAddedBytes() < MIN_SEALED_BYTES) {
+      ByteString tail = ChartTail.newBuilder().setIndex(sealed).build().toByteString();
+      for (ChartOutline.Builder segment : compactor.getSegments()) {
+        tail = tail.concat(segment.build().toByteString());
+      }
+      writer.put(Table.CHARTS, key, tail.toByteArray());
+      return;
+    }
+    int number = sealed.getSegmentFactCountsCount();
+    for (ChartOutline.Builder segment : compactor.getSegments()) {
+      writer.put(
+          Table.CHART_SEGMENTS, Keys.encode(holder, number++), segment.build().toByteArray());
+    }
+    writer.append(Table.CHART_FINGERPRINTS, key, compactor.encodeAddedFingerprints());
+    writer.put(Table.CHARTS, key, ChartTail.newBuilder().setIndex(index).build().toByteArray());
+  }
+}
