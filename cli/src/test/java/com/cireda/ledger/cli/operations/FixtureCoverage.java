@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.History;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -143,7 +144,9 @@ final class FixtureCoverage {
 
   private static List<Message> parseRow(Table table, ByteString value) {
     return switch (table) {
-      case CHARTS -> parseMessage(Chart.parser(), value);
+      case LEGACY_CHARTS, CHARTS, CHART_SEGMENTS -> parseMessage(Chart.parser(), value);
+      case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
+      case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS -> List.of();
       case RECORDS -> parseMessage(RecordHolders.parser(), value);
       case EVENTS -> parseMessage(MemberEvent.parser(), value);
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
