@@ -1093,6 +1093,11 @@ components:
         actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Action"}}
         held: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/HeldPackage"}}
         packages: {enum: [all, none]}
+        noticesAfter:
+          $ref: "#/components/schemas/Time"
+          description: >-
+            The systemTime of the last 200 reply that the device stored. Defaults to that of the newest held package;
+            with neither, the reply has no notices.
     HeldPackage:
       type: object
       required: [memberId, packageId]
@@ -1102,6 +1107,7 @@ components:
     Action:
       description: >-
         An action is rejected as invalid if a field is malformed, or if one other than overrideReason, note and deferUntil is missing.
+        Unknown fields are saved, and named in the verdict's detail.
       type: object
       required: [sequence]
       properties:
@@ -1121,7 +1127,7 @@ components:
       properties:
         outcome: {enum: [applied, conflict, rejected]}
         reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, unknownPackage, unknownRecommendation, invalid]}
-        detail: {type: string, description: "Why an action is invalid."}
+        detail: {type: string, description: "Why an action is invalid, or which of its fields are unknown."}
         replacement: {$ref: "#/components/schemas/Replacement"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
     Replacement:
@@ -1139,6 +1145,7 @@ components:
       type: object
       required: [kind, deviceId, systemTime, version]
       properties:
+        occurredAt: {$ref: "#/components/schemas/Time", description: "By the device's clock. Absent in a decision that release 0.1.0 saved."}
         kind: {$ref: "#/components/schemas/ActionKind"}
         deviceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
@@ -1146,16 +1153,45 @@ components:
         deferUntil: {$ref: "#/components/schemas/Time"}
     Result:
       type: object
-      allOf: [{$ref: "#/components/schemas/Verdict"}]
+      allOf: [{$ref: "#/components/schemas/Verdict"}, {$ref: "#/components/schemas/FactChanges"}]
       required: [sequence]
       properties:
         sequence: {type: integer}
+    FactChanges:
+      description: How the evidence of the decided version differs from what the ledger knew later.
+      type: object
+      properties:
+        changes: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/FactChange"}}
+        changesOmitted: {type: integer}
+    FactChange:
+      type: object
+      required: [change]
+      properties:
+        change: {enum: [corrected, newerResult, removed, added], description: "Removed means retracted, another patient's, or no longer cited."}
+        before: {$ref: "#/components/schemas/Fact"}
+        after: {$ref: "#/components/schemas/Fact"}
+    Notice:
+      description: An applied action that was undermined at systemTime. A later reply may repeat it.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
+      required: [sequence, memberId, memberName, recommendationId, recommendationVersion, kind, cause, systemTime]
+      properties:
+        sequence: {type: integer, description: "Of the device's last action on the version."}
+        memberId: {$ref: "#/components/schemas/Id"}
+        memberName: {type: string}
+        recommendationId: {type: string}
+        recommendationVersion: {type: integer}
+        kind: {$ref: "#/components/schemas/ActionKind"}
+        cause: {enum: [split, retraction]}
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
     DecidedAction:
       type: object
       allOf: [{$ref: "#/components/schemas/Action"}, {$ref: "#/components/schemas/Verdict"}]
       required: [deviceId]
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
+        clinicianId: {$ref: "#/components/schemas/Id", description: "The device's clinician when the cited package was issued."}
+        extraFields: {type: object, additionalProperties: {type: string}, description: "Unknown fields. A value that is not a string is JSON text."}
     ActionPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]
@@ -1165,18 +1201,20 @@ components:
     SyncReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
-      required: [acknowledgedThrough, results, packages, recalls]
+      required: [acknowledgedThrough, results, packages, recalls, notices]
       properties:
+        clinicianId: {$ref: "#/components/schemas/Id", description: "The device's current clinician. Absent in a 202."}
         acknowledgedThrough: {type: integer}
         results: {type: array, items: {$ref: "#/components/schemas/Result"}}
         packages: {type: array, items: {$ref: "#/components/schemas/SignedPackage"}}
         recalls: {type: array, items: {$ref: "#/components/schemas/Recall"}}
+        notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
     Recall:
       type: object
       allOf: [{$ref: "#/components/schemas/HeldPackage"}]
       required: [reason]
       properties:
-        reason: {enum: [identityChanged]}
+        reason: {enum: [identityChanged, deviceReassigned]}
     SignedPackage:
       description: A flattened JWS with an unencoded payload (RFC 7797).
       type: object
@@ -1197,6 +1235,7 @@ components:
         packageId: {type: string}
         deviceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+        clinicianId: {$ref: "#/components/schemas/Id", description: "Absent in a package that release 0.1.0 issued."}
         expiresAt: {$ref: "#/components/schemas/SystemTime"}
         member: {$ref: "#/components/schemas/Demographics"}
         visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
@@ -1385,9 +1424,11 @@ components:
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
     Review:
       type: object
-      required: [reviewId, memberId, cause, systemTime, action, resolution]
+      allOf: [{$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
+      required: [reviewId, memberId, memberName, cause, systemTime, action, resolution]
       properties:
         reviewId: {type: string}
+        memberName: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}
         cause: {enum: [conflict, split, retraction]}
         systemTime: {$ref: "#/components/schemas/SystemTime"}

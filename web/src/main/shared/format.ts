@@ -69,14 +69,14 @@ export function formatFactValue(fact: Schemas["Fact"]): string {
 
 export function formatDecision(decision: Schemas["Decision"]): string {
   const until = decision.deferUntil ? `, until ${formatTime(decision.deferUntil)}` : "";
-  return `${DISPOSITIONS[decision.kind]} on ${decision.deviceId}, ${formatTime(decision.systemTime)}${until}`;
+  return `${DISPOSITIONS[decision.kind]} on ${decision.deviceId}, ${formatTime(decision.occurredAt ?? decision.systemTime)}${until}`;
 }
 
 /** Says why an action was not applied and what replaced the version that it cited. */
 export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict"]): string {
   switch (reason) {
     case undefined:
-      return "";
+      return detail ?? "";
     case "identityChanged":
       return "The member was merged or split after the download, so the evidence may belong to another person.";
     case "withdrawn":

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
@@ -156,6 +157,7 @@ final class FixtureCoverage {
       case DEVICE_SYNCS -> parseMessage(DeviceSync.parser(), value);
       case REVIEWS -> parseMessage(ReviewItems.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
+      case NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case AUDIT -> parseMessage(AuditRecord.parser(), value);
       case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);
       case SOURCES -> parseMessage(Source.parser(), value);
@@ -167,7 +169,8 @@ final class FixtureCoverage {
       case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
       case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
       case LINKS -> parseMessage(History.parser(), value);
-      case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, RULE_BUNDLES -> List.of();
+      case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, NOTICE_TIMES, RULE_BUNDLES ->
+          List.of();
     };
   }
 

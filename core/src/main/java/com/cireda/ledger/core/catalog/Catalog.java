@@ -31,6 +31,7 @@ public final class Catalog {
   private final Directory directory;
   private final Schedule schedule;
   private final Credentials credentials;
+  private final Notices notices;
   private final Quarantine quarantine;
   private final Environments environments;
   private final AppliedRequests appliedRequests;
@@ -49,6 +50,7 @@ public final class Catalog {
     this.compiler = compiler;
     directory = new Directory(reader);
     schedule = new Schedule(reader, directory);
+    notices = new Notices(reader);
     credentials = new Credentials(reader);
     quarantine = new Quarantine(reader);
     appliedRequests = new AppliedRequests(reader);
@@ -58,6 +60,7 @@ public final class Catalog {
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
     directory.applyChange(change, systemTime, writer);
     schedule.applyVisits(change.getVisitsList(), systemTime, writer);
+    notices.applyChange(change, systemTime, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);
@@ -111,6 +114,10 @@ public final class Catalog {
 
   public Schedule getSchedule() {
     return schedule;
+  }
+
+  public Notices getNotices() {
+    return notices;
   }
 
   public Credentials getCredentials() {

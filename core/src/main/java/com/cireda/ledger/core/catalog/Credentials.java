@@ -8,6 +8,8 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import java.util.ArrayList;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The generations of tokens and signing keys. The secrets themselves are never logged. */
@@ -26,6 +28,20 @@ public final class Credentials {
 
   public @Nullable Credential get(Credential.Kind kind, String id, long asOf) {
     return credentials.get(encodeKey(kind, id), asOf);
+  }
+
+  /** Leaves out the registrations that changed nothing. */
+  public Assignments getAssignments(String deviceId, long asOf) {
+    var history = new ArrayList<Assignments.Assignment>(1);
+    for (var version :
+        credentials.getVersions(encodeKey(Credential.Kind.DEVICE, deviceId)).versions()) {
+      Credential credential = Objects.requireNonNull(version.value());
+      if (version.systemTime() <= asOf
+          && (history.isEmpty() || !history.getLast().credential().equals(credential))) {
+        history.add(new Assignments.Assignment(version.systemTime(), credential));
+      }
+    }
+    return new Assignments(history);
   }
 
   public SigningKeys getSigningKeys(long asOf) {

@@ -97,6 +97,9 @@ public final class ActionBatches {
             .setRecommendationId(key.recommendationId())
             .setVersion(key.version())
             .setLastKind(key.invalid() ? Action.Kind.KIND_UNSPECIFIED : last.getKind());
+    if (last.hasOccurredAt()) {
+      citation.setLastOccurredAt(last.getOccurredAt());
+    }
     if (last.hasDeferUntil()) {
       citation.setLastDeferUntil(last.getDeferUntil());
     }

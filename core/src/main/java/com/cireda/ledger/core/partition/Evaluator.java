@@ -161,6 +161,9 @@ final class Evaluator {
         state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
     scanner.recordEvaluation(evaluation);
+    if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {
+      state.setUnderminedAt(context.systemTime());
+    }
     return state.setEvaluation(evaluation).build();
   }
 

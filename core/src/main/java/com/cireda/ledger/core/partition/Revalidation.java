@@ -118,6 +118,9 @@ final class Revalidation {
             .setDeviceId(deviceId)
             .setSystemTime(systemTime)
             .setVersion(citation.getVersion());
+    if (citation.hasLastOccurredAt()) {
+      decision.setOccurredAt(citation.getLastOccurredAt());
+    }
     if (citation.getLastKind() == Action.Kind.DEFER) {
       // A deferral with no end would be a dismissal.
       decision.setDeferUntil(

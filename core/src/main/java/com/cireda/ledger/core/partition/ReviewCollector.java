@@ -139,6 +139,11 @@ final class ReviewCollector {
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
   }
 
+  boolean hasUndermined(String memberId) {
+    return itemsByMember.getOrDefault(memberId, Set.of()).stream()
+        .anyMatch(item -> item.getCause() != ReviewItem.Cause.CONFLICT);
+  }
+
   boolean isEmpty() {
     return itemsByMember.isEmpty();
   }

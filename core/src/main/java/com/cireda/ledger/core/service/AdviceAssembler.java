@@ -54,9 +54,16 @@ final class AdviceAssembler {
 
   /** A package is never pending: its own entry evaluated the member. */
   PackageView assemblePackage(
-      String memberId, MemberEvent event, Map<VersionId, RecommendationVersion> versions) {
+      String memberId,
+      MemberEvent event,
+      String clinicianId,
+      Map<VersionId, RecommendationVersion> versions) {
     Advice advice = assembleAdvice(snapshot.getMember(memberId), event.getState(), false, versions);
-    return new PackageView(event.getIssuedPackage(), event.getDeviceId(), advice);
+    return new PackageView(
+        event.getIssuedPackage(),
+        event.getDeviceId(),
+        environment.engineVersion() > 1 ? clinicianId : "",
+        advice);
   }
 
   Advice assembleAdvice(

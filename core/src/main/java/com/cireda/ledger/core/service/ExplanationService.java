@@ -53,7 +53,9 @@ public final class ExplanationService {
     var versions =
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
     var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));
-    return new AsOf<>(snapshot.asOf(), assembler.assemblePackage(memberId, event, versions));
+    String clinicianId = snapshot.getAssignments(event.getDeviceId()).getClinicianId(issuedAt);
+    return new AsOf<>(
+        snapshot.asOf(), assembler.assemblePackage(memberId, event, clinicianId, versions));
   }
 
   public AsOf<List<VersionView>> listVersions(
@@ -106,7 +108,7 @@ public final class ExplanationService {
     }
     List<ActionView> actions =
         after.readEvents(memberId, from).stream()
-            .flatMap(event -> ActionView.listAll(memberId, event).stream())
+            .flatMap(event -> after.listActions(memberId, event).stream())
             .toList();
     return new AsOf<>(
         after.asOf(),

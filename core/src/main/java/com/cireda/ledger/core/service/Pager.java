@@ -76,7 +76,7 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   }
 
   /** Adds every row from {@code start} up to the returned key, in order. */
-  private byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
+  byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
     var reads = new ArrayList<Read>();
     partitions.forEach(
         number -> reads.add(new Read.Scan(number, table, start, to, rowLimit, false)));

@@ -125,7 +125,7 @@ public final class ReadService {
             page,
             rows ->
                 Messages.parseAll(MemberEvent.parser(), rows).stream()
-                    .map(event -> ActionView.listAll(memberId, event))
+                    .map(event -> snapshot.listActions(memberId, event))
                     .toList());
   }
 

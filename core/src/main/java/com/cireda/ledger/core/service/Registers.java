@@ -8,6 +8,7 @@ final class Registers {
   static final String EPOCH = "epoch";
 
   static final String RULES = "rules";
+  static final String NOTICES = "notices";
 
   private Registers() {}
 

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -8,7 +7,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.ReviewView;
 import java.nio.charset.StandardCharsets;
@@ -22,9 +21,12 @@ import java.util.regex.Pattern;
 
 /** The queue of conflicts and undermined actions. A resolution is a further event. */
 public final class ReviewService {
-  /** System time in hex, index within the row, and member id in base64url. */
+  /** See {@link ReviewView#formatId}. */
   private static final Pattern REVIEW_ID =
       Pattern.compile("([0-9a-f]{1,15})\\.([0-9]{1,9})\\.((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
+
+  /** An explanation may read a chart. */
+  private static final int MAX_PAGE_SIZE = 200;
 
   private final Transactions transactions;
 
@@ -33,7 +35,7 @@ public final class ReviewService {
   }
 
   /** Lists items oldest first; those of one member unless {@code memberId} is empty. */
-  public Page<ReviewView> listReviews(
+  public Page<ExplainedReview> listReviews(
       Principal user, String memberId, boolean openOnly, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listReviews", memberId, "");
@@ -42,10 +44,22 @@ public final class ReviewService {
         view ->
             (!openOnly || view.resolution() == null)
                 && (memberId.isEmpty() || view.action().eventMemberId().equals(memberId));
-    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
-        .readPage(
-            page,
-            rows -> expandRows(snapshot, Messages.parseAll(ReviewItems.parser(), rows), filter));
+    var bounded =
+        new PageRequest(page.asOf(), page.cursor(), Math.min(page.limit(), MAX_PAGE_SIZE));
+    Page<ReviewView> views =
+        (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
+            .readPage(
+                bounded,
+                rows ->
+                    expandRows(snapshot, Messages.parseAll(ReviewItems.parser(), rows), filter));
+    List<ReviewView> attributed =
+        views.items().stream()
+            .map(view ->
+                view.withAction(
+                    view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))))
+            .toList();
+    return new Page<>(
+        views.asOf(), new Explainer(snapshot).explainReviews(attributed), views.nextCursor());
   }
 
   /** Returns the system time of the request. The first resolution of an item stands. */
@@ -65,16 +79,22 @@ public final class ReviewService {
     return transactions.commitPlan(user, planner).systemTime();
   }
 
+  static Read planRowRead(Snapshot snapshot, String memberId, long systemTime) {
+    byte[] key = Keys.append(Keys.encode(systemTime), memberId);
+    return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
+  }
+
   private static String findMemberId(Snapshot snapshot, String reviewId) {
     Matcher id = REVIEW_ID.matcher(reviewId);
     if (id.matches()) {
       String memberId =
           new String(Base64.getUrlDecoder().decode(id.group(3)), StandardCharsets.UTF_8);
-      byte[] key = Keys.append(Keys.encode(Long.parseLong(id.group(1), 16)), memberId);
-      Read read = new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
+      Read read = planRowRead(snapshot, memberId, Long.parseLong(id.group(1), 16));
       ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
       int index = Integer.parseInt(id.group(2));
-      if (row != null && index < row.getItemsCount() && formatId(row, index).equals(reviewId)) {
+      if (row != null
+          && index < row.getItemsCount()
+          && ReviewView.formatId(row, index).equals(reviewId)) {
         return memberId;
       }
     }
@@ -87,7 +107,9 @@ public final class ReviewService {
     for (ReviewItems row : rows) {
       int partition = snapshot.catalog().getPartition(row.getMemberId());
       for (int i = 0; i < row.getItemsCount(); i++) {
-        reads.add(new Read.Get(partition, Table.REVIEW_RESOLUTIONS, Keys.encode(formatId(row, i))));
+        reads.add(
+            new Read.Get(
+                partition, Table.REVIEW_RESOLUTIONS, Keys.encode(ReviewView.formatId(row, i))));
       }
     }
     var resolutions = snapshot.readRows(reads).iterator();
@@ -95,35 +117,13 @@ public final class ReviewService {
     for (ReviewItems row : rows) {
       var views = new ArrayList<ReviewView>();
       for (int i = 0; i < row.getItemsCount(); i++) {
-        ReviewItem item = row.getItems(i);
+
         var resolution = Messages.parseFirst(ReviewResolution.parser(), resolutions.next());
         boolean resolved = resolution != null && resolution.getSystemTime() <= snapshot.asOf();
-        var action =
-            new ActionView(
-                row.getMemberId(),
-                item.getDeviceId(),
-                item.getActionTime(),
-                item.getAction().getAction(),
-                item.getAction().getVerdict());
-        views.add(
-            new ReviewView(
-                formatId(row, i),
-                item.getCause(),
-                row.getSystemTime(),
-                action,
-                resolved ? resolution : null));
+        views.add(ReviewView.of(row, i, resolved ? resolution : null));
       }
       expanded.add(views.stream().filter(filter).toList());
     }
     return expanded;
-  }
-
-  private static String formatId(ReviewItems row, int index) {
-    byte[] memberId = row.getMemberIdBytes().toByteArray();
-    return Long.toHexString(row.getSystemTime())
-        + '.'
-        + index
-        + '.'
-        + Base64.getUrlEncoder().withoutPadding().encodeToString(memberId);
   }
 }

@@ -34,10 +34,12 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     List<ActionView> saved = readActions(first, Math.min(cursor, actions.getLast().getSequence()));
     for (int i = 0; i < saved.size(); i++) {
       ActionView view = saved.get(i);
+      // Release 0.1.0 saved no extra fields.
       if (!view.action().toBuilder()
+          .clearExtraFields()
           .setMemberId(view.getMemberId())
           .build()
-          .equals(actions.get(i))) {
+          .equals(actions.get(i).toBuilder().clearExtraFields().build())) {
         throw new LedgerException(
             Code.SEQUENCE_REUSED,
             "sequence " + (first + i) + " is already saved with other content",

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Credential;
@@ -19,6 +20,7 @@ import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -70,6 +72,21 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
       throw new LedgerException(Code.UNKNOWN_SOURCE, "source '" + sourceId + "' is not registered");
     }
     return source;
+  }
+
+  Assignments getAssignments(String deviceId) {
+    return catalog.getCredentials().getAssignments(deviceId, asOf);
+  }
+
+  /** Lists the actions of {@code event} with their clinicians. */
+  List<ActionView> listActions(String memberId, MemberEvent event) {
+    if (!event.hasActions()) {
+      return List.of();
+    }
+    Assignments assignments = getAssignments(event.getDeviceId());
+    return ActionView.listAll(memberId, event).stream()
+        .map(action -> action.withClinician(assignments))
+        .toList();
   }
 
   /** Returns the credential of {@code principal} unless it is unknown, revoked or replaced. */

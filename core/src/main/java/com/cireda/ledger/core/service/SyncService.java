@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
@@ -10,16 +10,17 @@ import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -31,8 +32,22 @@ public final class SyncService {
    * A device's upload.
    *
    * @param actions with consecutive sequences from at least 1
+   * @param noticesAfter the system time through which the device has its notices
    */
-  public record Request(List<Action> actions, List<HeldPackage> held, boolean includePackages) {}
+  public record Request(
+      List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
+    /** Assumes that the device has the notices of the reply that carried its newest package. */
+    public Request(List<Action> actions, List<HeldPackage> held, boolean includePackages) {
+      this(
+          actions,
+          held,
+          includePackages,
+          held.stream()
+              .mapToLong(item -> PackageIds.parseSystemTime(item.packageId()))
+              .max()
+              .orElse(Long.MAX_VALUE));
+    }
+  }
 
   private final Transactions transactions;
 
@@ -68,8 +83,7 @@ public final class SyncService {
         throw new LedgerException(Code.OUTCOME_UNKNOWN, "the packages were not ready in time");
       }
       long saved = request.actions().getLast().getSequence();
-      return new SyncReply(
-          position.systemTime(), saved, false, List.of(), Map.of(), List.of(), List.of(), 0);
+      return SyncReply.ofIncomplete(position.systemTime(), saved);
     }
   }
 
@@ -86,10 +100,12 @@ public final class SyncService {
     var results = new ArrayList<>(plan.getSavedResults());
     var packageEvents = new LinkedHashMap<String, MemberEvent>();
     var versionIds = new ArrayList<VersionId>();
+    var noticeReader = new NoticeReader(snapshot, deviceId, request.noticesAfter());
     for (int i = 0; i < memberIds.size(); i++) {
       String memberId = memberIds.get(i);
       MemberEvent event = Messages.parse(MemberEvent.parser(), rows.get(i).getFirst().value());
       results.addAll(ActionView.listAll(memberId, event));
+      noticeReader.addMember(memberId, event.getState());
       if (event.hasIssuedPackage()) {
         packageEvents.put(memberId, event);
         versionIds.addAll(AdviceAssembler.listStandingIds(memberId, event.getState()));
@@ -103,52 +119,42 @@ public final class SyncService {
       }
     }
     Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(versionIds);
+    Assignments assignments = snapshot.getAssignments(deviceId);
+    String clinicianId = assignments.getClinicianId(snapshot.asOf());
     var assembler = new AdviceAssembler(snapshot);
     var packages = new ArrayList<PackageView>(packageEvents.size());
-    packageEvents.forEach(
-        (memberId, event) -> packages.add(assembler.assemblePackage(memberId, event, versions)));
+    packageEvents.forEach((memberId, event) ->
+        packages.add(assembler.assemblePackage(memberId, event, clinicianId, versions)));
     long acknowledgedThrough =
         plan.hasNewActions()
             ? request.actions().getLast().getSequence()
             : new SavedActions(snapshot, deviceId).readCursor();
-    List<HeldPackage> recalls = listRecalls(deviceId, request.held(), snapshot);
+    // A clinician learns nothing about the patients of the device's earlier clinicians.
+    Predicate<ActionView> isOwn =
+        action -> action.withClinician(assignments).clinicianId().equals(clinicianId);
+    var explainer = new Explainer(snapshot);
+    Map<Long, Explanation> explanations =
+        explainer.explainConflicts(
+            results.stream().filter(Explainer::isOutdated).filter(isOwn).toList());
+    List<ExplainedReview> notices =
+        explainer.explainReviews(
+            noticeReader.readNotices().stream()
+                .filter(notice -> isOwn.test(notice.action()))
+                .toList());
+    List<Recall> recalls = Recalls.listAll(snapshot, deviceId, assignments, request.held());
     int generation =
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration();
     return new SyncReply(
         snapshot.asOf(),
+        clinicianId,
         acknowledgedThrough,
         true,
         results,
         versions,
+        explanations,
         packages,
         recalls,
+        notices,
         generation);
-  }
-
-  private static List<HeldPackage> listRecalls(
-      String deviceId, List<HeldPackage> held, Snapshot snapshot) {
-    var candidates = new ArrayList<HeldPackage>();
-    var reads = new ArrayList<Read>();
-    for (HeldPackage item : new LinkedHashSet<>(held)) {
-      long issuedAt = PackageIds.parseSystemTime(item.packageId());
-      Member now = snapshot.findMember(item.memberId());
-      if (now != null && now.getIdentityVersion() > 1 && issuedAt < snapshot.asOf()) {
-        Member then = snapshot.rewindTo(issuedAt).findMember(item.memberId());
-        if (then != null && then.getIdentityVersion() != now.getIdentityVersion()) {
-          candidates.add(item);
-          reads.add(snapshot.planEventRead(item.memberId(), issuedAt));
-        }
-      }
-    }
-    // A device learns nothing about a member through a package that was not issued to it.
-    List<List<Row>> rows = snapshot.readRows(reads);
-    var recalls = new ArrayList<HeldPackage>();
-    for (int i = 0; i < candidates.size(); i++) {
-      MemberEvent event = Messages.parseFirst(MemberEvent.parser(), rows.get(i));
-      if (event != null && PackageIds.isIssued(event, candidates.get(i).packageId(), deviceId)) {
-        recalls.add(candidates.get(i));
-      }
-    }
-    return recalls;
   }
 }

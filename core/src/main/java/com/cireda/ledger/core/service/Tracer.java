@@ -71,7 +71,7 @@ final class Tracer {
       }
     }
     for (MemberEvent event : snapshot.readEvents(memberId, 0)) {
-      for (ActionView view : ActionView.listAll(memberId, event)) {
+      for (ActionView view : snapshot.listActions(memberId, event)) {
         if (packages.contains(
             new Issued(view.action().getPackageId(), memberId, view.deviceId()))) {
           actions.add(view);

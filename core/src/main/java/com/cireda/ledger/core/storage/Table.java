@@ -59,6 +59,10 @@ public enum Table {
   MEMBER_VISITS(39),
   /** Catalog: kind and id to a history of {@code Credential}. */
   CREDENTIALS(40),
+  /** Catalog: device and system time to {@code DeviceNotices}. */
+  NOTICES(50),
+  /** Catalog: device to the system time of its latest row in {@code NOTICES}. */
+  NOTICE_TIMES(51),
   /** Catalog: change id to a history of {@code IdentityChange}. */
   IDENTITY_CHANGES(41),
   /** Catalog: source and quarantine id to a history of {@code QuarantineItem}. */

@@ -1,19 +1,34 @@
 package com.cireda.ledger.core.view;
 
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DecidedAction;
+import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ActionBatches;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.VersionId;
 import java.util.List;
+import java.util.stream.Collectors;
 
-/** An action and its verdict. Use {@link #getMemberId}: the stored action leaves it out. */
+/**
+ * An action and its verdict. Use {@link #getMemberId}: the stored action leaves it out.
+ *
+ * @param clinicianId empty until {@link #withClinician} derives it
+ */
 public record ActionView(
-    String eventMemberId, String deviceId, long systemTime, Action action, Verdict verdict) {
+    String eventMemberId,
+    String deviceId,
+    String clinicianId,
+    long systemTime,
+    Action action,
+    Verdict verdict) {
   public static ActionView of(String memberId, MemberEvent event, DecidedAction decided) {
     return new ActionView(
         memberId,
         event.getDeviceId(),
+        "",
         event.getSystemTime(),
         decided.getAction(),
         decided.getVerdict());
@@ -28,5 +43,32 @@ public record ActionView(
   /** Returns the member id as the device sent it. */
   public String getMemberId() {
     return action.getMemberId().isEmpty() ? eventMemberId : action.getMemberId();
+  }
+
+  /** Returns why the action is invalid, or else which fields were not understood; mostly empty. */
+  public String getDetail() {
+    if (action.getExtraFieldsCount() == 0 || !action.getInvalidCause().isEmpty()) {
+      return action.getInvalidCause();
+    }
+    return action.getExtraFieldsList().stream()
+        .map(ExtraField::getName)
+        .collect(Collectors.joining(", ", "unknown fields, saved under extraFields: ", ""));
+  }
+
+  public VersionId getCitedVersionId() {
+    return VersionId.of(getMemberId(), action);
+  }
+
+  /**
+   * An action is that of the clinician who received its package, since the device may be reassigned
+   * before it syncs. One without a valid package is that of the clinician at the time of the sync.
+   */
+  public ActionView withClinician(Assignments assignments) {
+    boolean hasPackage =
+        verdict.getReason() != Verdict.Reason.INVALID
+            && verdict.getReason() != Verdict.Reason.UNKNOWN_PACKAGE;
+    long time = hasPackage ? PackageIds.parseSystemTime(action.getPackageId()) : systemTime;
+    return new ActionView(
+        eventMemberId, deviceId, assignments.getClinicianId(time), systemTime, action, verdict);
   }
 }

@@ -8,23 +8,44 @@ import java.util.Map;
 /**
  * The answer to a sync.
  *
+ * @param clinicianId the device's current clinician; empty unless {@code complete}
  * @param complete false when the actions are saved but their verdicts were not ready in time
  * @param replacements the versions that the {@code SUPERSEDED} verdicts name
- * @param recalls held packages whose member's identity has changed
+ * @param explanations by sequence, for the conflicts that a change of facts or identity caused
+ * @param notices applied actions of this device that were undermined later
  * @param signingKeyGeneration the generation that signs {@code packages}
  */
 public record SyncReply(
     long systemTime,
+    String clinicianId,
     long acknowledgedThrough,
     boolean complete,
     List<ActionView> results,
     Map<VersionId, RecommendationVersion> replacements,
+    Map<Long, Explanation> explanations,
     List<PackageView> packages,
-    List<HeldPackage> recalls,
+    List<Recall> recalls,
+    List<ExplainedReview> notices,
     int signingKeyGeneration) {
+  /** Returns the reply to a sync that is saved, but whose verdicts were not ready in time. */
+  public static SyncReply ofIncomplete(long systemTime, long acknowledgedThrough) {
+    return new SyncReply(
+        systemTime,
+        "",
+        acknowledgedThrough,
+        false,
+        List.of(),
+        Map.of(),
+        Map.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        0);
+  }
+
   /** Returns the id of the version that superseded the one that {@code result} cites. */
   public static VersionId getReplacementId(ActionView result) {
-    VersionId cited = VersionId.of(result.getMemberId(), result.action());
+    VersionId cited = result.getCitedVersionId();
     return new VersionId(cited.memberId(), cited.ruleId(), result.verdict().getVersion());
   }
 }

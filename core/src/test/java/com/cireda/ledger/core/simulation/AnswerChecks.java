@@ -22,6 +22,7 @@ import com.cireda.ledger.core.simulation.ReferenceModel.SyncRecord;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.FactView;
+import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.RecommendationView.Disposition;
 import com.cireda.ledger.core.view.ReviewView;
@@ -149,6 +150,7 @@ record AnswerChecks(Coverage coverage) {
                 : Set.of());
     reply.packages().forEach(view -> checkAdvice(model, view.advice(), reply.systemTime()));
     assertThat(reply.recalls())
+        .map(Recall::held)
         .containsExactlyInAnyOrderElementsOf(
             request.held().stream()
                 .filter(held ->

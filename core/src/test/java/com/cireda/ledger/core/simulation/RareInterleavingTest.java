@@ -23,6 +23,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.Trace;
@@ -240,7 +241,10 @@ class RareInterleavingTest {
     return ledger
         .getReviews()
         .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
-        .items();
+        .items()
+        .stream()
+        .map(ExplainedReview::review)
+        .toList();
   }
 
   private void retractAllergy(int revision) {

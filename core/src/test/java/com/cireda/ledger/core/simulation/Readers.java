@@ -7,6 +7,7 @@ import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.ReadService.FactFilter;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import java.util.ArrayList;
 import java.util.List;
@@ -68,7 +69,9 @@ record Readers(Client client, AnswerChecks checks, Random random) {
     readList(
         OptionalLong.empty(),
         (ledger, page) -> ledger.getReviews().listReviews(ROOT, "", false, page),
-        (model, views) -> checks.checkReviews(model, views, isRecomputed));
+        (model, views) ->
+            checks.checkReviews(
+                model, views.stream().map(ExplainedReview::review).toList(), isRecomputed));
   }
 
   private <T> void readList(

@@ -91,7 +91,7 @@ final class SimulatedDevice {
         reply.systemTime(), model -> checks.checkSync(model, principal.id(), request, reply));
     reply.recalls().stream()
         .filter(_ -> random.nextBoolean())
-        .forEach(recall -> heldByMember.remove(recall.memberId()));
+        .forEach(recall -> heldByMember.remove(recall.held().memberId()));
     for (PackageView view : reply.packages()) {
       String memberId = view.advice().member().getMemberId();
       String packageId = view.issued().getPackageId();

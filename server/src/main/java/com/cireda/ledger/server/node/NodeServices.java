@@ -4,6 +4,8 @@ import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.NoticeRelay;
+import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.CheckpointFetcher;
@@ -132,6 +134,8 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
+    var relay = new NoticeRelay(cluster);
+    tasks.schedulePeriodicTask("notices", Duration.ofSeconds(1), () -> relayNotices(relay));
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
     tasks.schedulePeriodicTask(
         "housekeeping",
@@ -177,6 +181,12 @@ final class NodeServices implements NodeRuntime {
             .setCpuLoad(cpuLoad.getShare())
             .setPinsLog(backups.isRunning()));
     load.updateFromReports(replicas.getTopology(), reports);
+  }
+
+  private void relayNotices(NoticeRelay relay) {
+    if (health.isReady() && log.getStatus().role() == LogStatus.Role.LEADER) {
+      relay.relayNotices();
+    }
   }
 
   private void finishStartup() {

@@ -115,7 +115,23 @@ final class TestNode implements AutoCloseable {
     return send("POST", uri, token, json.replace('\'', '"'));
   }
 
+  /** As {@link #post}, for a request that deliberately departs from the OpenAPI file. */
+  Response postUnchecked(String uri, String token, String json) {
+    return requireOk(sendUnchecked("POST", uri, token, json.replace('\'', '"')));
+  }
+
   Response send(String method, String uri, String token, String body) {
+    Response response = sendUnchecked(method, uri, token, body);
+    openApi.checkExchange(
+        method, uri, body, response.status(), getContentType(response.http()), response.json());
+    return response;
+  }
+
+  private static String getContentType(HttpResponse<String> response) {
+    return response.headers().firstValue("Content-Type").orElse("").split(";", -1)[0];
+  }
+
+  private Response sendUnchecked(String method, String uri, String token, String body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(config.node().toUrl() + uri))
             .timeout(Duration.ofMinutes(1))
@@ -129,10 +145,12 @@ final class TestNode implements AutoCloseable {
     }
     HttpResponse<String> response =
         client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
-    String contentType = response.headers().firstValue("Content-Type").orElse("").split(";", -1)[0];
+
     JsonNode json =
-        contentType.endsWith("json") ? parseJson(response.body()) : MAPPER.missingNode();
-    openApi.checkExchange(method, uri, body, response.statusCode(), contentType, json);
+        getContentType(response).endsWith("json")
+            ? parseJson(response.body())
+            : MAPPER.missingNode();
+
     return new Response(response.statusCode(), response, json);
   }
 

@@ -50,15 +50,19 @@ final class TestPatient {
   }
 
   Response reportEgfr(int revision, int value) {
+    return reportEgfr("egfr", revision, value, createdAt);
+  }
+
+  Response reportEgfr(String recordId, int revision, int value, String validFrom) {
     return node.post(
         "/v1/sources/" + labId + "/observations",
         labToken,
         """
-        {'observations': [{'patientId': '%s', 'recordId': 'egfr', 'revision': %s, 'type': 'lab',
+        {'observations': [{'patientId': '%s', 'recordId': '%5$s', 'revision': %s, 'type': 'lab',
           'system': 'http://loinc.org', 'code': '33914-3', 'value': %s, 'unit': 'mL/min/{1.73_m2}',
           'validFrom': '%s'}], 'watermark': '%4$s'}
         """
-            .formatted(memberId, revision, value, createdAt));
+            .formatted(memberId, revision, value, validFrom, recordId));
   }
 
   /** Returns an action that accepts the first recommendation in {@code payload}. */

@@ -2,10 +2,12 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.ActionJson;
+import com.cireda.ledger.server.gateway.format.ExplanationJson;
 import com.cireda.ledger.server.gateway.format.VerdictJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
@@ -35,7 +37,7 @@ public final class ReviewRoutes {
         request
             .findQuery("status", text -> Texts.checkChoice(text, "open", "all").equals("open"))
             .orElse(true);
-    Page<ReviewView> page =
+    Page<ExplainedReview> page =
         reviews.listReviews(
             request.getCaller(),
             Queries.getFilter(request, "memberId"),
@@ -50,11 +52,10 @@ public final class ReviewRoutes {
     return Replies.ofCommit(reviews.resolveReview(request.getCaller(), reviewId, note));
   }
 
-  private static void writeItem(JsonWriter json, ReviewView item) throws IOException {
+  private static void writeItem(JsonWriter json, ExplainedReview explained) throws IOException {
+    ReviewView item = explained.review();
     json.put("reviewId", item.reviewId());
-    json.put("memberId", item.action().getMemberId());
-    json.put("cause", item.cause());
-    json.putSystemTime("systemTime", item.systemTime());
+    ExplanationJson.writeReview(json, explained);
     json.putObjectOrNull("action", item.action(), VerdictJson::writeAction);
     json.putObjectOrNull(
         "resolution",

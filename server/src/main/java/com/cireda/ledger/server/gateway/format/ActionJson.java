@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
@@ -25,7 +26,7 @@ public final class ActionJson {
   /**
    * Reads one action. Only a bad {@code sequence} fails the request: any other fault marks the
    * action invalid, so that it consumes its number and cannot block the tablet's queue. Unknown
-   * fields are ignored, since a newer tablet may send more.
+   * fields are kept: a newer tablet may send more, and a misspelled name must not lose its text.
    */
   static Action readAction(JsonReader reader) throws IOException {
     Action.Builder action = Action.newBuilder();
@@ -78,6 +79,15 @@ public final class ActionJson {
     if (action.hasDeferUntil()) {
       json.putTime("deferUntil", action.getDeferUntil());
     }
+    if (action.getExtraFieldsCount() > 0) {
+      json.putObject(
+          "extraFields",
+          _ -> {
+            for (ExtraField field : action.getExtraFieldsList()) {
+              json.put(field.getName(), field.getValue());
+            }
+          });
+    }
   }
 
   static void writeDecision(JsonWriter json, Decision decision) throws IOException {
@@ -85,6 +95,9 @@ public final class ActionJson {
     json.put("deviceId", decision.getDeviceId());
     json.putSystemTime("systemTime", decision.getSystemTime());
     json.put("version", decision.getVersion());
+    if (decision.hasOccurredAt()) {
+      json.putTime("occurredAt", decision.getOccurredAt());
+    }
     if (decision.hasDeferUntil()) {
       json.putTime("deferUntil", decision.getDeferUntil());
     }
@@ -103,7 +116,12 @@ public final class ActionJson {
       case "overrideReason" -> action.setOverrideReason(Texts.checkNote(reader.getString()));
       case "note" -> action.setNote(Texts.checkNote(reader.getString()));
       case "deferUntil" -> action.setDeferUntil(Times.parseTime(reader.getString()));
-      default -> reader.skipValue();
+      default ->
+          action
+              .addExtraFieldsBuilder()
+              .setName(toWellFormed(field))
+              .setValue(
+                  toWellFormed(reader.isString() ? reader.getString() : reader.readRawValue()));
     }
   }
 
@@ -126,6 +144,11 @@ public final class ActionJson {
             ? value
             : "%s... (%s characters, hash %x)"
                 .formatted(value.substring(0, MAX_QUOTED_LENGTH), value.length(), value.hashCode());
+    return toWellFormed(text);
+  }
+
+  /** Replaces unpaired surrogates, as storing {@code text} would. */
+  private static String toWellFormed(String text) {
     return new String(text.getBytes(UTF_8), UTF_8);
   }
 }

@@ -49,6 +49,7 @@ public final class AdviceWriter {
         json -> {
           json.put("packageId", view.issued().getPackageId());
           json.put("deviceId", view.deviceId());
+          json.putIfNotEmpty("clinicianId", view.clinicianId());
           json.putSystemTime("systemTime", view.getSystemTime());
           json.putSystemTime("expiresAt", view.getExpiresAt());
           json.putObject(

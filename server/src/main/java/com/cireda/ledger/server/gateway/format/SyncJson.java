@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
@@ -9,10 +8,12 @@ import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The request and reply of a sync. Unknown fields are ignored: a newer tablet may send more. */
 public final class SyncJson {
@@ -29,11 +30,10 @@ public final class SyncJson {
   public static void writeReply(
       JsonWriter json, SyncReply reply, AdviceWriter advice, SigningKey key) throws IOException {
     json.putSystemTime("systemTime", reply.systemTime());
+    json.putIfNotEmpty("clinicianId", reply.clinicianId());
     json.put("acknowledgedThrough", reply.acknowledgedThrough());
     json.putObjects(
-        "results",
-        reply.results(),
-        (_, result) -> VerdictJson.writeResult(json, result, reply.replacements()));
+        "results", reply.results(), (_, result) -> VerdictJson.writeResult(json, result, reply));
     OutputBuffer payload = new OutputBuffer(TYPICAL_PAYLOAD_BYTES);
     json.putObjects(
         "packages",
@@ -48,28 +48,33 @@ public final class SyncJson {
         "recalls",
         reply.recalls(),
         (_, recall) -> {
-          json.put("memberId", recall.memberId());
-          json.put("packageId", recall.packageId());
-          json.put("reason", Verdict.Reason.IDENTITY_CHANGED);
+          json.put("memberId", recall.held().memberId());
+          json.put("packageId", recall.held().packageId());
+          json.put("reason", recall.reason());
         });
+    json.putObjects("notices", reply.notices(), ExplanationJson::writeNotice);
   }
 
   private static SyncService.Request readRequest(JsonReader reader) throws IOException {
     List<Action> actions = new ArrayList<>();
     List<HeldPackage> held = new ArrayList<>();
     boolean includesPackages = true;
+    OptionalLong noticesAfter = OptionalLong.empty();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
         case "actions" ->
             reader.readArray(MAX_ACTION_COUNT, () -> actions.add(ActionJson.readAction(reader)));
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
+        case "noticesAfter" -> noticesAfter = OptionalLong.of(Times.parseTime(reader.getString()));
         case "packages" ->
             includesPackages = Texts.checkChoice(reader.getString(), "all", "none").equals("all");
         default -> reader.skipValue();
       }
     }
-    return new SyncService.Request(actions, held, includesPackages);
+    return noticesAfter.isPresent()
+        ? new SyncService.Request(actions, held, includesPackages, noticesAfter.getAsLong())
+        : new SyncService.Request(actions, held, includesPackages);
   }
 
   private static HeldPackage readHeld(JsonReader reader) throws IOException {

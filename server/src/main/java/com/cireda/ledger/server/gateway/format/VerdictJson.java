@@ -2,12 +2,11 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import java.io.IOException;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what became of an action. */
@@ -15,19 +14,24 @@ public final class VerdictJson {
   private VerdictJson() {}
 
   /** Writes a verdict as a sync reply shows it. */
-  static void writeResult(
-      JsonWriter json, ActionView result, Map<VersionId, RecommendationVersion> replacements)
-      throws IOException {
+  static void writeResult(JsonWriter json, ActionView result, SyncReply reply) throws IOException {
     json.put("sequence", result.action().getSequence());
     boolean isSuperseded = result.verdict().getReason() == Verdict.Reason.SUPERSEDED;
     writeVerdict(
-        json, result, isSuperseded ? replacements.get(SyncReply.getReplacementId(result)) : null);
+        json,
+        result,
+        isSuperseded ? reply.replacements().get(SyncReply.getReplacementId(result)) : null);
+    Explanation explanation = reply.explanations().get(result.action().getSequence());
+    if (explanation != null) {
+      ExplanationJson.writeChanges(json, explanation);
+    }
   }
 
   /** Writes an action as its device sent it, with the device and the verdict. */
   public static void writeAction(JsonWriter json, ActionView view) throws IOException {
     ActionJson.writeAction(json, view.action(), view.getMemberId());
     json.put("deviceId", view.deviceId());
+    json.putIfNotEmpty("clinicianId", view.clinicianId());
     writeVerdict(json, view, null);
   }
 
@@ -45,9 +49,9 @@ public final class VerdictJson {
       case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED -> {
         json.put("outcome", "rejected");
         json.put("reason", verdict.getReason());
-        json.putIfNotEmpty("detail", view.action().getInvalidCause());
       }
     }
+    json.putIfNotEmpty("detail", view.getDetail());
     json.putSystemTime("systemTime", view.systemTime());
   }
 

@@ -20,10 +20,12 @@ class SyncJsonTest {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   @Test
-  void ignoresUnknownFields() throws IOException {
+  void keepsUnknownFieldsWithoutInterpretingThem() throws IOException {
     Action action =
         decodeActions(createAction(1, "{\"signedBy\": {\"sequence\": [7]}}")).getFirst();
-    assertThat(action).isEqualTo(decodeActions(createAction(1, "{}")).getFirst());
+    assertThat(action.toBuilder().clearExtraFields().build())
+        .isEqualTo(decodeActions(createAction(1, "{}")).getFirst());
+    assertThat(action.getExtraFields(0).getValue()).isEqualTo("{\"sequence\":[7]}");
     assertThat(action.getInvalidCause()).isEmpty();
   }
 

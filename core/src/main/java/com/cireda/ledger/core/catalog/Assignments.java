@@ -1,0 +1,20 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Credential;
+import java.util.List;
+
+/** The history of one device's credential, oldest first. */
+public record Assignments(List<Assignment> history) {
+  /** A credential that is in force from {@code systemTime} until the next one. */
+  public record Assignment(long systemTime, Credential credential) {}
+
+  /** Returns the clinician at {@code systemTime}; empty text before the device's registration. */
+  public String getClinicianId(long systemTime) {
+    for (Assignment assignment : history.reversed()) {
+      if (assignment.systemTime() <= systemTime) {
+        return assignment.credential().getClinicianId();
+      }
+    }
+    return "";
+  }
+}

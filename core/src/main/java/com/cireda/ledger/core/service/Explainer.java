@@ -1,0 +1,166 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.FactChange;
+import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.core.view.SyncReply;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Derives from history which facts changed under a decision, so nothing is stored for it. */
+final class Explainer {
+  private static final int MAX_CHANGE_COUNT = 20;
+
+  /** What a cited version is compared with. */
+  private sealed interface Baseline {
+    /** The version that superseded it. */
+    record Successor(VersionId id) implements Baseline {}
+
+    /** The chart at its withdrawal, with the facts that triggered that evaluation. */
+    record WithdrawalChart(long systemTime) implements Baseline {}
+
+    /** The cited records as the chart of {@code memberId} had them. */
+    record CitedRecords(String memberId, long systemTime) implements Baseline {}
+
+    record Unchanged() implements Baseline {}
+  }
+
+  /** Actions with the same subject share an explanation. */
+  private record Subject(VersionId cited, long issuedAt, Baseline baseline) {}
+
+  private final Snapshot snapshot;
+
+  Explainer(Snapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  /** Returns whether the evidence or the identity had changed when {@code action} was decided. */
+  static boolean isOutdated(ActionView action) {
+    Verdict.Reason reason = action.verdict().getReason();
+    return reason == Verdict.Reason.SUPERSEDED
+        || reason == Verdict.Reason.WITHDRAWN
+        || reason == Verdict.Reason.IDENTITY_CHANGED;
+  }
+
+  /** Returns by sequence the explanations of one device's {@code conflicts}. */
+  Map<Long, Explanation> explainConflicts(List<ActionView> conflicts) {
+    List<Explanation> explanations =
+        explainAll(conflicts.stream().map(Explainer::getSubject).toList());
+    var bySequence = new HashMap<Long, Explanation>();
+    for (int i = 0; i < conflicts.size(); i++) {
+      bySequence.put(conflicts.get(i).action().getSequence(), explanations.get(i));
+    }
+    return bySequence;
+  }
+
+  List<ExplainedReview> explainReviews(List<ReviewView> reviews) {
+    List<Explanation> explanations =
+        explainAll(reviews.stream().map(Explainer::getSubject).toList());
+    return IntStream.range(0, reviews.size())
+        .mapToObj(i -> new ExplainedReview(reviews.get(i), explanations.get(i)))
+        .toList();
+  }
+
+  private static Subject getSubject(ReviewView review) {
+    ActionView action = review.action();
+    return review.cause() == ReviewItem.Cause.CONFLICT
+        ? getSubject(action)
+        : getSubject(
+            action, new Baseline.CitedRecords(action.eventMemberId(), review.systemTime()));
+  }
+
+  private static Subject getSubject(ActionView conflict) {
+    Verdict verdict = conflict.verdict();
+    return getSubject(
+        conflict,
+        switch (verdict.getReason()) {
+          case SUPERSEDED -> new Baseline.Successor(SyncReply.getReplacementId(conflict));
+          case WITHDRAWN -> new Baseline.WithdrawalChart(verdict.getWithdrawal().getSystemTime());
+          case IDENTITY_CHANGED ->
+              new Baseline.CitedRecords(conflict.getMemberId(), conflict.systemTime());
+          default -> new Baseline.Unchanged();
+        });
+  }
+
+  private static Subject getSubject(ActionView action, Baseline baseline) {
+    long issuedAt = PackageIds.parseSystemTime(action.action().getPackageId());
+    return new Subject(action.getCitedVersionId(), issuedAt, baseline);
+  }
+
+  private List<Explanation> explainAll(List<Subject> subjects) {
+    var versionIds = new ArrayList<VersionId>();
+    for (Subject subject : subjects) {
+      versionIds.add(subject.cited());
+      if (subject.baseline() instanceof Baseline.Successor(VersionId id)) {
+        versionIds.add(id);
+      }
+    }
+    Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(versionIds);
+    var explanations = new HashMap<Subject, Explanation>();
+    return subjects.stream()
+        .map(subject ->
+            explanations.computeIfAbsent(subject, _ -> explainSubject(subject, versions)))
+        .toList();
+  }
+
+  private Explanation explainSubject(
+      Subject subject, Map<VersionId, RecommendationVersion> versions) {
+    RecommendationVersion cited = Objects.requireNonNull(versions.get(subject.cited()));
+    List<Fact> before = EvidenceDiff.listEvidence(cited);
+    List<Fact> after =
+        switch (subject.baseline()) {
+          case Baseline.Successor(VersionId id) ->
+              EvidenceDiff.listEvidence(Objects.requireNonNull(versions.get(id)));
+          case Baseline.WithdrawalChart(long time) -> {
+            MemberState previous = snapshot.rewindTo(time - 1).readState(cited.getMemberId());
+            yield readFacts(
+                cited.getMemberId(), time, before, previous.getEvaluation().getSystemTime());
+          }
+          case Baseline.CitedRecords(String memberId, long time) ->
+              readFacts(memberId, time, before, time);
+          case Baseline.Unchanged _ -> before;
+        };
+    List<FactChange> changes =
+        EvidenceDiff.listChanges(
+            before, after, subject.baseline() instanceof Baseline.WithdrawalChart);
+    int shownCount = Math.min(changes.size(), MAX_CHANGE_COUNT);
+    Member member = snapshot.rewindTo(subject.issuedAt()).getMember(cited.getMemberId());
+    return new Explanation(
+        member.getDemographics(),
+        cited,
+        List.copyOf(changes.subList(0, shownCount)),
+        changes.size() - shownCount);
+  }
+
+  /**
+   * Reads as of {@code asOf} the effective revisions of the {@code cited} records, and the relevant
+   * facts that arrived after {@code arrivedAfter}.
+   */
+  private List<Fact> readFacts(String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
+    Snapshot then = snapshot.rewindTo(asOf);
+    RuleBundle rules = then.getEnvironment().rules();
+    Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
+    return then.readTimeline(then.catalog().getDirectory().resolveMerges(memberId, asOf))
+        .listEffective(fact ->
+            citedKeys.contains(RecordKey.of(fact))
+                || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
+  }
+}

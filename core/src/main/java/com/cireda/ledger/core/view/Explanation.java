@@ -1,0 +1,15 @@
+package com.cireda.ledger.core.view;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import java.util.List;
+
+/**
+ * Why a decision conflicts or is undermined.
+ *
+ * @param member the demographics that the clinician's package showed
+ * @param cited the version that the clinician decided
+ * @param omittedCount the changes that {@code changes} leaves out
+ */
+public record Explanation(
+    Demographics member, RecommendationVersion cited, List<FactChange> changes, int omittedCount) {}

@@ -1,0 +1,10 @@
+package com.cireda.ledger.core.view;
+
+/** A held package that the device must delete. */
+public record Recall(HeldPackage held, Reason reason) {
+  /** What has changed since the package was issued. */
+  public enum Reason {
+    IDENTITY_CHANGED,
+    DEVICE_REASSIGNED
+  }
+}

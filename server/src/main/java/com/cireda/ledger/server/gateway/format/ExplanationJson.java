@@ -1,0 +1,55 @@
+package com.cireda.ledger.server.gateway.format;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.FactChange;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes why a decision conflicts or is undermined. */
+public final class ExplanationJson {
+  private ExplanationJson() {}
+
+  /** Writes the fields that the review queue and a device's notice share. */
+  public static void writeReview(JsonWriter json, ExplainedReview item) throws IOException {
+    json.put("memberId", item.review().action().getMemberId());
+    json.put("memberName", item.explanation().member().getName());
+    json.put("cause", item.review().cause());
+    json.putSystemTime("systemTime", item.review().systemTime());
+    json.put("severity", item.explanation().cited().getSeverity());
+    json.put("summary", item.explanation().cited().getSummary());
+    writeChanges(json, item.explanation());
+  }
+
+  static void writeNotice(JsonWriter json, ExplainedReview notice) throws IOException {
+    Action action = notice.review().action().action();
+    json.put("sequence", action.getSequence());
+    json.put("recommendationId", action.getRecommendationId());
+    json.put("recommendationVersion", action.getRecommendationVersion());
+    json.put("kind", action.getKind());
+    writeReview(json, notice);
+  }
+
+  static void writeChanges(JsonWriter json, Explanation explanation) throws IOException {
+    json.putObjects("changes", explanation.changes(), ExplanationJson::writeChange);
+    if (explanation.omittedCount() > 0) {
+      json.put("changesOmitted", explanation.omittedCount());
+    }
+  }
+
+  private static void writeChange(JsonWriter json, FactChange change) throws IOException {
+    json.put("change", change.kind());
+    writeFact(json, "before", change.before());
+    writeFact(json, "after", change.after());
+  }
+
+  private static void writeFact(JsonWriter json, String name, @Nullable Fact fact)
+      throws IOException {
+    if (fact != null) {
+      json.putObjectOrNull(name, fact, FactJson::writeFact);
+    }
+  }
+}

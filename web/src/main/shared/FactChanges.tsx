@@ -1,0 +1,42 @@
+import { Time } from "./components";
+import { formatFactName, formatFactValue } from "./format";
+import type { Schemas } from "./schemas";
+
+const CHANGE_LABELS = {
+  corrected: "Corrected",
+  newerResult: "Newer result",
+  removed: "No longer applies",
+  added: "New",
+};
+
+function FactText({ fact }: { fact: Schemas["Fact"] }) {
+  return (
+    <>
+      {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong> (
+      {fact.validFrom && <Time value={fact.validFrom} />}
+      {fact.validTo && (
+        <>
+          {" "}
+          to <Time value={fact.validTo} />
+        </>
+      )}
+      , {fact.sourceId})
+    </>
+  );
+}
+
+/** Lists the facts that changed under a decision, from what to what. */
+export function FactChanges({ changes = [], changesOmitted }: Schemas["FactChanges"]) {
+  return changes.length === 0 ? null : (
+    <ul class="facts">
+      {changes.map((item) => (
+        <li key={item}>
+          {CHANGE_LABELS[item.change]}: {item.before && <FactText fact={item.before} />}
+          {item.before && item.after && " → "}
+          {item.after && <FactText fact={item.after} />}
+        </li>
+      ))}
+      {!!changesOmitted && <li>and {changesOmitted} more</li>}
+    </ul>
+  );
+}
