@@ -844,7 +844,8 @@ components:
         kind: {$ref: "#/components/schemas/SourceKind"}
         maxLag: {type: string, format: duration, description: "48 hours for clinics, 46 days for claims, otherwise 24 hours."}
         scope: {enum: [all, linked]}
-        timeZone: {type: string, description: "For partial dates. Defaults to UTC."}
+        timeZone: {type: string, description: "For dates, and for a file's times without an offset. Without it, dates are in UTC and such times are quarantined."}
+        mayEnroll: {type: boolean, description: Lets the source's own token enrol its unknown patients.}
     Source:
       type: object
       required: [sourceId, kind, watermark, stale, maxLag, scope, timeZone, quarantinedCount]
@@ -855,7 +856,8 @@ components:
         stale: {type: boolean}
         maxLag: {type: string, format: duration}
         scope: {enum: [all, linked]}
-        timeZone: {type: string}
+        timeZone: {type: [string, "null"]}
+        mayEnroll: {const: true}
         quarantinedCount: {type: integer}
     SourceReply:
       type: object

@@ -180,6 +180,8 @@ public final class Environments {
         .setMaxLagMicros(configuration.getMaxLagMicros())
         .setScope(configuration.getScope())
         .setTimeZone(configuration.getTimeZone())
+        .setTimeZoneUnstated(configuration.getTimeZoneUnstated())
+        .setMayEnroll(configuration.getMayEnroll())
         .build();
   }
 

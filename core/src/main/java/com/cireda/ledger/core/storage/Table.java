@@ -51,6 +51,12 @@ public enum Table {
   MEMBERS(35),
   /** Catalog: identifier to a history of its member id. */
   LINKS(36),
+  /** Catalog: identifier to its latest {@code SourcePatient}. */
+  SOURCE_PATIENTS(54),
+  /** Catalog: strong identifier to a history of {@code StrongIdHolders}. */
+  STRONG_IDS(55),
+  /** Catalog: the rows of {@link #STRONG_IDS} that have named more than one holder. */
+  SHARED_STRONG_IDS(56),
   /** Catalog: visit id to a history of {@code Visit}. */
   VISITS(37),
   /** Catalog: clinician, start and visit id to a history of {@code Visit}. */

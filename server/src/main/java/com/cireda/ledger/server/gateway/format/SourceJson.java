@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** Reads a source's configuration, and writes it with the source's state. */
@@ -26,12 +27,15 @@ public final class SourceJson {
   public static Source readSource(JsonFields fields, String sourceId) {
     Source.Kind kind = fields.get("kind", KINDS::parse);
     Duration maxLag = fields.find("maxLag", Times::parseDuration).orElse(getDefaultMaxLag(kind));
+    Optional<String> timeZone = fields.find("timeZone", SourceJson::checkTimeZone);
     return Source.newBuilder()
         .setSourceId(sourceId)
         .setKind(kind)
         .setMaxLagMicros(TimeUnit.MICROSECONDS.convert(maxLag))
         .setScope(fields.find("scope", SCOPES::parse).orElse(Source.Scope.ALL))
-        .setTimeZone(fields.find("timeZone", SourceJson::checkTimeZone).orElse("UTC"))
+        .setTimeZone(timeZone.orElse("UTC"))
+        .setTimeZoneUnstated(timeZone.isEmpty())
+        .setMayEnroll(fields.getFlag("mayEnroll"))
         .build();
   }
 
@@ -42,7 +46,10 @@ public final class SourceJson {
     json.put("stale", Freshness.isBehind(source, asOf));
     json.put("maxLag", Times.formatDuration(source.getMaxLagMicros()));
     json.put("scope", source.getScope());
-    json.put("timeZone", source.getTimeZone());
+    json.putOrNull("timeZone", source.getTimeZoneUnstated() ? "" : source.getTimeZone());
+    if (source.getMayEnroll()) {
+      json.put("mayEnroll", true);
+    }
     json.put("quarantinedCount", source.getQuarantinedCount());
   }
 
