@@ -1432,7 +1432,7 @@ components:
         reviewId: {type: string}
         memberName: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}
-        cause: {enum: [conflict, split, retraction]}
+        cause: {enum: [conflict, split, retraction, restore]}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         action: {$ref: "#/components/schemas/DecidedAction"}
         resolution: {oneOf: [{$ref: "#/components/schemas/Resolution"}, {type: "null"}]}

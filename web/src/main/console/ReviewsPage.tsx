@@ -8,6 +8,7 @@ import { ActionSummary, MemberLink, Table } from "./tables";
 
 const CAUSES = {
   split: "The action was applied, but a later split moved its evidence to another member.",
+  restore: "The action was rejected, because its package was lost in a restore from a backup.",
   retraction: "The action was applied, but its evidence was later retracted or corrected.",
 };
 

@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.cluster;
 
 import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.backup.LostIntervalMarker;
 import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -41,10 +43,15 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--definition",
       paramLabel = "F",
-      description =
-          "The old cluster's definition.json, whose secrets and settings are kept. Without it,"
-              + " all tokens and signing keys change.")
+      description = "The old cluster's definition.json, whose settings and admin token are kept.")
   private @Nullable Path oldDefinitionFile;
+
+  @Option(
+      names = "--keep-tokens",
+      description =
+          "Also keeps the tokens and signing keys of --definition. Those revoked after the backup"
+              + " are then valid until they are revoked again.")
+  private boolean keepsTokens;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node count on this machine.")
   private int nodeCount = LocalSettings.DEFAULTS.nodeCount();
@@ -59,6 +66,9 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
+    if (keepsTokens && oldDefinitionFile == null) {
+      throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
+    }
     BackupManifest manifest = BackupManifest.read(backup);
     ClusterDirectory directory = ClusterDirectory.create(path);
     if (directory.hasDefinition()) {
@@ -71,7 +81,9 @@ final class RestoreCommand implements Callable<Integer> {
     PrintWriter output = command.commandLine().getOut();
     for (NodeAddress node : nodes) {
       directory.writeNodeFiles(definition, node);
-      Restore.restoreNode(backup, NodeConfig.read(directory.getConfigFile(node.id())));
+      NodeConfig config = NodeConfig.read(directory.getConfigFile(node.id()));
+      Restore.restoreNode(backup, config);
+      LostIntervalMarker.writeMarker(config.dataDir(), manifest.logState().systemTimeMicros());
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
     // Written last, so that 'cluster start' refuses a directory with only some nodes restored.
@@ -83,6 +95,10 @@ final class RestoreCommand implements Callable<Integer> {
         hosts.isEmpty()
             ? "Start it with: cireda cluster start --dir " + path
             : "Copy each node's directory to its host and run: cireda node --config node.json");
+    output.println(
+        keepsTokens
+            ? "Then repeat every revocation that was made after the backup."
+            : "Then register each device, source and user again, which returns its new token.");
     return 0;
   }
 
@@ -98,7 +114,9 @@ final class RestoreCommand implements Callable<Integer> {
     overrides.put(
         ClusterDefinition.PARTITION_COUNT_FIELD, String.valueOf(manifest.partitionCount()));
     overrides.putAll(definitionOptions.toOverrides());
+    // The backup lacks later revocations, and all tokens and signing keys derive from this secret.
+    String clusterSecret = (keepsTokens ? old : generated).clusterSecret();
     return new ClusterDefinition(
-        nodes, generated.initialVoters(), old.clusterSecret(), old.adminToken(), overrides);
+        nodes, generated.initialVoters(), clusterSecret, old.adminToken(), overrides);
   }
 }

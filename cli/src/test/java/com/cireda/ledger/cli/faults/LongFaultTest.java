@@ -158,6 +158,7 @@ class LongFaultTest {
               "restore",
               "--backup=" + backupDirectory,
               "--definition=" + original.getDirectory().resolve("definition.json"),
+              "--keep-tokens",
               "--dir=" + cluster.getDirectory(),
               "--nodes=" + NODE_COUNT,
               "--base-port=" + processes.reserveBasePort())

@@ -73,12 +73,20 @@ final class FixtureCoverage {
   /** The gateway consumes these fields of a request. */
   private static final Set<String> UNSTORED_FIELDS = Set.of("cireda.Fact.group_prefix");
 
+  /** A fixture's cluster is never restored from a backup. */
+  private static final Set<String> RESTORE_ONLY_NAMES =
+      Set.of(
+          "LOST_INTERVALS",
+          "cireda.CatalogChange.restored_backup_time",
+          "cireda.ReviewItem.Cause.RESTORE");
+
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();
 
   List<String> listMissing() {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
+        .filter(name -> !RESTORE_ONLY_NAMES.contains(name))
         .toList();
   }
 
@@ -160,6 +168,7 @@ final class FixtureCoverage {
       case NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case AUDIT -> parseMessage(AuditRecord.parser(), value);
       case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);
+      case LOST_INTERVALS -> List.of();
       case SOURCES -> parseMessage(Source.parser(), value);
       case ROUTED_FACTS -> parseMessage(Slice.parser(), value);
       case SETTINGS -> parseHistory(SigningKeys.parser(), value);

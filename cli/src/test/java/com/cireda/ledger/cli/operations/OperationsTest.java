@@ -266,14 +266,18 @@ class OperationsTest {
 
     try (var restored = new EmbeddedCluster(newDirectory)) {
       Path definition = cluster.getDirectory().resolve("definition.json");
-      restored.configureCluster(4, "restore", "--backup", output[0], "--definition", definition);
+      restored.configureCluster(
+          4, "restore", "--backup", output[0], "--definition", definition, "--keep-tokens");
       restored.startNodes("n1", "n2", "n3", "n4");
       restored.waitUntilHealthy();
 
       writer.assertFacts(restored, "n4", backupTime);
-      String path = "/v1/members/m0/facts?limit=10000&asOf=";
-      assertThat(restored.waitForReply("n1", path + laterWriteTime, _ -> true).required("facts"))
-          .isEqualTo(cluster.waitForReply("n1", path + backupTime, _ -> true).required("facts"));
+      String path = "/v1/members/m0/facts?limit=10000";
+      assertThat(restored.waitForReply("n1", path, _ -> true).required("facts"))
+          .isEqualTo(
+              cluster
+                  .waitForReply("n1", path + "&asOf=" + backupTime, _ -> true)
+                  .required("facts"));
       assertThat(writer.writeBatchTo(restored.getTransport())).isAfter(laterWriteTime);
     }
   }

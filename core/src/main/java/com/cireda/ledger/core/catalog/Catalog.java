@@ -28,6 +28,7 @@ public final class Catalog {
   private final KeyValueReader reader;
   private final int partitionCount;
   private final Function<String, RuleBundle> compiler;
+  private final LostIntervals lostIntervals;
   private final Directory directory;
   private final Schedule schedule;
   private final Credentials credentials;
@@ -48,6 +49,7 @@ public final class Catalog {
     this.position = position;
     this.partitionCount = partitionCount;
     this.compiler = compiler;
+    lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader);
     schedule = new Schedule(reader, directory);
     notices = new Notices(reader);
@@ -58,6 +60,7 @@ public final class Catalog {
   }
 
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
+    lostIntervals.applyChange(change, systemTime, writer);
     directory.applyChange(change, systemTime, writer);
     schedule.applyVisits(change.getVisitsList(), systemTime, writer);
     notices.applyChange(change, systemTime, writer);
@@ -106,6 +109,10 @@ public final class Catalog {
   /** Compiles a bundle with the engine that apply uses. */
   public RuleBundle compileRules(String text) {
     return compiler.apply(text);
+  }
+
+  public LostIntervals getLostIntervals() {
+    return lostIntervals;
   }
 
   public Directory getDirectory() {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -75,7 +76,7 @@ public final class Partition {
     charts.applyFacts(catalog, slice, context);
     memberUpdates.applyUpdates(slice, imported, context);
     for (MemberSync sync : slice.getMemberSyncsList()) {
-      syncMember(slice.getDeviceId(), sync, context);
+      syncMember(slice.getDeviceId(), sync, catalog.getLostIntervals(), context);
       changeTimes.recordChange(sync.getMemberId(), systemTime);
     }
     // Apply does not read its own uncommitted writes, so it visits a member once per slice.
@@ -116,7 +117,8 @@ public final class Partition {
     pending.recordFacts(group, context);
   }
 
-  private void syncMember(String deviceId, MemberSync sync, ApplyContext context) {
+  private void syncMember(
+      String deviceId, MemberSync sync, LostIntervals lostIntervals, ApplyContext context) {
     String memberId = sync.getMemberId();
     long systemTime = context.systemTime();
     MemberEvent latest = store.getLatestEvent(memberId);
@@ -131,6 +133,7 @@ public final class Partition {
       event.setActions(sync.getActions()).addAllVerdicts(revalidation.decideAll(sync.getActions()));
       state = revalidation.getState();
       context.reviews().addConflicts(memberId, event);
+      context.reviews().addLostPackageActions(memberId, event, lostIntervals);
     }
     if (latest.hasState()) {
       event.setState(state);

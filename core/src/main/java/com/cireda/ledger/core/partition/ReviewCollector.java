@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
@@ -11,6 +12,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -54,6 +56,26 @@ final class ReviewCollector {
         }
       }
     }
+  }
+
+  /** Raises the actions on packages that a restore lost: the clinician did act on a patient. */
+  void addLostPackageActions(
+      String memberId, MemberEventOrBuilder event, LostIntervals lostIntervals) {
+    if (event.getVerdictsList().stream().noneMatch(ReviewCollector::isUnknownPackage)) {
+      return;
+    }
+    long systemTime = event.getSystemTime();
+    for (DecidedAction action : ActionBatches.unpackActions(event)) {
+      long issuedAt = PackageIds.parseSystemTime(action.getAction().getPackageId());
+      if (isUnknownPackage(action.getVerdict())
+          && lostIntervals.findInterval(issuedAt, systemTime) != null) {
+        addReview(memberId, ReviewItem.Cause.RESTORE, event.getDeviceId(), systemTime, action, 0);
+      }
+    }
+  }
+
+  private static boolean isUnknownPackage(Verdict verdict) {
+    return verdict.getReason() == Verdict.Reason.UNKNOWN_PACKAGE;
   }
 
   private void addReview(
@@ -141,7 +163,7 @@ final class ReviewCollector {
 
   boolean hasUndermined(String memberId) {
     return itemsByMember.getOrDefault(memberId, Set.of()).stream()
-        .anyMatch(item -> item.getCause() != ReviewItem.Cause.CONFLICT);
+        .anyMatch(item -> item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
   }
 
   boolean isEmpty() {

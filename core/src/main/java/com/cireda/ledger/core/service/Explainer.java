@@ -1,10 +1,12 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
@@ -18,12 +20,12 @@ import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Derives from history which facts changed under a decision, so nothing is stored for it. */
 final class Explainer {
@@ -72,11 +74,39 @@ final class Explainer {
   }
 
   List<ExplainedReview> explainReviews(List<ReviewView> reviews) {
-    List<Explanation> explanations =
-        explainAll(reviews.stream().map(Explainer::getSubject).toList());
-    return IntStream.range(0, reviews.size())
-        .mapToObj(i -> new ExplainedReview(reviews.get(i), explanations.get(i)))
-        .toList();
+    Iterator<Explanation> explanations =
+        explainAll(
+                reviews.stream()
+                    .filter(review -> !isPackageLost(review))
+                    .map(Explainer::getSubject)
+                    .toList())
+            .iterator();
+    var explained = new ArrayList<ExplainedReview>();
+    for (ReviewView review : reviews) {
+      explained.add(
+          new ExplainedReview(
+              review, isPackageLost(review) ? explainLostPackage(review) : explanations.next()));
+    }
+    return explained;
+  }
+
+  private static boolean isPackageLost(ReviewView review) {
+    return review.cause() == ReviewItem.Cause.RESTORE;
+  }
+
+  /** The cited version and the member may be lost too, and the version's number used again. */
+  private Explanation explainLostPackage(ReviewView review) {
+    Member member =
+        snapshot.rewindTo(review.systemTime()).findMember(review.action().eventMemberId());
+    var cited =
+        RecommendationVersion.newBuilder()
+            .setSeverity(Severity.WARNING)
+            .setSummary("The package that the clinician saw was lost in a restore from a backup.");
+    return new Explanation(
+        member == null ? Demographics.getDefaultInstance() : member.getDemographics(),
+        cited.build(),
+        List.of(),
+        0);
   }
 
   private static Subject getSubject(ReviewView review) {

@@ -92,8 +92,8 @@ public final class ExplanationService {
     if (from > after.asOf()) {
       throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
     }
-    Snapshot before = after.rewindTo(from);
     StoredChart chart = after.readChart(memberId, Function.identity());
+    Snapshot before = Transactions.rewindToRequested(after, "from", from);
     List<Fact> factsBefore = Timeline.of(chart, from).listEffective(fact -> true);
     List<Fact> factsAfter = Timeline.of(chart, after.asOf()).listEffective(fact -> true);
     MemberState stateBefore = before.readState(memberId);

@@ -11,6 +11,7 @@ public final class LedgerException extends RuntimeException {
     INVALID_REQUEST(400),
     INVALID_RULES(400),
     FUTURE_SYSTEM_TIME(400),
+    LOST_SYSTEM_TIME(410),
     FUTURE_WATERMARK(400),
     UNAUTHENTICATED(401),
     NOT_FOUND(404),

@@ -51,6 +51,17 @@ public final class SetupService {
         admin, _ -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH));
   }
 
+  /** Ends the lost interval that began at {@code backupTime}, unless it has ended. */
+  public long recordRestore(long backupTime) {
+    return commitChange(
+        Principal.ROOT,
+        _ -> {
+          var proposal = new Proposal();
+          proposal.editCatalog().setRestoredBackupTime(backupTime);
+          return proposal;
+        });
+  }
+
   private long commitChange(Principal principal, Function<Snapshot, Proposal> planner) {
     return transactions.commitPlan(principal, planner).systemTime();
   }

@@ -178,7 +178,23 @@ final class Transactions {
       cluster.awaitCatalog(snapshot.index() + 1);
       snapshot = getLocalSnapshot();
     }
-    return snapshot.rewindTo(asOf);
+    return rewindToRequested(snapshot, "asOf", asOf);
+  }
+
+  /** Refuses a time of which a restore lost the state, because its answer was once another. */
+  static Snapshot rewindToRequested(Snapshot snapshot, String parameter, long systemTime) {
+    var lost = snapshot.catalog().getLostIntervals().findInterval(systemTime, snapshot.asOf());
+    if (lost != null) {
+      throw new LedgerException(
+          Code.LOST_SYSTEM_TIME,
+          "%s %s is between the backup of %s and its restore at %s; the writes of that interval are lost"
+              .formatted(
+                  parameter,
+                  formatTime(systemTime),
+                  formatTime(lost.backupTime()),
+                  formatTime(lost.restoreTime())));
+    }
+    return snapshot.rewindTo(systemTime);
   }
 
   static String formatTime(long micros) {

@@ -41,6 +41,8 @@ public enum Table {
   /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
   QUARANTINED_FACTS(19),
 
+  /** Catalog: a restored backup's system time to that at which its cluster started. */
+  LOST_INTERVALS(59),
   /** Catalog: source and system time to {@code Source}. */
   SOURCES(32),
   /** Catalog: source ids, with no value. */

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.NoticeRelay;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
+import com.cireda.ledger.server.backup.LostIntervalMarker;
 import com.cireda.ledger.server.cluster.CheckpointFetcher;
 import com.cireda.ledger.server.cluster.CheckpointServer;
 import com.cireda.ledger.server.cluster.ClusterLoad;
@@ -189,9 +190,11 @@ final class NodeServices implements NodeRuntime {
     }
   }
 
-  private void finishStartup() {
+  private void finishStartup() throws IOException {
     if (!health.hasStarted() && health.isMember() && supervisor.hasStartedReplicas()) {
-      new Ledger(cluster).getRules().bootstrapRules(RuleBundles.readBundledSource());
+      var ledger = new Ledger(cluster);
+      LostIntervalMarker.consumeMarker(config.dataDir(), ledger.getSetup()::recordRestore);
+      ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       health.markStarted();
     }
   }

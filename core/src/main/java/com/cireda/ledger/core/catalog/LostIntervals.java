@@ -1,0 +1,48 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** The spans of system time between a backup and the start of the cluster restored from it. */
+public final class LostIntervals {
+  /** The entries with {@code backupTime < systemTime < restoreTime} are lost. */
+  public record Interval(long backupTime, long restoreTime) {}
+
+  private final List<Interval> intervals = new CopyOnWriteArrayList<>();
+
+  LostIntervals(KeyValueReader reader) {
+    for (Row row :
+        reader.scan(Table.LOST_INTERVALS, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
+      intervals.add(new Interval(Keys.decodeNumber(row.key()), Keys.decodeNumber(row.value())));
+    }
+  }
+
+  /** Returns the interval that contains {@code systemTime} and had ended by {@code asOf}. */
+  public @Nullable Interval findInterval(long systemTime, long asOf) {
+    for (Interval interval : intervals) {
+      if (interval.backupTime() < systemTime
+          && systemTime < interval.restoreTime()
+          && interval.restoreTime() <= asOf) {
+        return interval;
+      }
+    }
+    return null;
+  }
+
+  /** Every node of a restored cluster logs the backup's time, and the first entry counts. */
+  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+    long backupTime = change.getRestoredBackupTime();
+    if (backupTime != 0
+        && intervals.stream().noneMatch(known -> known.backupTime() == backupTime)) {
+      writer.put(Table.LOST_INTERVALS, Keys.encode(backupTime), Keys.encode(systemTime));
+      intervals.add(new Interval(backupTime, systemTime));
+    }
+  }
+}
