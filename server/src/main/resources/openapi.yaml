@@ -123,6 +123,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/QuarantinePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/quarantined-facts:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: listQuarantinedFacts
+      summary: Rows that exceeded a chart limit, oldest first
+      security: [token: [admin, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/FactPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine/{quarantineId}/resolution:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -255,6 +271,8 @@ paths:
       security: [token: [admin, auditor]]
       parameters:
         - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
       responses:
         "200":
           description: OK
@@ -285,6 +303,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
       responses:
         "200":
           description: OK
@@ -386,8 +406,12 @@ paths:
   /v1/identity/splits/preview:
     post:
       operationId: previewSplit
-      summary: The trace that a split would have
+      summary: The trace that a split would have; post the same body to `next`
       security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SplitRequest"}}}
@@ -435,6 +459,8 @@ paths:
       security: [token: [admin, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
       responses:
         "200":
           description: OK
@@ -749,7 +775,7 @@ components:
     limit:
       name: limit
       in: query
-      description: A page may be shorter, even empty, and still have a `next`.
+      description: A page may be shorter, even empty, and still have a `next`. It ends after 2 MiB of stored data. Traces, changes and versions default to 10000, over all their lists; join each list across the pages.
       schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
     cursor:
       name: cursor
@@ -1333,13 +1359,13 @@ components:
         withdrawalCauses: {type: array, items: {$ref: "#/components/schemas/Cause"}}
     VersionList:
       type: object
-      allOf: [{$ref: "#/components/schemas/Read"}]
+      allOf: [{$ref: "#/components/schemas/Page"}]
       required: [versions]
       properties:
         versions: {type: array, items: {$ref: "#/components/schemas/Version"}}
     Changes:
       type: object
-      allOf: [{$ref: "#/components/schemas/Read"}]
+      allOf: [{$ref: "#/components/schemas/Page"}]
       required: [identityVersionFrom, identityVersionTo, factsAdded, factsRemoved, recommendations, actions]
       properties:
         identityVersionFrom: {type: integer}
@@ -1390,7 +1416,7 @@ components:
         changes: {type: array, items: {$ref: "#/components/schemas/IdentityChange"}}
     Trace:
       type: object
-      allOf: [{$ref: "#/components/schemas/Read"}]
+      allOf: [{$ref: "#/components/schemas/Page"}]
       required: [change, facts, recommendationVersions, packages, actions, uncorrectedDevices]
       properties:
         change: {$ref: "#/components/schemas/IdentityChange"}

@@ -2,14 +2,17 @@ import { Panel, Time } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { Pages, Query } from "./queries";
+import { loadJoined, Pages, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { TraceView } from "./TraceView";
 import { MemberLink, Table } from "./tables";
 
 export function TracePage({ changeId }: { changeId: string }) {
   return (
-    <Query<Schemas["Trace"]> path={encodePath`/v1/identity/changes/${changeId}/trace`}>
+    <Query<Schemas["Trace"]>
+      path={encodePath`/v1/identity/changes/${changeId}/trace`}
+      load={loadJoined}
+    >
       {(trace, reload) => {
         const { kind, fromMemberId, intoMemberId, actor, reason, systemTime } = trace.change;
         const before = new Date(Date.parse(systemTime) - 1).toISOString();

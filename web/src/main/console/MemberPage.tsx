@@ -9,7 +9,7 @@ import {
   sortBySeverity,
 } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
-import { Pages, Query } from "./queries";
+import { loadJoined, Pages, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { TimeControls } from "./TimeControls";
 import { Timeline } from "./Timeline";
@@ -47,7 +47,7 @@ function VersionItem({ version }: { version: Schemas["Version"] }) {
 function VersionList({ memberId, asOf, ruleId }: Snapshot & { ruleId: string }) {
   const path = encodePath`/v1/members/${memberId}/recommendations/${`${memberId}:${ruleId}`}/versions`;
   return (
-    <Query<Schemas["VersionList"]> path={appendQuery(path, { asOf })}>
+    <Query<Schemas["VersionList"]> path={appendQuery(path, { asOf })} load={loadJoined}>
       {({ versions }) =>
         versions.length === 0 ? (
           <p class="muted">This rule has never fired for this member.</p>

@@ -3,7 +3,7 @@ import { Field, Form, type FormValues, Notice, Panel } from "../shared/component
 import { formatDemographics } from "../shared/format";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { Query } from "./queries";
+import { loadJoined, Query } from "./queries";
 import { navigateTo } from "./routes";
 import { callApi } from "./session";
 import { TraceView } from "./TraceView";
@@ -43,7 +43,7 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
 
   async function previewSplit(values: FormValues) {
     const request = createRequest(member, values);
-    setPreview({ request, trace: await callApi("/v1/identity/splits/preview", request) });
+    setPreview({ request, trace: await loadJoined("/v1/identity/splits/preview", request) });
   }
 
   async function performSplit(request: Schemas["SplitRequest"]) {

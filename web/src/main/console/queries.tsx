@@ -59,11 +59,33 @@ export function Query<Reply>({ path, load = callApi, refreshMs, children }: Quer
   return <>{children(outcome.reply as Reply, reload)}</>;
 }
 
+/** Loads an answer whose lists continue on later pages, and joins them. */
+export async function loadJoined<Page extends Schemas["Page"]>(
+  path: string,
+  body?: object,
+): Promise<Page> {
+  const joined: Record<string, unknown> = {};
+  for (const page of await loadPages<Page>(path, body)) {
+    for (const [name, value] of Object.entries(page)) {
+      const earlier = joined[name];
+      joined[name] =
+        Array.isArray(earlier) && Array.isArray(value)
+          ? [...new Set([...earlier, ...value])]
+          : value;
+    }
+  }
+  delete joined.next;
+  return joined as Page;
+}
+
 /** Follows `next` from `path` until the last page. */
-export async function loadPages<Page extends Schemas["Page"]>(path: string): Promise<Page[]> {
+export async function loadPages<Page extends Schemas["Page"]>(
+  path: string,
+  body?: object,
+): Promise<Page[]> {
   const pages: Page[] = [];
   for (let next: string | undefined = path; next;) {
-    const page: Page = await callApi(next);
+    const page: Page = await callApi(next, body);
     pages.push(page);
     next = page.next;
   }

@@ -177,7 +177,7 @@ final class FixtureCoverage {
       case CREDENTIALS -> parseHistory(Credential.parser(), value);
       case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
       case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
-      case LINKS -> parseMessage(History.parser(), value);
+      case LINKS, ARCHIVED_HISTORIES -> parseMessage(History.parser(), value);
       case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, NOTICE_TIMES, RULE_BUNDLES ->
           List.of();
     };

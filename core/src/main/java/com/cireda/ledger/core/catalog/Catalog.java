@@ -61,8 +61,12 @@ public final class Catalog {
 
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {
     lostIntervals.applyChange(change, systemTime, writer);
-    directory.applyChange(change, systemTime, writer);
-    schedule.applyVisits(change.getVisitsList(), systemTime, writer);
+    KeyValueWriter historyWriter =
+        environments.get(position.systemTime()).engineVersion() == 1
+            ? writer
+            : new HistoryArchiver(reader, writer, systemTime);
+    directory.applyChange(change, systemTime, historyWriter);
+    schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
     notices.applyChange(change, systemTime, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);

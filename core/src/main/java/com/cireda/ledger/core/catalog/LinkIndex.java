@@ -21,6 +21,12 @@ final class LinkIndex {
   /** Bounds the entries that one resize copies while it blocks the log's dispatcher. */
   private static final int STRIPES_PER_SOURCE = 16;
 
+  /**
+   * Several times the heap of a source's empty stripes, so that mistaken source ids take little of
+   * it.
+   */
+  private static final int EMPTY_SOURCE_BYTES = 16 << 10;
+
   private final Map<String, Stripe[]> stripesBySource = new ConcurrentHashMap<>();
   private final AtomicLong remainingBytes;
 
@@ -76,7 +82,7 @@ final class LinkIndex {
     Stripe[] stripes = stripesBySource.get(sourceId);
     byte[] key = patientId.getBytes(UTF_8);
     long hash = computeHash(key, 0, key.length);
-    return stripes == null || selectStripe(stripes, hash).isAbsent(hash, key);
+    return stripes == null ? !isBudgetSpent() : selectStripe(stripes, hash).isAbsent(hash, key);
   }
 
   boolean isBudgetSpent() {
@@ -89,12 +95,19 @@ final class LinkIndex {
    */
   void put(String sourceId, String patientId, String memberId, long systemTime) {
     Stripe[] stripes = stripesBySource.computeIfAbsent(sourceId, _ -> createStripes());
+    if (stripes == null) {
+      return;
+    }
     byte[] key = patientId.getBytes(UTF_8);
     long hash = computeHash(key, 0, key.length);
     selectStripe(stripes, hash).put(hash, key, memberId.getBytes(UTF_8), systemTime);
   }
 
-  private Stripe[] createStripes() {
+  /** Returns null once the budget is spent, which is permanent. */
+  private Stripe @Nullable [] createStripes() {
+    if (isBudgetSpent() || remainingBytes.addAndGet(-EMPTY_SOURCE_BYTES) < 0) {
+      return null;
+    }
     var stripes = new Stripe[STRIPES_PER_SOURCE];
     Arrays.setAll(stripes, _ -> new Stripe());
     return stripes;

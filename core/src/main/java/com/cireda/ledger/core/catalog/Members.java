@@ -40,7 +40,7 @@ final class Members {
         }
       }
     }
-    return stored.decodeVersions(history).getAsOf(asOf);
+    return stored.decodeValue(key, history, asOf);
   }
 
   List<Member> listByPrefix(String prefix, String afterId, long asOf, int limit) {

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,8 @@ public final class Quarantine {
   public List<QuarantineItem> listOpen(String sourceId, String afterId, long asOf, int limit) {
     byte[] from = Keys.getSuccessor(Keys.encode(sourceId, afterId));
     byte[] to = Keys.getPrefixEnd(Keys.encode(sourceId));
-    return items.listValues(from, to, asOf, limit, item -> item.getResolution().isEmpty());
+    return items.listValues(
+        from, to, asOf, ScanLimit.ofPage(limit), item -> item.getResolution().isEmpty());
   }
 
   /** Returns the change in the source's count of open items. */

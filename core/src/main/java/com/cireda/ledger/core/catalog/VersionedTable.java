@@ -6,8 +6,10 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,51 +41,78 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
     return new VersionedTable<>(reader, table, value -> Messages.parse(parser, value));
   }
 
+  /** Omits the versions that {@link HistoryArchiver} has moved. */
   Versions<V> getVersions(byte[] key) {
     byte[] stored = reader.get(table, key);
     return stored == null ? new Versions<>(List.of()) : decodeVersions(stored);
   }
 
   @Nullable V get(byte[] key, long asOf) {
-    return getVersions(key).getAsOf(asOf);
+    byte[] stored = reader.get(table, key);
+    return stored == null ? null : decodeValue(key, stored, asOf);
+  }
+
+  /**
+   * Decodes only the version of {@code stored}, the history of {@code key}, that held at {@code
+   * asOf}.
+   */
+  @Nullable V decodeValue(byte[] key, byte[] stored, long asOf) {
+    History history = Messages.parseAliased(History.parser(), stored);
+    for (History.Version version : history.getVersionsList().reversed()) {
+      if (version.getSystemTime() <= asOf) {
+        return version.hasValue() ? decoder.apply(version.getValue()) : null;
+      }
+    }
+    return history.getHasArchive()
+        ? decodeValue(key, HistoryArchiver.readArchived(reader, table, key, asOf), asOf)
+        : null;
   }
 
   List<V> listValues(byte[] from, byte[] to, long asOf, int limit) {
-    return listValues(from, to, asOf, limit, value -> true);
+    return listValues(from, to, asOf, ScanLimit.ofRows(limit), value -> true);
   }
 
-  /** Returns the first {@code limit} values as of {@code asOf} that pass {@code filter}. */
-  List<V> listValues(byte[] from, byte[] to, long asOf, int limit, Predicate<V> filter) {
+  /**
+   * Returns the values as of {@code asOf} that pass {@code filter}, up to {@code limit} by their
+   * serialized size.
+   */
+  List<V> listValues(byte[] from, byte[] to, long asOf, ScanLimit limit, Predicate<V> filter) {
     var values = new ArrayList<V>();
+    long valueBytes = 0;
     byte[] next = from;
     // Each scan also reads all recent writes in the remaining range, so a long list takes few.
     for (int rowCount = FIRST_SCAN_ROW_COUNT;
         ;
         rowCount = Math.min(4 * rowCount, MAX_SCAN_ROW_COUNT)) {
-      List<Row> rows = reader.scan(table, next, to, rowCount, false);
+      var scanLimit = new ScanLimit(rowCount, ScanLimit.BATCH.byteCount());
+      List<Row> rows = reader.scan(table, next, to, scanLimit, false);
       for (Row row : rows) {
-        V value = decodeVersions(row.value()).getAsOf(asOf);
+        V value = decodeValue(row.key(), row.value(), asOf);
         if (value != null && filter.test(value)) {
           values.add(value);
-          if (values.size() == limit) {
+          valueBytes += value instanceof MessageLite message ? message.getSerializedSize() : 0;
+          if (limit.isReachedBy(values.size(), valueBytes)) {
             return values;
           }
         }
       }
-      if (rows.size() < rowCount) {
+      if (!scanLimit.isReachedBy(rows)) {
         return values;
       }
       next = Keys.getSuccessor(rows.getLast().key());
     }
   }
 
-  /** Lists the values whose id starts with {@code prefix}, in id order after {@code afterId}. */
+  /**
+   * Lists a page of the values whose id starts with {@code prefix}, in id order after {@code
+   * afterId}.
+   */
   List<V> listByPrefix(String prefix, String afterId, long asOf, int limit) {
     byte[] terminated = Keys.encode(prefix);
     byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
     byte[] after = Keys.getSuccessor(Keys.encode(afterId));
     byte[] from = Arrays.compareUnsigned(start, after) > 0 ? start : after;
-    return listValues(from, Keys.getPrefixEnd(start), asOf, limit);
+    return listValues(from, Keys.getPrefixEnd(start), asOf, ScanLimit.ofPage(limit), value -> true);
   }
 
   /** Adds a version; a null {@code value} removes the key from {@code systemTime} on. */

@@ -48,9 +48,8 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
           Timeline.of(StoredChart.ofRows(answers.next()), systemTime - 1)
               .listRevisions(source.getIdentifiersList()));
       if (Keys.isMember(source.getHolder())) {
-        actions.addAll(
-            Messages.parse(InheritedActions.parser(), answers.next().getFirst().value())
-                .getActionsList());
+        Messages.parseAll(InheritedActions.parser(), answers.next())
+            .forEach(row -> actions.addAll(row.getActionsList()));
       }
     }
     return new Imports(facts, actions);

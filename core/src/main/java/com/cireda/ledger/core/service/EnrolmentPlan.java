@@ -21,6 +21,8 @@ final class EnrolmentPlan {
   /** After this many attempts, the partitions look for earlier facts instead of the gateway. */
   private static final int MAX_CHART_READ_ATTEMPTS = 2;
 
+  private static final int MAX_UNREGISTERED_SOURCE_COUNT = 64;
+
   /** About 40 MB of stored facts. */
   private static final long MAX_IMPORTED_HEAP_BYTES = 256 << 20;
 
@@ -40,6 +42,7 @@ final class EnrolmentPlan {
     List<Identifier> added = new ArrayList<>();
     enrolments.forEach(enrolment -> added.addAll(enrolment.added()));
     List<String> sourceIds = added.stream().map(Identifier::getSourceId).distinct().toList();
+    checkSources(snapshot, sourceIds);
     Predicate<String> mayHaveFacts;
     List<String> holders = added.stream().map(Keys::formatHolder).toList();
     Set<String> holdersWithFacts = findHoldersWithFacts(snapshot, holders);
@@ -65,6 +68,23 @@ final class EnrolmentPlan {
       IdentityPlan.addUpdate(snapshot, update.build(), enrolment.added(), proposal);
     }
     return proposal;
+  }
+
+  /** A source may be registered after its members, but so many unknown ones are a mistake. */
+  private static void checkSources(Snapshot snapshot, List<String> sourceIds) {
+    Set<String> registeredIds = snapshot.getEnvironment().sources().keySet();
+    List<String> unknownIds = sourceIds.stream().filter(id -> !registeredIds.contains(id)).toList();
+    if (unknownIds.size() > MAX_UNREGISTERED_SOURCE_COUNT) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "identifiers name "
+              + unknownIds.size()
+              + " unregistered sources, such as '"
+              + unknownIds.getFirst()
+              + "', and the limit is "
+              + MAX_UNREGISTERED_SOURCE_COUNT
+              + "; check whether sourceId and patientId are swapped");
+    }
   }
 
   /** Omits the members that the request leaves as they are. */

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
@@ -21,12 +22,13 @@ import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Changes;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.VersionView;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what a device was shown, why a version exists, and what changed between two times. */
@@ -59,13 +61,12 @@ public final class ExplanationService {
   }
 
   public AsOf<List<VersionView>> listVersions(
-      Principal user, String memberId, String recommendationId, OptionalLong asOf) {
-    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readVersions", memberId);
+      Principal user, String memberId, String recommendationId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readVersions", memberId);
     String ruleId = Recommendations.parseRuleId(memberId, recommendationId);
+    var pager = new SectionPager(page);
     List<RecommendationVersion> versions =
-        snapshot.readAllVersions(memberId).stream()
-            .filter(version -> version.getRuleId().equals(ruleId))
-            .toList();
+        pager.collectVersions(snapshot, memberId, Keys.encode(memberId, ruleId), _ -> true);
     if (versions.isEmpty()) {
       throw new LedgerException(
           Code.NOT_FOUND,
@@ -84,39 +85,40 @@ public final class ExplanationService {
       boolean known = withdrawal != null && withdrawal.getSystemTime() <= snapshot.asOf();
       views.add(new VersionView(versions.get(i), known ? withdrawal : null));
     }
-    return new AsOf<>(snapshot.asOf(), views);
+    return pager.toPage(snapshot, views);
   }
 
-  public AsOf<Changes> getChanges(Principal user, String memberId, long from, OptionalLong asOf) {
-    Snapshot after = transactions.beginMemberRead(user, asOf, "readChanges", memberId);
+  public AsOf<Changes> getChanges(Principal user, String memberId, long from, PageRequest page) {
+    Snapshot after = transactions.beginMemberRead(user, page.asOf(), "readChanges", memberId);
     if (from > after.asOf()) {
       throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
     }
-    StoredChart chart = after.readChart(memberId, Function.identity());
     Snapshot before = Transactions.rewindToRequested(after, "from", from);
-    List<Fact> factsBefore = Timeline.of(chart, from).listEffective(fact -> true);
-    List<Fact> factsAfter = Timeline.of(chart, after.asOf()).listEffective(fact -> true);
+    var pager = new SectionPager(page);
+    Supplier<FactChanges> facts =
+        Suppliers.memoize(
+            () -> after.readChart(memberId, chart -> FactChanges.of(chart, from, after.asOf())));
+    List<Fact> factsAdded = pager.collectFacts(() -> facts.get().added());
+    List<Fact> factsRemoved = pager.collectFacts(() -> facts.get().removed());
     MemberState stateBefore = before.readState(memberId);
     MemberState stateAfter = after.readState(memberId);
     var recommendations = new ArrayList<Changes.RecommendationChange>();
     for (RecommendationState state : stateAfter.getRecommendationsList()) {
       RecommendationVersion was = readStanding(after, memberId, stateBefore, state.getRuleId());
       RecommendationVersion is = readStanding(after, memberId, stateAfter, state.getRuleId());
-      if (!Objects.equals(was, is)) {
+      if (page.cursor().isEmpty() && !Objects.equals(was, is)) {
         recommendations.add(new Changes.RecommendationChange(state.getRuleId(), was, is));
       }
     }
     List<ActionView> actions =
-        after.readEvents(memberId, from).stream()
-            .flatMap(event -> after.listActions(memberId, event).stream())
-            .toList();
-    return new AsOf<>(
-        after.asOf(),
+        pager.collectEvents(after, memberId, from, event -> after.listActions(memberId, event));
+    return pager.toPage(
+        after,
         new Changes(
             stateBefore.getIdentityVersion(),
             stateAfter.getIdentityVersion(),
-            subtractFacts(factsAfter, factsBefore),
-            subtractFacts(factsBefore, factsAfter),
+            factsAdded,
+            factsRemoved,
             recommendations,
             actions));
   }
@@ -131,8 +133,16 @@ public final class ExplanationService {
     return snapshot.readVersions(List.of(id)).get(id);
   }
 
-  private static List<Fact> subtractFacts(List<Fact> facts, List<Fact> removed) {
-    var excluded = new HashSet<>(removed);
-    return facts.stream().filter(fact -> !excluded.contains(fact)).toList();
+  private record FactChanges(List<Fact> added, List<Fact> removed) {
+    static FactChanges of(StoredChart chart, long from, long asOf) {
+      List<Fact> before = Timeline.of(chart, from).listEffective(Timeline::isObservation);
+      List<Fact> after = Timeline.of(chart, asOf).listEffective(Timeline::isObservation);
+      return new FactChanges(subtractFacts(after, before), subtractFacts(before, after));
+    }
+
+    private static List<Fact> subtractFacts(List<Fact> facts, List<Fact> removed) {
+      var excluded = new HashSet<>(removed);
+      return facts.stream().filter(fact -> !excluded.contains(fact)).toList();
+    }
   }
 }

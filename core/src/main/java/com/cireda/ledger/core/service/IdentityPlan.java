@@ -19,6 +19,8 @@ import java.util.TreeSet;
  * @param change with the identifiers that move
  */
 record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Member into) {
+  private static final int MAX_LINK_COUNT = 5000;
+
   static IdentityPlan of(Snapshot snapshot, IdentityChange requested) {
     if (requested.getFromMemberId().equals(requested.getIntoMemberId())) {
       throw new LedgerException(Code.INVALID_REQUEST, "intoMemberId must name another member");
@@ -50,6 +52,18 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
   static void addUpdate(
       Snapshot snapshot, MemberUpdate update, List<Identifier> linked, Proposal proposal) {
     String memberId = update.getMember().getMemberId();
+    int linkCount =
+        update.getMember().getIdentifiersCount() + update.getMember().getMergedFromCount();
+    if (linkCount > MAX_LINK_COUNT && (!linked.isEmpty() || update.getImportsCount() > 0)) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "member '"
+              + memberId
+              + "' would have "
+              + linkCount
+              + " identifiers and merged members, and the limit is "
+              + MAX_LINK_COUNT);
+    }
     proposal.editSlice(snapshot.catalog().getPartition(memberId)).addMemberUpdates(update);
     CatalogChange.Builder catalog = proposal.editCatalog().addMembers(update.getMember());
     for (Identifier identifier : linked) {

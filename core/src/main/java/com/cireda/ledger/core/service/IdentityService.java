@@ -46,23 +46,23 @@ public final class IdentityService {
     return original.get() == 0 ? position.systemTime() : original.get();
   }
 
-  public AsOf<Trace> traceChange(Principal user, String changeId, OptionalLong asOf) {
-    Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "trace", "", changeId);
+  public AsOf<Trace> traceChange(Principal user, String changeId, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "trace", "", changeId);
     IdentityChange change = snapshot.catalog().getDirectory().getChange(changeId, snapshot.asOf());
     if (change == null) {
       throw new LedgerException(Code.NOT_FOUND, "changeId '" + changeId + "' is unknown");
     }
-    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, change).computeTrace());
+    return new Tracer(snapshot, change, page).computeTrace();
   }
 
   /** Returns the trace that {@code requested} would have if it were applied now. */
-  public AsOf<Trace> previewChange(Principal user, IdentityChange requested) {
+  public AsOf<Trace> previewChange(Principal user, IdentityChange requested, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(
-            user, OptionalLong.empty(), "previewChange", requested.getFromMemberId(), "");
+            user, page.asOf(), "previewChange", requested.getFromMemberId(), "");
     IdentityChange planned = IdentityPlan.of(snapshot, requested).change();
     IdentityChange next = planned.toBuilder().setSystemTime(snapshot.asOf() + 1).build();
-    return new AsOf<>(snapshot.asOf(), new Tracer(snapshot, next).computeTrace());
+    return new Tracer(snapshot, next, page).computeTrace();
   }
 
   /** Returns a link per identifier, with an empty member id where it is unlinked. */

@@ -1,15 +1,16 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -24,14 +25,23 @@ import java.util.stream.IntStream;
 record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] from, byte[] to) {
   private static final Pattern CURSOR = Pattern.compile("((?:[0-9a-f]{2})+)\\.([0-9]{1,9})");
   private static final int MIN_SCAN_ROW_COUNT = 16;
+  private static final int MIN_SCAN_BYTES = 32 << 10;
+  private static final int ROUND_BYTES = 256 << 10;
 
   /** Bounds one request's work when a filter passes few items; the page is then short. */
   private static final int MAX_ROUNDS = 64;
 
   /** Pages through a table whose keys start with a system time, over all partitions. */
   static Pager ofTimeOrderedTable(Snapshot snapshot, Table table) {
+    return ofAllPartitions(snapshot, table, Keys.FIRST);
+  }
+
+  /**
+   * As {@link #ofTimeOrderedTable}, for the keys in which the system time follows {@code prefix}.
+   */
+  static Pager ofAllPartitions(Snapshot snapshot, Table table, byte[] prefix) {
     List<Integer> all = IntStream.range(0, snapshot.catalog().getPartitionCount()).boxed().toList();
-    return new Pager(snapshot, all, table, Keys.FIRST, Keys.encode(snapshot.asOf() + 1));
+    return new Pager(snapshot, all, table, prefix, Keys.append(prefix, snapshot.asOf() + 1));
   }
 
   /** Narrows the scan to the partition of {@code id}. */
@@ -47,12 +57,13 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
       Matcher cursor = CURSOR.matcher(request.cursor());
       start = cursor.matches() ? HexFormat.of().parseHex(cursor.group(1)) : Keys.FIRST;
       if (start.length == 0 || Arrays.compareUnsigned(start, from) < 0) {
-        throw new LedgerException(
-            Code.INVALID_REQUEST, "cursor is not one that this list returned");
+        throw PageRequest.createCursorError();
       }
       skipCount = Integer.parseInt(cursor.group(2));
     }
     var items = new ArrayList<T>();
+    ScanLimit pageLimit = ScanLimit.ofPage(request.limit());
+    long itemBytes = 0;
     int rowLimit = Math.max(MIN_SCAN_ROW_COUNT, request.limit() / partitions.size());
     for (int round = 0; round < MAX_ROUNDS; round++) {
       var rows = new ArrayList<Row>();
@@ -60,10 +71,11 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
       List<List<T>> expanded = expand.apply(rows);
       for (int i = 0; i < rows.size(); i++) {
         for (int j = skipCount; j < expanded.get(i).size(); j++) {
-          if (items.size() == request.limit()) {
+          if (pageLimit.isReachedBy(items.size(), itemBytes)) {
             return new Page<>(snapshot.asOf(), items, formatCursor(rows.get(i).key(), j));
           }
           items.add(expanded.get(i).get(j));
+          itemBytes += rows.get(i).value().length / expanded.get(i).size();
         }
         skipCount = 0;
       }
@@ -78,18 +90,30 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   /** Adds every row from {@code start} up to the returned key, in order. */
   byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
     var reads = new ArrayList<Read>();
-    partitions.forEach(
-        number -> reads.add(new Read.Scan(number, table, start, to, rowLimit, false)));
+    // A scan returns at least one row, so only truncation bounds the sum over all partitions.
+    int partBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / partitions.size());
+    var limit = new ScanLimit(rowLimit, partBytes);
+    partitions.forEach(number ->
+        reads.add(
+            new Read.Truncated(new Read.Scan(number, table, start, to, limit, false), partBytes)));
+    int endPartition = -1;
+    Iterator<Integer> numbers = partitions.iterator();
     byte[] end = to;
     for (List<Row> part : snapshot.readRows(reads)) {
+      int number = numbers.next();
       rows.addAll(part);
-      if (part.size() == rowLimit && Arrays.compareUnsigned(part.getLast().key(), end) < 0) {
+      if (limit.isReachedBy(part) && Arrays.compareUnsigned(part.getLast().key(), end) < 0) {
         end = Keys.getSuccessor(part.getLast().key());
+        endPartition = number;
       }
     }
     byte[] bound = end;
     rows.removeIf(row -> Arrays.compareUnsigned(row.key(), bound) >= 0);
     rows.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
+    // A truncated row ends its partition's scan, so only the last one can remain.
+    if (!rows.isEmpty() && rows.getLast().value().length == partBytes) {
+      rows.addAll(snapshot.readRows(new Read.Get(endPartition, table, rows.removeLast().key())));
+    }
     return end;
   }
 

@@ -12,10 +12,11 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.Triggers;
-import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
@@ -32,7 +33,13 @@ import java.util.function.Predicate;
 /** As-of reads. Each read of patient data is audited. */
 public final class ReadService {
   /** Selects the effective revisions, or with {@code history} all of them. */
-  public record FactFilter(boolean history, OptionalLong validAt) {}
+  public record FactFilter(boolean history, OptionalLong validAt) {
+    boolean matches(Fact fact, RecordHistory record) {
+      return Timeline.isObservation(fact)
+          && (history || record.isEffective(fact))
+          && (validAt.isEmpty() || Timeline.isValidAt(fact, validAt.getAsLong()));
+    }
+  }
 
   private final Transactions transactions;
 
@@ -55,6 +62,16 @@ public final class ReadService {
             .getQuarantine()
             .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit());
     return Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
+  }
+
+  /** Lists the rows of a source that exceeded a chart limit, oldest first. */
+  public Page<Fact> listQuarantinedFacts(Principal user, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
+    snapshot.getSource(sourceId);
+    return Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
+        .readPage(
+            page, rows -> Messages.parseAll(Fact.parser(), rows).stream().map(List::of).toList());
   }
 
   public Page<Member> listMembers(Principal user, String prefix, PageRequest page) {
@@ -152,24 +169,31 @@ public final class ReadService {
       Predicate<RecordKey> includesRecord,
       PageRequest page) {
     if (!page.cursor().matches("[0-9]{0,9}")) {
-      throw new LedgerException(Code.INVALID_REQUEST, "cursor is not one that this list returned");
+      throw PageRequest.createCursorError();
     }
-    var facts = new ArrayList<FactView>();
-    snapshot
-        .readTimeline(holder)
-        .getRecords()
-        .forEach((key, history) -> {
-          for (Fact fact : history.getRevisions()) {
-            if (includesRecord.test(key)
-                && (filter.history() || history.isEffective(fact))
-                && filter.validAt().stream().allMatch(time -> Timeline.isValidAt(fact, time))) {
-              facts.add(new FactView(fact, history.isContradicted(fact)));
+    int start = Integer.parseInt('0' + page.cursor());
+    ScanLimit limit = ScanLimit.ofPage(page.limit());
+    return snapshot.readTimeline(
+        holder,
+        timeline -> {
+          var facts = new ArrayList<FactView>();
+          int index = 0;
+          long byteCount = 0;
+          for (var record : timeline.getRecords().entrySet()) {
+            RecordHistory history = record.getValue();
+            for (Fact fact : history.getRevisions()) {
+              if (includesRecord.test(record.getKey())
+                  && filter.matches(fact, history)
+                  && index++ >= start) {
+                if (limit.isReachedBy(facts.size(), byteCount)) {
+                  return new Page<>(snapshot.asOf(), facts, Integer.toString(index - 1));
+                }
+                facts.add(new FactView(fact, history.isContradicted(fact)));
+                byteCount += fact.getSerializedSize();
+              }
             }
           }
+          return new Page<>(snapshot.asOf(), facts, null);
         });
-    int start = Math.min(facts.size(), Integer.parseInt('0' + page.cursor()));
-    int end = start + Math.min(page.limit(), facts.size() - start);
-    String next = end == facts.size() ? null : Integer.toString(end);
-    return new Page<>(snapshot.asOf(), facts.subList(start, end), next);
   }
 }

@@ -30,17 +30,28 @@ final class RecordDirectory {
       }
     }
     entries.loadEntries(recordIds);
-    var result = new ArrayList<>(sent);
-    for (Fact fact : sent) {
-      trackFact(snapshot, sent, fact, entries, result);
+    var accepted = new ArrayList<Fact>(facts.size());
+    var result = new ArrayList<Fact>(facts.size());
+    var derived = new ArrayList<Fact>();
+    for (int index = 0; index < sent.size(); index++) {
+      Fact fact = sent.get(index);
+      String violation = RecordLimits.findViolation(entries.getEntry(fact.getRecordId()), fact);
+      if (violation == null) {
+        accepted.add(facts.get(index));
+        result.add(fact);
+        trackFact(snapshot, sent, fact, entries, derived);
+      } else {
+        RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
+      }
     }
-    for (Fact retraction : RecordGroups.trackGroups(facts, entries)) {
+    for (Fact retraction : RecordGroups.trackGroups(accepted, entries)) {
       // Not stored: the prefix already covers its own patient, and a row with the prefix's revision
       // would contradict a record that arrives later with that revision.
-      trackFact(snapshot, sent, retraction, entries, result);
+      trackFact(snapshot, sent, retraction, entries, derived);
     }
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
+    result.addAll(derived);
     return result;
   }
 
@@ -64,6 +75,7 @@ final class RecordDirectory {
       withdrawFromWrongMembers(snapshot, updated, fact, derived);
       entries.putEntry(fact.getRecordId(), updated);
     }
+    RecordLimits.checkDerivedRowCount(derived.size());
   }
 
   /** Searches the batch, and the charts of the record's patients, for an active revision of it. */

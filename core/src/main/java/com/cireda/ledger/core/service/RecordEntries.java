@@ -5,7 +5,9 @@ import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,11 +19,17 @@ import java.util.function.BiConsumer;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
 final class RecordEntries {
+  private static final int LARGE_ENTRY_BYTES = 2048;
+  private static final int SMALL_ENTRIES_PER_READ = 10_000;
+  private static final int LARGE_ENTRIES_PER_READ = 8;
+  private static final int MAX_LOADED_BYTES = 32 << 20;
+
   private final Snapshot snapshot;
   private final String sourceId;
   private final Proposal proposal;
   private final Map<String, RecordHolders> stored = new HashMap<>();
   private final Map<String, RecordHolders> changed = new LinkedHashMap<>();
+  private long loadedBytes;
 
   RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
     this.snapshot = snapshot;
@@ -29,31 +37,54 @@ final class RecordEntries {
     this.proposal = proposal;
   }
 
-  /** Claims and reads, in one round, the entries that are not loaded yet. */
+  /** Claims and reads the entries that are not loaded yet. */
   void loadEntries(List<String> recordIds) {
     var missingIds = new ArrayList<String>();
-    var reads = new ArrayList<Read.Get>();
     for (String recordId : recordIds) {
       if (stored.putIfAbsent(recordId, RecordHolders.getDefaultInstance()) == null) {
         proposal.claimExclusive(ClaimKeys.hashRecord(sourceId, recordId));
         missingIds.add(recordId);
-        reads.add(
-            new Read.Get(
-                snapshot.catalog().getPartition(recordId),
-                Table.RECORDS,
-                Keys.encode(sourceId, recordId)));
       }
     }
-    if (reads.isEmpty()) {
-      return;
-    }
-    var rows = snapshot.readRows(List.copyOf(reads)).iterator();
-    for (String recordId : missingIds) {
-      RecordHolders entry = Messages.parseFirst(RecordHolders.parser(), rows.next());
-      if (entry != null) {
-        stored.put(recordId, entry);
+    var largeIds = new ArrayList<String>();
+    for (List<String> ids : Lists.partition(missingIds, SMALL_ENTRIES_PER_READ)) {
+      var answers =
+          snapshot
+              .readRows(
+                  ids.stream()
+                      .map(id -> new Read.Truncated(planRead(id), LARGE_ENTRY_BYTES))
+                      .toList())
+              .iterator();
+      for (String recordId : ids) {
+        byte[] entry = Row.getFirstValue(answers.next());
+        if (entry != null && entry.length == LARGE_ENTRY_BYTES) {
+          largeIds.add(recordId);
+        } else if (entry != null) {
+          addStoredEntry(recordId, entry);
+        }
       }
     }
+    for (List<String> ids : Lists.partition(largeIds, LARGE_ENTRIES_PER_READ)) {
+      var answers = snapshot.readRows(ids.stream().map(this::planRead).toList()).iterator();
+      ids.forEach(recordId -> addStoredEntry(recordId, answers.next().getFirst().value()));
+    }
+  }
+
+  private Read planRead(String recordId) {
+    return new Read.Get(
+        snapshot.catalog().getPartition(recordId), Table.RECORDS, Keys.encode(sourceId, recordId));
+  }
+
+  private void addStoredEntry(String recordId, byte[] entry) {
+    loadedBytes += entry.length;
+    if (loadedBytes > MAX_LOADED_BYTES) {
+      throw new LedgerException(
+          LedgerException.Code.REQUEST_TOO_LARGE,
+          "the batch's records have more than "
+              + MAX_LOADED_BYTES
+              + " bytes of earlier reports and groups; send fewer rows in one batch");
+    }
+    stored.put(recordId, Messages.parse(RecordHolders.parser(), entry));
   }
 
   RecordHolders getEntry(String recordId) {

@@ -40,6 +40,7 @@ final class RecordGroups {
     addedIdsByPrefix.forEach((prefix, addedIds) -> {
       RecordHolders group = addRecords(prefix, addedIds, entries);
       if (group.hasPrefixRetraction()) {
+        RecordLimits.checkDerivedRowCount(retractions.size() + group.getGroupedRecordIdsCount());
         for (String recordId : group.getGroupedRecordIdsList()) {
           retractions.add(
               Fact.newBuilder()

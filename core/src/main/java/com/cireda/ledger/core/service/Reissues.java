@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.ReissueState;
 import com.cireda.ledger.core.model.ReissueStateOrBuilder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -47,14 +46,19 @@ final class Reissues {
       after.setLatestSent(fact);
     }
 
-    List<Fact> newBefore = listNewReports(before);
     Fact latest = after.getLatestSent();
-    for (Fact report : listNewReports(after)) {
-      Fact reissued = report.toBuilder().setRevision(report.getReissueRevision()).build();
-      if (!newBefore.contains(report)) {
-        addDerived(after, reissued, derived);
+    for (int index = 0; index < after.getReportsCount(); index++) {
+      Fact report = after.getReports(index);
+      if (isNewReport(after, report)) {
+        Fact reissued = report.toBuilder().setRevision(report.getReissueRevision()).build();
+        // A report keeps its index when an earlier copy replaces it.
+        if (index == before.getReportsCount()
+            || !report.equals(before.getReports(index))
+            || !isNewReport(before, report)) {
+          addDerived(after, reissued, derived);
+        }
+        latest = reissued.getRevision() > latest.getRevision() ? reissued : latest;
       }
-      latest = reissued.getRevision() > latest.getRevision() ? reissued : latest;
     }
     if (latest.getRecordId().isEmpty() && after.hasLatestDerived()) {
       latest = readRevision.apply(latest.getRevision()).orElse(latest);
@@ -100,16 +104,9 @@ final class Reissues {
     state.addReports(fact);
   }
 
-  private static List<Fact> listNewReports(ReissueStateOrBuilder state) {
-    var reports = new ArrayList<Fact>();
-    if (hasRetractedRevision(state)) {
-      for (Fact report : state.getReportsList()) {
-        if (report.getReissueRevision() > state.getRetractionRevision()) {
-          reports.add(report);
-        }
-      }
-    }
-    return reports;
+  private static boolean isNewReport(ReissueStateOrBuilder state, Fact report) {
+    return hasRetractedRevision(state)
+        && report.getReissueRevision() > state.getRetractionRevision();
   }
 
   /** Lists the reports that would be effective if they were new, but may be resends. */
@@ -126,7 +123,7 @@ final class Reissues {
   }
 
   /** Ignores what a resend may add or reword, such as the display text or a comment. */
-  private static boolean isSameReport(Fact first, Fact second) {
+  static boolean isSameReport(Fact first, Fact second) {
     return first.getPatientId().equals(second.getPatientId())
         && first.getValidFrom() == second.getValidFrom()
         && first.getValue() == second.getValue()

@@ -15,12 +15,15 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -158,20 +161,29 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return event == null ? MemberState.getDefaultInstance() : event.getState();
   }
 
-  List<MemberEvent> readEvents(String memberId, long afterTime) {
-    Read scan = planHistoryScan(Table.EVENTS, memberId, afterTime, Integer.MAX_VALUE, false);
-    return Messages.parseAll(MemberEvent.parser(), readRows(scan));
+  Iterable<MemberEvent> scanEvents(String memberId, long afterTime) {
+    return RowScanner.parseRows(
+        MemberEvent.parser(),
+        scanRows(
+            Table.EVENTS,
+            memberId,
+            Keys.encode(memberId, afterTime + 1),
+            Keys.encode(memberId, asOf + 1)));
   }
 
-  /** Reads the member's versions, by rule and number. */
-  List<RecommendationVersion> readAllVersions(String memberId) {
-    byte[] prefix = Keys.encode(memberId);
-    byte[] end = Keys.getPrefixEnd(prefix);
-    int partition = catalog.getPartition(memberId);
-    Read scan = new Read.Scan(partition, Table.VERSIONS, prefix, end, Integer.MAX_VALUE, false);
-    return Messages.parseAll(RecommendationVersion.parser(), readRows(scan)).stream()
-        .filter(version -> version.getSystemTime() <= asOf)
-        .toList();
+  /** Iterates over a key range of the member's versions, by rule and number. */
+  Iterable<RecommendationVersion> scanVersions(String memberId, byte[] from, byte[] to) {
+    return Iterables.filter(
+        RowScanner.parseRows(
+            RecommendationVersion.parser(), scanRows(Table.VERSIONS, memberId, from, to)),
+        version -> version.getSystemTime() <= asOf);
+  }
+
+  /** Iterates over a key range of any size in the partition of {@code id}. */
+  Iterable<Row> scanRows(Table table, String id, byte[] from, byte[] to) {
+    return RowScanner.scanRows(
+        new Read.Scan(catalog.getPartition(id), table, from, to, ScanLimit.BATCH, false),
+        this::readRows);
   }
 
   /** Reads versions that are known to exist. */

@@ -35,14 +35,23 @@ public interface Read {
     }
   }
 
-  /** A point lookup whose value is cut after {@code maxBytes}. */
-  record TruncatedGet(int partition, Table table, byte[] key, int maxBytes) implements Read {
+  /** A lookup or scan whose values are cut after {@code maxValueBytes}. */
+  record Truncated(Read read, int maxValueBytes) implements Read {
+    @Override
+    public int partition() {
+      return read.partition();
+    }
+
     @Override
     public List<Row> execute(KeyValueReader reader) {
-      byte[] value = reader.get(table, key);
-      return value == null
-          ? List.of()
-          : List.of(new Row(key, value.length > maxBytes ? Arrays.copyOf(value, maxBytes) : value));
+      List<Row> rows = read.execute(reader);
+      return rows.isEmpty() ? rows : rows.stream().map(this::truncateRow).toList();
+    }
+
+    private Row truncateRow(Row row) {
+      return row.value().length > maxValueBytes
+          ? new Row(row.key(), Arrays.copyOf(row.value(), maxValueBytes))
+          : row;
     }
   }
 }

@@ -40,6 +40,8 @@ public enum Table {
   NEARLY_FULL_CHARTS(18),
   /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
   QUARANTINED_FACTS(19),
+  /** Catalog: table, key and system time to the {@code History} that the key had until then. */
+  ARCHIVED_HISTORIES(20),
 
   /** Catalog: a restored backup's system time to that at which its cluster started. */
   LOST_INTERVALS(59),

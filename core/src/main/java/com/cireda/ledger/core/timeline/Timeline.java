@@ -51,6 +51,11 @@ public final class Timeline {
             .build());
   }
 
+  /** Returns false for the ledger's quarantine markers. */
+  public static boolean isObservation(Fact fact) {
+    return fact.getQuarantineId().isEmpty();
+  }
+
   public static boolean isValidAt(Fact fact, long validTime) {
     return fact.getValidFrom() <= validTime
         && (!fact.hasValidTo() || validTime < fact.getValidTo());

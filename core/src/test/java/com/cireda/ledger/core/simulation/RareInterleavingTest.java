@@ -188,7 +188,11 @@ class RareInterleavingTest {
     assertThat(listOpenReviews())
         .extracting(ReviewView::cause, review -> review.action().getMemberId())
         .isEqualTo(isReviewed ? List.of(tuple(ReviewItem.Cause.SPLIT, "a")) : List.of());
-    Trace trace = ledger.getIdentity().traceChange(ROOT, "split", OptionalLong.empty()).value();
+    Trace trace =
+        ledger
+            .getIdentity()
+            .traceChange(ROOT, "split", new PageRequest(OptionalLong.empty(), "", 1000))
+            .value();
     assertThat(trace.actions())
         .extracting(ActionView::getMemberId)
         .isEqualTo(isTraced ? List.of("a") : List.of());

@@ -9,12 +9,14 @@ import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 
 /** The workload's reads, each with its check. Lists are read in pages of random size. */
 record Readers(Client client, AnswerChecks checks, Random random) {
@@ -60,9 +62,35 @@ record Readers(Client client, AnswerChecks checks, Random random) {
   void readTrace(String changeId) {
     client.executeRead(
         OptionalLong.empty(),
-        (ledger, time) -> ledger.getIdentity().traceChange(ROOT, changeId, time),
+        (ledger, time) -> readTracePages(ledger, changeId, time, ""),
         AsOf::asOf,
         (model, answer) -> checks.checkTrace(model, answer.value()));
+  }
+
+  private static AsOf<Trace> readTracePages(
+      Ledger ledger, String changeId, OptionalLong time, String cursor) {
+    AsOf<Trace> page =
+        ledger
+            .getIdentity()
+            .traceChange(ROOT, changeId, new PageRequest(time, cursor, cursor.isEmpty() ? 7 : 40));
+    if (page.nextCursor() == null) {
+      return page;
+    }
+    Trace first = page.value();
+    Trace rest =
+        readTracePages(ledger, changeId, OptionalLong.of(page.asOf()), page.nextCursor()).value();
+    return new AsOf<>(
+        page.asOf(),
+        new Trace(
+            first.change(),
+            concatLists(first.facts(), rest.facts()),
+            concatLists(first.versions(), rest.versions()),
+            concatLists(first.packages(), rest.packages()),
+            concatLists(first.actions(), rest.actions())));
+  }
+
+  private static <T> List<T> concatLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   void readReviews(boolean isRecomputed) {

@@ -100,7 +100,9 @@ public final class LogWriter {
     try {
       return log.submit(entry);
     } catch (IllegalArgumentException e) {
-      throw new LedgerException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "the request's log " + e.getMessage() + "; send fewer items in one request");
     }
   }
 

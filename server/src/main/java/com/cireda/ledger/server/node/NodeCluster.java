@@ -9,6 +9,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.ReadRouter;
+import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -65,6 +66,7 @@ public final class NodeCluster implements Cluster {
 
   @Override
   public List<List<Row>> readRows(long index, List<? extends Read> reads) {
+    Cancellation.checkCurrent();
     return router.readRows(index, reads);
   }
 }

@@ -30,39 +30,42 @@ public final class ReadCodec {
 
   public static ReadBatch encodeReads(long index, List<? extends Read> reads) {
     var batch = ReadBatch.newBuilder().setIndex(index);
-    for (Read read : reads) {
-      var item = ReadBatch.Item.newBuilder().setPartition(read.partition());
-      batch.addItems(
-          switch (read) {
-            case Read.Get get -> item.setTableId(get.table().getId()).setKey(unsafeWrap(get.key()));
-            case Read.Scan scan ->
-                item.setTableId(scan.table().getId())
-                    .setKey(unsafeWrap(scan.from()))
-                    .setEndKey(unsafeWrap(scan.to()))
-                    .setLimit(scan.limit().rowCount())
-                    .setMaxBytes(scan.limit().byteCount())
-                    .setReverse(scan.reverse());
-            case Read.TruncatedGet get ->
-                item.setTableId(get.table().getId())
-                    .setKey(unsafeWrap(get.key()))
-                    .setMaxBytes(get.maxBytes());
-            case ChartRead chart ->
-                item.setChartHolder(chart.holder()).setMaxBytes(chart.maxHeapBytes());
-            case InheritanceRead inheritance ->
-                item.setInheritance(
-                    ReadBatch.Inheritance.newBuilder()
-                        .setSource(inheritance.source().toByteString())
-                        .setMemberId(inheritance.memberId())
-                        .setSystemTime(inheritance.systemTime())
-                        .setEngineVersion(inheritance.engineVersion()));
-            default -> throw new IllegalArgumentException("no wire format for " + read.getClass());
-          });
-    }
+    reads.forEach(read -> batch.addItems(encodeRead(read)));
     return batch.build();
   }
 
+  private static ReadBatch.Item.Builder encodeRead(Read read) {
+    var item = ReadBatch.Item.newBuilder().setPartition(read.partition());
+    return switch (read) {
+      case Read.Get get -> item.setTableId(get.table().getId()).setKey(unsafeWrap(get.key()));
+      case Read.Scan scan ->
+          item.setTableId(scan.table().getId())
+              .setKey(unsafeWrap(scan.from()))
+              .setEndKey(unsafeWrap(scan.to()))
+              .setLimit(scan.limit().rowCount())
+              .setMaxBytes(scan.limit().byteCount())
+              .setReverse(scan.reverse());
+      case Read.Truncated truncated ->
+          encodeRead(truncated.read()).setMaxValueBytes(truncated.maxValueBytes());
+      case ChartRead chart -> item.setChartHolder(chart.holder()).setMaxBytes(chart.maxHeapBytes());
+      case InheritanceRead inheritance ->
+          item.setInheritance(
+              ReadBatch.Inheritance.newBuilder()
+                  .setSource(inheritance.source().toByteString())
+                  .setMemberId(inheritance.memberId())
+                  .setSystemTime(inheritance.systemTime())
+                  .setEngineVersion(inheritance.engineVersion()));
+      default -> throw new IllegalArgumentException("no wire format for " + read.getClass());
+    };
+  }
+
   public static List<Read> decodeReads(ReadBatch batch) {
-    return batch.getItemsList().stream().map(ReadCodec::decodeRead).toList();
+    return batch.getItemsList().stream()
+        .map(item ->
+            item.hasMaxValueBytes()
+                ? new Read.Truncated(decodeRead(item), item.getMaxValueBytes())
+                : decodeRead(item))
+        .toList();
   }
 
   private static Read decodeRead(ReadBatch.Item item) {
@@ -89,9 +92,7 @@ public final class ReadCodec {
           new ScanLimit(item.getLimit(), item.getMaxBytes()),
           item.getReverse());
     }
-    return item.hasMaxBytes()
-        ? new Read.TruncatedGet(item.getPartition(), table, key, (int) item.getMaxBytes())
-        : new Read.Get(item.getPartition(), table, key);
+    return new Read.Get(item.getPartition(), table, key);
   }
 
   public static byte[] encodeResults(List<List<Row>> results) {

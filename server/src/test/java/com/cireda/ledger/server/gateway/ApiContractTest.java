@@ -218,6 +218,10 @@ class ApiContractTest {
         "{'observations': [], 'quarantine': [{'quarantineId': 'q1', 'file': 'a.csv', 'line': 7, 'cause': 'No date', 'format': 'csv', 'content': 'x,,'}]}");
     assertThat(node.get(source + "/quarantine", patient.labToken).listTexts("/items", "content"))
         .containsExactly("x,,");
+    assertThat(
+            node.get(source + "/quarantined-facts", patient.labToken)
+                .listTexts("/facts", "recordId"))
+        .isEmpty();
     node.post(source + "/quarantine/q1/resolution", ADMIN, "{'reason': 'A test row'}");
     assertThat(node.get(source, patient.labToken).getText("/quarantinedCount")).isEqualTo("0");
   }

@@ -41,12 +41,13 @@ public final class ExplanationRoutes {
   }
 
   private Reply listVersions(Request request) {
-    return Replies.ofRead(
+    return Replies.ofPage(
+        request,
         explanations.listVersions(
             request.getCaller(),
             request.getPathIdentifier("memberId"),
             request.getPathParameter("recommendationId", ActionJson::checkReference),
-            Queries.findAsOf(request)),
+            Queries.getLargePage(request)),
         (json, versions) -> json.putObjects("versions", versions, ExplanationRoutes::writeVersion));
   }
 
@@ -66,12 +67,13 @@ public final class ExplanationRoutes {
   }
 
   private Reply getChanges(Request request) {
-    return Replies.ofRead(
+    return Replies.ofPage(
+        request,
         explanations.getChanges(
             request.getCaller(),
             request.getPathIdentifier("memberId"),
             request.getQuery("from", Queries::parseSystemTime),
-            Queries.findAsOf(request)),
+            Queries.getLargePage(request)),
         (json, changes) -> {
           json.put("identityVersionFrom", changes.identityVersionFrom());
           json.put("identityVersionTo", changes.identityVersionTo());

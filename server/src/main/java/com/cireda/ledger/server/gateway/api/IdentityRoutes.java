@@ -50,8 +50,12 @@ public final class IdentityRoutes {
   }
 
   private Reply previewSplit(Request request) {
-    return Replies.ofRead(
-        identity.previewChange(request.getCaller(), request.decodeBody(IdentityJson::readSplit)),
+    return Replies.ofPage(
+        request,
+        identity.previewChange(
+            request.getCaller(),
+            request.decodeBody(IdentityJson::readSplit),
+            Queries.getLargePage(request)),
         IdentityJson::writeTrace);
   }
 
@@ -75,9 +79,12 @@ public final class IdentityRoutes {
   }
 
   private Reply getTrace(Request request) {
-    return Replies.ofRead(
+    return Replies.ofPage(
+        request,
         identity.traceChange(
-            request.getCaller(), request.getPathIdentifier("changeId"), Queries.findAsOf(request)),
+            request.getCaller(),
+            request.getPathIdentifier("changeId"),
+            Queries.getLargePage(request)),
         IdentityJson::writeTrace);
   }
 }

@@ -21,10 +21,19 @@ final class Queries {
   }
 
   static PageRequest getPage(Request request) {
+    return readPage(request, DEFAULT_PAGE_LIMIT);
+  }
+
+  /** For an answer that is normally read whole. */
+  static PageRequest getLargePage(Request request) {
+    return readPage(request, MAX_PAGE_LIMIT);
+  }
+
+  private static PageRequest readPage(Request request, int defaultLimit) {
     return new PageRequest(
         findAsOf(request),
         request.findQuery("cursor", Texts::checkLabel).orElse(""),
-        request.findQuery("limit", Queries::parseLimit).orElse(DEFAULT_PAGE_LIMIT));
+        request.findQuery("limit", Queries::parseLimit).orElse(defaultLimit));
   }
 
   static ReadService.FactFilter getFactFilter(Request request) {

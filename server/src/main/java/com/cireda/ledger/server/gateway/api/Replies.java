@@ -25,14 +25,21 @@ public final class Replies {
     });
   }
 
-  /** The link to the next page pins {@code asOf}, so that the pages form one consistent list. */
   static <T> Reply ofPage(
       Request request, String name, Page<T> page, JsonWriter.Encoder<T> encoder) {
+    return ofPage(
+        request,
+        new AsOf<>(page.asOf(), page.items(), page.nextCursor()),
+        (json, items) -> json.putObjects(name, items, encoder));
+  }
+
+  /** The link to the next page pins {@code asOf}, so that the pages form one consistent answer. */
+  static <T> Reply ofPage(Request request, AsOf<T> page, JsonWriter.Encoder<T> encoder) {
     String cursor = page.nextCursor();
     return ofRead(
-        new AsOf<>(page.asOf(), page.items()),
-        (json, items) -> {
-          json.putObjects(name, items, encoder);
+        page,
+        (json, value) -> {
+          encoder.encode(json, value);
           if (cursor != null) {
             json.put(
                 "next",

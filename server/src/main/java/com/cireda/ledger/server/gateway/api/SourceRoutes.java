@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Ledger;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
+import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.ObservationJson;
 import com.cireda.ledger.server.gateway.format.SourceJson;
 import com.cireda.ledger.server.gateway.http.Reply;
@@ -38,6 +40,10 @@ public final class SourceRoutes {
             source + "/quarantine",
             Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE),
             this::listQuarantined),
+        Route.get(
+            source + "/quarantined-facts",
+            Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE),
+            this::listQuarantinedFacts),
         Route.post(
             source + "/quarantine/{quarantineId}/resolution",
             Access.ADMIN_OR_STEWARD,
@@ -105,6 +111,17 @@ public final class SourceRoutes {
           json.put("content", item.getContent());
           json.putSystemTime("systemTime", item.getSystemTime());
         });
+  }
+
+  private Reply listQuarantinedFacts(Request request) {
+    Page<Fact> page =
+        ledger
+            .getReads()
+            .listQuarantinedFacts(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                Queries.getPage(request));
+    return Replies.ofPage(request, "facts", page, FactJson::writeFact);
   }
 
   private Reply resolveQuarantined(Request request) {

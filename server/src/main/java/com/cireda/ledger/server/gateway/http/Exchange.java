@@ -43,6 +43,7 @@ final class Exchange implements Ticket.Task {
   private final @Nullable Principal caller;
   private final @Nullable String idempotencyKey;
   private final RequestBody body;
+  private final Cancellation cancellation = new Cancellation();
   private @Nullable Ticket ticket;
   private volatile boolean hasStarted;
 
@@ -85,7 +86,12 @@ final class Exchange implements Ticket.Task {
     Ticket admitted = admission.openTicket(lane, client, body.getDeclaredBytes(), this);
     ticket = admitted;
     endpoint.connections().markBusy(request.connection());
-    request.response().closeHandler(_ -> releaseTicket());
+    request
+        .response()
+        .closeHandler(_ -> {
+          cancellation.cancelRequest();
+          releaseTicket();
+        });
     request.handler(chunk -> attemptStep(() -> body.appendChunk(chunk, this::reserveBytes)));
     request.endHandler(_ -> attemptStep(() -> admission.enqueueTicket(admitted)));
     if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
@@ -133,7 +139,9 @@ final class Exchange implements Ticket.Task {
       if (caller != null) {
         authorized.checkQueryNames();
       }
-      Reply reply = commits.runRequest(() -> route.handler().handle(authorized));
+      Reply reply =
+          commits.runRequest(
+              () -> cancellation.runRequest(() -> route.handler().handle(authorized)));
       return endpoint.encoder().encodeReply(reply, replyCoding);
     } catch (RuntimeException | Error failure) {
       // A read commits only its audit record, so it may always be refused.

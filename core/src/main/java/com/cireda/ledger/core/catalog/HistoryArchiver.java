@@ -1,0 +1,81 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.History;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Table;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Bounds the histories that requests can extend without limit. A sample of the appends moves a long
+ * history to {@link Table#ARCHIVED_HISTORIES}, where only reads of earlier system times look.
+ */
+record HistoryArchiver(KeyValueReader reader, KeyValueWriter writer, long systemTime)
+    implements KeyValueWriter {
+  private static final Set<Table> TABLES =
+      Collections.unmodifiableSet(
+          EnumSet.of(
+              Table.MEMBERS,
+              Table.LINKS,
+              Table.VISITS,
+              Table.CLINICIAN_VISITS,
+              Table.MEMBER_VISITS));
+  private static final int SAMPLE_PERIOD_BYTES = 2048;
+  private static final int ARCHIVED_BYTES = 1024;
+
+  /** Returns the archived history of {@code key} that was current at {@code asOf}. */
+  static byte[] readArchived(KeyValueReader reader, Table table, byte[] key, long asOf) {
+    return reader
+        .scan(
+            Table.ARCHIVED_HISTORIES,
+            encodeKey(table, key, asOf + 1),
+            encodeKey(table, key, Long.MAX_VALUE),
+            1,
+            false)
+        .getFirst()
+        .value();
+  }
+
+  @Override
+  public void append(Table table, byte[] key, byte[] suffix) {
+    byte[] stored =
+        TABLES.contains(table)
+                && Keys.isSampled(
+                    Arrays.hashCode(key), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
+            ? reader.get(table, key)
+            : null;
+    if (stored == null || stored.length < ARCHIVED_BYTES) {
+      writer.append(table, key, suffix);
+    } else {
+      writer.put(Table.ARCHIVED_HISTORIES, encodeKey(table, key, systemTime), stored);
+      writer.put(
+          table,
+          key,
+          Messages.parse(History.parser(), suffix).toBuilder()
+              .setHasArchive(true)
+              .build()
+              .toByteArray());
+    }
+  }
+
+  @Override
+  public void put(Table table, byte[] key, byte[] value) {
+    writer.put(table, key, value);
+  }
+
+  @Override
+  public void delete(Table table, byte[] key) {
+    writer.delete(table, key);
+  }
+
+  private static byte[] encodeKey(Table table, byte[] key, long archivedAt) {
+    return Keys.append(
+        ByteBuffer.allocate(1 + key.length).put(table.getId()).put(key).array(), archivedAt);
+  }
+}

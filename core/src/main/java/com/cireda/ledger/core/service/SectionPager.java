@@ -1,0 +1,147 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.view.AsOf;
+import com.google.protobuf.MessageLite;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one page of an answer that consists of several lists. Each call is one section, so every
+ * page must make the same calls in the same order. A cursor is a section, a key in hex and a count
+ * of that key's items to skip.
+ */
+final class SectionPager {
+  private static final Pattern CURSOR =
+      Pattern.compile("([0-9]{1,9})\\.([0-9a-f]*)\\.([0-9]{1,9})");
+
+  /** Bounds one request's work when few rows have items; the page is then short. */
+  private static final int MAX_SCANNED_BYTES = 32 << 20;
+
+  private final ScanLimit limit;
+  private int startSection;
+  private byte[] startKey = Keys.FIRST;
+  private int skipCount;
+  private int section = -1;
+  private int itemCount;
+  private long itemBytes;
+  private long scannedBytes;
+  private @Nullable String nextCursor;
+
+  SectionPager(PageRequest request) {
+    limit = ScanLimit.ofPage(request.limit());
+    if (!request.cursor().isEmpty()) {
+      Matcher cursor = CURSOR.matcher(request.cursor());
+      if (!cursor.matches() || cursor.group(2).length() % 2 != 0) {
+        throw PageRequest.createCursorError();
+      }
+      startSection = Integer.parseInt(cursor.group(1));
+      startKey = HexFormat.of().parseHex(cursor.group(2));
+      skipCount = Integer.parseInt(cursor.group(3));
+    }
+  }
+
+  /** Returns this page's part of the facts that {@code reader} lists. */
+  List<Fact> collectFacts(Supplier<List<Fact>> reader) {
+    var facts = new ArrayList<Fact>();
+    if (beginSection()) {
+      addItems(Keys.FIRST, reader.get(), Fact::getSerializedSize, facts);
+    }
+    return facts;
+  }
+
+  /** Returns this page's part of the items in a member's events after {@code afterTime}. */
+  <T> List<T> collectEvents(
+      Snapshot snapshot, String memberId, long afterTime, Function<MemberEvent, List<T>> expand) {
+    if (!beginSection()) {
+      return List.of();
+    }
+    long scanAfter =
+        startKey.length == Long.BYTES
+            ? Math.max(afterTime + 1, Keys.decodeNumber(startKey)) - 1
+            : afterTime;
+    return collectRows(
+        snapshot.scanEvents(memberId, scanAfter),
+        event -> Keys.encode(event.getSystemTime()),
+        expand);
+  }
+
+  /**
+   * Returns this page's part of the versions whose keys start with {@code prefix} and that pass
+   * {@code filter}.
+   */
+  List<RecommendationVersion> collectVersions(
+      Snapshot snapshot, String memberId, byte[] prefix, Predicate<RecommendationVersion> filter) {
+    if (!beginSection()) {
+      return List.of();
+    }
+    byte[] from = Arrays.compareUnsigned(startKey, prefix) > 0 ? startKey : prefix;
+    return collectRows(
+        snapshot.scanVersions(memberId, from, Keys.getPrefixEnd(prefix)),
+        version -> VersionId.of(version).encodeKey(),
+        version -> filter.test(version) ? List.of(version) : List.of());
+  }
+
+  <T> AsOf<T> toPage(Snapshot snapshot, T value) {
+    return new AsOf<>(snapshot.asOf(), value, nextCursor);
+  }
+
+  /** Returns whether the page includes the section. */
+  private boolean beginSection() {
+    if (++section > startSection) {
+      startKey = Keys.FIRST;
+      skipCount = 0;
+    }
+    return section >= startSection && nextCursor == null;
+  }
+
+  private <R extends MessageLite, T> List<T> collectRows(
+      Iterable<R> rows, Function<R, byte[]> encodeKey, Function<R, List<T>> expand) {
+    var page = new ArrayList<T>();
+    for (R row : rows) {
+      if (scannedBytes >= MAX_SCANNED_BYTES) {
+        endPage(encodeKey.apply(row), 0);
+      } else {
+        scannedBytes += row.getSerializedSize();
+        List<T> items = expand.apply(row);
+        addItems(encodeKey.apply(row), items, _ -> row.getSerializedSize() / items.size(), page);
+      }
+      if (nextCursor != null) {
+        break;
+      }
+    }
+    return page;
+  }
+
+  private <T> void addItems(
+      byte[] key, List<T> items, ToIntFunction<T> measureBytes, List<T> page) {
+    for (int index = skipCount; index < items.size(); index++) {
+      if (limit.isReachedBy(itemCount, itemBytes)) {
+        endPage(key, index);
+        break;
+      }
+      page.add(items.get(index));
+      itemCount++;
+      itemBytes += measureBytes.applyAsInt(items.get(index));
+    }
+    skipCount = 0;
+  }
+
+  private void endPage(byte[] key, int itemIndex) {
+    nextCursor = section + "." + HexFormat.of().formatHex(key) + "." + itemIndex;
+  }
+}
