@@ -27,6 +27,8 @@ import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Withdrawal;
 import com.cireda.ledger.core.storage.Keys;
@@ -156,6 +158,8 @@ final class FixtureCoverage {
       case LEGACY_CHARTS, CHARTS, CHART_SEGMENTS -> parseMessage(Chart.parser(), value);
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
       case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS -> List.of();
+      case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
+      case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);
       case EVENTS -> parseMessage(MemberEvent.parser(), value);
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
