@@ -1,9 +1,13 @@
 # Every scenario extends this file, which holds the standard population and the full sync.
 
-cluster:                      # Used only when the simulator starts the cluster.
+scale: 1                      # Factor on members, facts, devices and backfill rows.
+
+cluster:                      # The nodes on this machine.
   nodeCount: 3
   cpusPerNode: 4              # Nodes are pinned only if at least 2 CPUs remain for the workers.
   startOptions: []            # Further options of `cireda cluster start`.
+  command: ""                 # The `cireda` of another build, which then runs the nodes.
+  restartsBeforeRun: false    # Restarts the nodes between the preparation and the timed part.
 
 population:
   sourceCount: 40
@@ -24,12 +28,17 @@ devices:
   latestVisitHours: 71
 
 syncs:
+  client: java                # java, java_json or plain
   perSecond: 300
+  capacityShare: 0            # If perSecond is 0, the rate is this multiple of search.capacity.
   seconds: 20
   arrival: poisson            # uniform, poisson, peak or burst
   actionCount: 200
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
+  noteShare: 0                # Actions with a note of about 100 characters.
+  unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.
   warmupCount: 4000           # Untimed full syncs before the devices download their packages.
+  warmupSeconds: 0            # An untimed phase after that, with syncs and live rows.
   skipOverlapping: false      # Whether a device skips the syncs that fall due while it waits.
   cooldownPerSecond: 0        # A second rate that follows the first.
   cooldownSeconds: 0
@@ -84,8 +93,10 @@ feeds:
 
 search:                       # Finds the highest rate that holds for syncs.seconds.
   enabled: false
+  capacity: 0                 # For syncs.capacityShare; if 0, probes measure it first.
   p99LimitMillis: 100
-  probeSeconds: 15
+  probeSeconds: 10
+  initialStep: 0.5            # Smaller if syncs.perSecond is known to be near the result.
   precision: 0.05
   probeRates: []              # If given, only these probes run, on a schedule that all shards share.
 

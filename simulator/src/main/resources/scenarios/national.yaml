@@ -3,7 +3,7 @@
 cluster: {nodeCount: 24}
 population: {memberCount: 24000000, visitedMemberCount: 1800000, factCount: 300000000}
 devices: {count: 80000}
-syncs: {perSecond: 1000, seconds: 60, arrival: peak, warmupCount: 32000}
+syncs: {perSecond: 1000, seconds: 60, arrival: peak, warmupCount: 32000, warmupSeconds: 20}
 feeds:
   backfill: {rowCount: 30000000}
   live: {rowsPerSecond: 10000}

@@ -1,14 +1,13 @@
-# Far more syncs than the cluster can serve for two minutes, then the storm's rate, under a memory
-# cap. Set syncs.perSecond to five times the result of `capacity`.
+# Five times the capacity for a minute, then the storm's rate, under a memory cap.
+extends: capacity
 cluster:
   startOptions: [--heap-mib=3072, --memory-budget-mib=3072]
 syncs:
-  perSecond: 10000
-  seconds: 120
+  perSecond: 0
+  capacityShare: 5
+  seconds: 60
   skipOverlapping: true
   cooldownPerSecond: 300
-  cooldownSeconds: 30
-  workerCount: 4
-feeds:
-  backfill: {rowCount: 3000000}
-  live: {rowsPerSecond: 1000}
+  cooldownSeconds: 20
+  workerCount: 2
+search: {enabled: false}

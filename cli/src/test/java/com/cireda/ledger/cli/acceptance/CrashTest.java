@@ -62,7 +62,7 @@ class CrashTest {
     List<ClusterFile.Node> nodes = ledger.getClusterFile().nodes();
     RecordedTransport.Interceptor replyDropper =
         attempt -> {
-          ledger.getRecordedTransport().recordAttempt(attempt, null);
+          ledger.getRecordedTransport().recordLostReply(attempt);
           return true;
         };
     Attempt lost =

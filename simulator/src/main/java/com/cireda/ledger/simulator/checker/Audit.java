@@ -11,6 +11,7 @@ import com.cireda.ledger.simulator.checker.wire.Observation;
 import com.cireda.ledger.simulator.checker.wire.Route;
 import com.cireda.ledger.simulator.checker.wire.SyncRequest;
 import com.cireda.ledger.simulator.history.Exchange;
+import com.cireda.ledger.simulator.history.History;
 import com.cireda.ledger.simulator.history.HistoryWriter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -164,7 +165,8 @@ final class Audit {
   }
 
   private static List<String> listSyncMembers(Operation operation) {
-    SyncRequest request = operation.parseRequest(SyncRequest.class);
+    History.StoredBody body = operation.entry().request();
+    SyncRequest request = SyncRequest.parse(body.format(), body.read());
     return Stream.concat(
             request.actions().stream()
                 .filter(Action::isWellFormed)

@@ -4,6 +4,7 @@ import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.IdentityChange;
 import com.cireda.ledger.simulator.checker.model.Members;
 import com.cireda.ledger.simulator.checker.model.Operation;
+import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Route;
 import com.cireda.ledger.simulator.history.History;
@@ -103,12 +104,10 @@ public final class Checker {
                     + operation.entry().reply().bytes().byteSize())
             .sum();
     int shardCount = Math.clamp(historyBytes / HISTORY_BYTES_PER_SHARD, 4, 1024);
-    try (var events =
-            new Shuffle<>(GroupEvents.class, GroupEvents::groupId, temporaryDirectory, shardCount);
+    try (var events = new Shuffle<>(GroupEvents::parse, temporaryDirectory, shardCount);
         var assignments =
-            new Shuffle<>(
-                RowRouter.Assignment.class,
-                RowRouter.Assignment::getRecordKey,
+            new Shuffle<RowRouter.Assignment>(
+                bytes -> Json.parse(bytes, RowRouter.Assignment.class),
                 temporaryDirectory,
                 shardCount / 4)) {
       readsByGroup.keySet().forEach(groupId -> emitEvents(events, groupId, List.of(), List.of()));
@@ -138,9 +137,7 @@ public final class Checker {
 
   private void checkStatus(Operation operation) {
     Route route = operation.route();
-    if (operation.mayHaveCommitted()
-        && (operation.matches("POST /v1/rules/activate")
-            || operation.matches("POST /v1/devices/{id}/access"))) {
+    if (operation.mayHaveCommitted() && operation.matches("POST /v1/rules/activate")) {
       throw new IllegalArgumentException("The model does not cover " + route.template());
     }
     if (operation.getAttempt().status() == 404) {

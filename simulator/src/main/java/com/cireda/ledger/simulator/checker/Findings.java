@@ -7,7 +7,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 public final class Findings {
   private static final int DETAILS_PER_KIND_MAX = 10;
 
-  private final Map<String, AtomicLong> counts = new ConcurrentHashMap<>();
+  private final Map<String, LongAdder> counts = new ConcurrentHashMap<>();
   private final Queue<Violation> violations = new ConcurrentLinkedQueue<>();
 
-  void reportViolation(Violation.Kind kind, String detail) {
-    if (getCounter(toCountName(kind)).incrementAndGet() <= DETAILS_PER_KIND_MAX) {
+  synchronized void reportViolation(Violation.Kind kind, String detail) {
+    addCount(toCountName(kind), 1);
+    if (getCounter(toCountName(kind)).sum() <= DETAILS_PER_KIND_MAX) {
       violations.add(new Violation(kind, detail));
     }
   }
@@ -37,7 +38,7 @@ public final class Findings {
   }
 
   void addCount(String name, long amount) {
-    getCounter(name).addAndGet(amount);
+    getCounter(name).add(amount);
   }
 
   /** Counts a comparison that unknown outcomes left the history unable to decide. */
@@ -47,7 +48,7 @@ public final class Findings {
 
   CheckReport toReport() {
     Map<String, Long> totals = new TreeMap<>();
-    counts.forEach((name, count) -> totals.put(name, count.get()));
+    counts.forEach((name, count) -> totals.put(name, count.sum()));
     return new CheckReport(
         Stream.of(Violation.Kind.values())
             .mapToLong(kind -> totals.getOrDefault(toCountName(kind), 0L))
@@ -57,8 +58,8 @@ public final class Findings {
         totals);
   }
 
-  private AtomicLong getCounter(String name) {
-    return counts.computeIfAbsent(name, _ -> new AtomicLong());
+  private LongAdder getCounter(String name) {
+    return counts.computeIfAbsent(name, _ -> new LongAdder());
   }
 
   private static String toCountName(Violation.Kind kind) {

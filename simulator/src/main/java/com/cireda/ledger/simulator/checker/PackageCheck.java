@@ -5,6 +5,8 @@ import com.cireda.ledger.simulator.checker.model.Schedule;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.checker.wire.PackageSummary;
+import com.cireda.ledger.simulator.checker.wire.ReceivedPackage;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
 import com.cireda.ledger.simulator.checker.wire.SyncRequest;
 import java.nio.charset.StandardCharsets;
@@ -43,11 +45,16 @@ final class PackageCheck {
 
   private void checkPackages(SyncAttempt attempt, SyncReply reply) {
     Set<String> memberIds = new HashSet<>();
-    for (SyncReply.Envelope envelope : reply.packages()) {
+    for (ReceivedPackage received : reply.packages()) {
       ShownState shown =
-          envelope.summary() == null
-              ? checkSigned(envelope)
-              : ShownState.ofPackage(envelope.summary(), deviceId, false);
+          switch (received) {
+            case SyncReply.Envelope envelope ->
+                checkSigned(
+                    Json.parse(
+                        envelope.payload().getBytes(StandardCharsets.UTF_8), MemberView.class),
+                    keys.verifyEnvelope(envelope));
+            case PackageSummary summary -> ShownState.ofSummary(summary, deviceId);
+          };
       expectEqual(shown, "systemTime", shown.time(), reply.systemTime());
       catalog
           .members()
@@ -83,12 +90,10 @@ final class PackageCheck {
     }
   }
 
-  private ShownState checkSigned(SyncReply.Envelope envelope) {
-    MemberView view =
-        Json.parse(envelope.payload().getBytes(StandardCharsets.UTF_8), MemberView.class);
-    ShownState shown = ShownState.ofPackage(view, deviceId, true);
+  private ShownState checkSigned(MemberView view, boolean hasValidSignature) {
+    ShownState shown = ShownState.ofPackage(view, deviceId);
     findings.addCount("packagesVerified", 1);
-    if (!keys.verifyEnvelope(envelope)) {
+    if (!hasValidSignature) {
       findings.reportViolation(Violation.Kind.PACKAGE_SIGNATURE, shown + " has no valid signature");
     }
     expectEqual(shown, "deviceId", view.deviceId(), deviceId);

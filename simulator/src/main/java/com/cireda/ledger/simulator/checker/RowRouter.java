@@ -7,6 +7,7 @@ import com.cireda.ledger.simulator.checker.model.SourceState;
 import com.cireda.ledger.simulator.checker.model.Window;
 import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.wire.Identifier;
+import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.Observation;
 import java.util.List;
 import java.util.Optional;
@@ -17,8 +18,15 @@ import java.util.function.Supplier;
 record RowRouter(Catalog catalog, Set<String> observedGroupIds, Shuffle<GroupEvents> events) {
   /** One attempt's claim that a source record, at a revision, belongs to a patient. */
   record Assignment(
-      String sourceId, String recordId, String patientId, long revision, Window window) {
-    String getRecordKey() {
+      String sourceId, String recordId, String patientId, long revision, Window window)
+      implements Shuffle.Item {
+    @Override
+    public byte[] toByteArray() {
+      return Json.encode(this);
+    }
+
+    @Override
+    public String getKey() {
       return sourceId + "\n" + recordId;
     }
   }

@@ -1,6 +1,8 @@
 package com.cireda.ledger.simulator.checker;
 
 import com.cireda.ledger.simulator.checker.wire.Action;
+import com.cireda.ledger.simulator.checker.wire.BinaryReader;
+import com.cireda.ledger.simulator.checker.wire.BinaryWriter;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Trace;
 import org.jspecify.annotations.Nullable;
@@ -26,5 +28,15 @@ record SentAction(String deviceId, Action action, @Nullable String verdict, long
             action.getVersion(),
             action.packageId(),
             Micros.format(time));
+  }
+
+  void writeTo(BinaryWriter output) {
+    action.writeTo(output.writeString(deviceId));
+    output.writeString(verdict).writeNumber(time);
+  }
+
+  static SentAction readFrom(BinaryReader input) {
+    return new SentAction(
+        input.readString(), Action.readFrom(input), input.readNullableString(), input.readLong());
   }
 }

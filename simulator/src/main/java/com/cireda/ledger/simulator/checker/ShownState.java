@@ -2,9 +2,13 @@ package com.cireda.ledger.simulator.checker;
 
 import com.cireda.ledger.simulator.checker.rules.Conclusion;
 import com.cireda.ledger.simulator.checker.rules.Rule;
+import com.cireda.ledger.simulator.checker.wire.BinaryReader;
+import com.cireda.ledger.simulator.checker.wire.BinaryWriter;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
+import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,35 +69,85 @@ record ShownState(
     }
   }
 
-  static ShownState ofPackage(MemberView view, String deviceId, boolean isComplete) {
-    return create(view, view.memberId(), view.systemTime(), view.packageId(), deviceId, isComplete);
+  static ShownState ofPackage(MemberView view, String deviceId) {
+    return create(view, view.memberId(), view.systemTime(), view.packageId(), deviceId);
   }
 
-  static ShownState ofRead(MemberView view, String memberId, long time) {
-    return create(view, memberId, time, "", "", true);
+  static ShownState ofSummary(PackageSummary summary, String deviceId) {
+    return createSummary(
+        summary.memberId(),
+        summary.systemTime(),
+        summary.packageId(),
+        deviceId,
+        summary.identityVersion(),
+        summary.versions().stream()
+            .map(item ->
+                new Version(
+                    Rule.parseRecommendationId(item.recommendationId()), item.version(), null))
+            .toList());
   }
 
-  private static ShownState create(
-      MemberView view,
+  private static ShownState createSummary(
       String memberId,
       long time,
       String packageId,
       String deviceId,
-      boolean isComplete) {
+      int identityVersion,
+      List<Version> versions) {
+    return new ShownState(
+        memberId, time, packageId, deviceId, identityVersion, false, false, versions, List.of());
+  }
+
+  void writeTo(BinaryWriter output) {
+    if (isComplete) {
+      output.writeNumber(1).writeBytes(Json.encode(this));
+    } else {
+      output
+          .writeNumber(0)
+          .writeString(memberId)
+          .writeNumber(time)
+          .writeString(packageId)
+          .writeString(deviceId)
+          .writeNumber(identityVersion)
+          .writeList(
+              versions,
+              (version, _) -> output.writeString(version.rule.name()).writeNumber(version.number));
+    }
+  }
+
+  static ShownState readFrom(BinaryReader input) {
+    return input.readInt() == 1
+        ? Json.parse(input.readBytes(), ShownState.class)
+        : createSummary(
+            input.readString(),
+            input.readLong(),
+            input.readString(),
+            input.readString(),
+            input.readInt(),
+            input.readList(
+                _ -> new Version(Rule.valueOf(input.readString()), input.readInt(), null)));
+  }
+
+  static ShownState ofRead(MemberView view, String memberId, long time) {
+    return create(view, memberId, time, "", "");
+  }
+
+  private static ShownState create(
+      MemberView view, String memberId, long time, String packageId, String deviceId) {
     return new ShownState(
         memberId,
         time,
         packageId,
         deviceId,
         view.identityVersion(),
-        isComplete,
+        true,
         view.isPendingRecompute(),
         view.recommendations().stream()
             .map(item ->
                 new Version(
                     Rule.parseRecommendationId(item.recommendationId()),
                     item.version(),
-                    isComplete ? toContent(item) : null))
+                    toContent(item)))
             .toList(),
         view.cannotAssess().stream().map(MemberView.CannotAssess::ruleId).toList());
   }

@@ -3,16 +3,19 @@ package com.cireda.ledger.simulator.checker;
 import com.cireda.ledger.simulator.checker.model.Operation;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
 import com.cireda.ledger.simulator.checker.wire.SyncRequest;
+import com.cireda.ledger.simulator.history.History;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed sync attempt. The reply is absent unless the status is 200, 202 or 409. */
 record SyncAttempt(Operation operation, SyncRequest request, @Nullable SyncReply reply) {
   static SyncAttempt parse(Operation operation) {
     boolean hasReply = operation.isSuccessful() || operation.getAttempt().status() == 409;
+    History.StoredBody request = operation.entry().request();
+    History.StoredBody reply = operation.entry().reply();
     return new SyncAttempt(
         operation,
-        operation.parseRequest(SyncRequest.class),
-        hasReply ? operation.parseReply(SyncReply.class) : null);
+        SyncRequest.parse(request.format(), request.read()),
+        hasReply ? SyncReply.parse(reply.format(), reply.read()) : null);
   }
 
   long getFirstSequence() {

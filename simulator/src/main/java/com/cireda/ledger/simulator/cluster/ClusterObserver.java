@@ -12,9 +12,12 @@ import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +35,8 @@ import org.slf4j.LoggerFactory;
 /** Reads from individual nodes, outside the history. Thread-safe. */
 public final class ClusterObserver implements ClusterReader, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterObserver.class);
+  private static final Pattern CPU_METRIC =
+      Pattern.compile("(?m)^process_cpu_time_ns_total\\S* (\\S+)$");
   private static final int POLLS_PER_MESSAGE = 100;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
@@ -70,19 +77,41 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
   }
 
   private List<NodeStatus> readStatuses(Duration timeout) {
-    List<CompletableFuture<Optional<Reply>>> replies =
-        cluster.nodes().stream()
-            .map(node ->
-                transport
-                    .sendOnce(Request.get("/v1/status", cluster.adminToken()), node.url())
-                    .thenApply(attempt -> Optional.ofNullable(attempt.reply()))
-                    .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS))
-            .toList();
-    return replies.stream()
-        .flatMap(reply -> reply.join().stream())
-        .filter(reply -> reply.status() == 200)
+    return readFromNodes("/v1/status", timeout).values().stream()
         .map(reply -> reply.parseBody(NodeStatus.class))
         .toList();
+  }
+
+  /** Returns the CPU time of each node that answers, by node id, in nanoseconds. */
+  public Map<String, Long> readCpuNanos() {
+    Map<String, Long> nanosByNodeId = new HashMap<>();
+    readFromNodes("/metrics", STATUS_TIMEOUT)
+        .forEach((nodeId, reply) -> {
+          Matcher metric =
+              CPU_METRIC.matcher(new String(reply.decodeBody(), StandardCharsets.UTF_8));
+          if (metric.find()) {
+            nanosByNodeId.put(nodeId, (long) Double.parseDouble(metric.group(1)));
+          }
+        });
+    return nanosByNodeId;
+  }
+
+  /** Returns the replies with status 200, by node id. */
+  private Map<String, Reply> readFromNodes(String path, Duration timeout) {
+    Map<String, CompletableFuture<Optional<Reply>>> futures = new LinkedHashMap<>();
+    for (ClusterFile.Node node : cluster.nodes()) {
+      futures.put(
+          node.id(),
+          transport
+              .sendOnce(Request.get(path, cluster.adminToken()), node.url())
+              .thenApply(attempt ->
+                  Optional.ofNullable(attempt.reply()).filter(reply -> reply.status() == 200))
+              .completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS));
+    }
+    Map<String, Reply> replies = new LinkedHashMap<>();
+    futures.forEach(
+        (nodeId, future) -> future.join().ifPresent(reply -> replies.put(nodeId, reply)));
+    return replies;
   }
 
   public String awaitLeaderId() throws IOException, InterruptedException {
@@ -180,7 +209,7 @@ public final class ClusterObserver implements ClusterReader, AutoCloseable {
             .url();
     Attempt attempt =
         transport.sendOnce(Request.get(pathAndQuery, cluster.adminToken()), url).join();
-    return RecordedTransport.toExchange(nodeId, attempt, attempt.reply());
+    return RecordedTransport.toExchange(nodeId, attempt);
   }
 
   @Override

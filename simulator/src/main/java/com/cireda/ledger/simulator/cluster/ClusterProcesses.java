@@ -3,6 +3,7 @@ package com.cireda.ledger.simulator.cluster;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,6 +60,21 @@ public final class ClusterProcesses implements AutoCloseable {
       proxy.addNode(Json.MAPPER.readTree(directory.resolve(node.id(), "node.json").toFile()));
     }
     startNodes(List.of());
+  }
+
+  /** Restarts the nodes on the addresses that they advertise, if they are behind the proxy. */
+  public void removeProxy() throws IOException, InterruptedException {
+    if (proxy != null) {
+      stopCluster();
+      proxy.close();
+      proxy = null;
+      createCluster(listNodeIds().stream().map("--set=%s.bindHost=127.0.0.1"::formatted).toList());
+    }
+  }
+
+  /** Whether {@code cluster start} created the cluster. */
+  public boolean isLocal() {
+    return Files.exists(directory.resolve("local.json"));
   }
 
   public PartitionProxy getProxy() {

@@ -18,4 +18,14 @@ public interface Launcher {
     // The command is too short to gain from the optimizing compiler.
     ChildProcesses.runProcess(createBuilder(List.of("-XX:TieredStopAtLevel=1"), arguments));
   }
+
+  /** Returns a launcher of the script {@code command}, which may belong to another build. */
+  static Launcher ofCommand(String command) {
+    return (jvmOptions, arguments) -> {
+      var builder = new ProcessBuilder(command);
+      builder.command().addAll(arguments);
+      builder.environment().put("CIREDA_JAVA_OPTS", String.join(" ", jvmOptions));
+      return builder;
+    };
+  }
 }

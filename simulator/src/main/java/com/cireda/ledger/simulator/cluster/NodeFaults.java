@@ -23,6 +23,14 @@ public record NodeFaults(ClusterProcesses processes) {
         processes.killNode(nodeId);
         Thread.sleep(duration);
       }
+      case POWER_LOSS -> {
+        processes.signalNode(nodeId, "STOP");
+        try {
+          Thread.sleep(duration);
+        } finally {
+          processes.killNode(nodeId);
+        }
+      }
       case RESTART -> {
         processes.stopNodes(List.of("--node", nodeId));
         Thread.sleep(duration);
@@ -40,6 +48,8 @@ public record NodeFaults(ClusterProcesses processes) {
         PathUtils.deleteDirectory(processes.getDataDirectory(nodeId));
         Thread.sleep(duration);
       }
+      case DELAY, PACKET_LOSS, LOW_BANDWIDTH ->
+          processes.getProxy().degradeLink(nodeId, fault, duration);
       case ROLLBACK -> rollBackData(nodeId, duration);
       case PARTITION, PARTITION_OUTBOUND, PARTITION_INBOUND ->
           partitionNode(nodeId, fault, duration);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.cluster;
 
+import com.cireda.ledger.simulator.scenario.Event;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -13,7 +14,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Network partitions between the nodes of a local cluster, on Linux and without privileges.
+ * Network partitions and degraded links in a local cluster, on Linux and without privileges.
  *
  * <p>Each node listens on, and connects from, a loopback address of its own, and this proxy listens
  * on the addresses that they advertise. A partition stalls the bytes between nodes until it ends,
@@ -25,6 +26,8 @@ public final class PartitionProxy implements AutoCloseable {
   private final Map<InetAddress, String> nodeIdsByAddress = new ConcurrentHashMap<>();
   private final List<TcpProxy> proxies = new ArrayList<>();
   private final Set<Route> blockedRoutes = ConcurrentHashMap.newKeySet();
+
+  private final Map<String, DegradedLink> degradedLinks = new ConcurrentHashMap<>();
 
   /** The direction from one node to another. */
   public record Route(String fromNodeId, String toNodeId) {}
@@ -47,9 +50,17 @@ public final class PartitionProxy implements AutoCloseable {
               new InetSocketAddress(node.required("host").asText(), port),
               new InetSocketAddress(bindAddress, port),
               (client, fromClient) ->
-                  field.equals("httpPort")
-                      ? (_, _) -> {}
-                      : (_, _) -> awaitRoute(nodeId, client, fromClient)));
+                  (sentNanos, byteCount) -> {
+                    if (!field.equals("httpPort")) {
+                      awaitRoute(nodeId, client, fromClient);
+                    }
+                    awaitLink(nodeId, !fromClient, sentNanos, byteCount);
+                    awaitLink(
+                        nodeIdsByAddress.getOrDefault(client.getInetAddress(), ""),
+                        fromClient,
+                        sentNanos,
+                        byteCount);
+                  }));
     }
   }
 
@@ -62,6 +73,28 @@ public final class PartitionProxy implements AutoCloseable {
     Route route = fromClient ? new Route(clientId, serverId) : new Route(serverId, clientId);
     while (blockedRoutes.contains(route)) {
       Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private void awaitLink(String nodeId, boolean isOutbound, long sentNanos, int byteCount)
+      throws InterruptedException {
+    DegradedLink link = degradedLinks.get(nodeId);
+    if (link != null) {
+      link.awaitDelivery(isOutbound, sentNanos, byteCount);
+    }
+  }
+
+  /**
+   * Applies {@code fault} to the node's traffic with clients and nodes, and returns after {@code
+   * duration}.
+   */
+  void degradeLink(String nodeId, Event.Fault fault, Duration duration)
+      throws InterruptedException {
+    degradedLinks.put(nodeId, new DegradedLink(fault));
+    try {
+      Thread.sleep(duration);
+    } finally {
+      degradedLinks.remove(nodeId);
     }
   }
 

@@ -6,15 +6,15 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 
 /** Relays TCP connections, with a caller-defined delay in each direction. */
 public final class TcpProxy implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final long ACCEPT_RETRY_MILLIS = 50;
   private static final int CHUNK_BYTES = 16_384;
-  private static final int MAX_CHUNKS_IN_FLIGHT = 64;
+  private static final int MAX_CHUNKS_IN_FLIGHT = 512;
 
   private final ServerSocket listener = new ServerSocket();
   private final InetSocketAddress target;
@@ -68,7 +68,7 @@ public final class TcpProxy implements AutoCloseable {
   /** Closes {@code to} once {@code from} has ended; no protocol here uses half-open connections. */
   private static void relayBytes(Socket from, Socket to, Delay delay)
       throws IOException, InterruptedException {
-    BlockingQueue<Chunk> inFlight = new ArrayBlockingQueue<>(MAX_CHUNKS_IN_FLIGHT);
+    BlockingQueue<Chunk> inFlight = new LinkedBlockingQueue<>(MAX_CHUNKS_IN_FLIGHT);
     Thread reader = startThread(() -> readChunks(from, inFlight));
     try (to) {
       to.setTcpNoDelay(true);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.events;
 
+import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.scenario.Event;
@@ -19,6 +20,9 @@ public interface EventRunner {
       case Event.RandomFaults faults ->
           (phase, meter) ->
               new FaultInjector(name, context).injectRandomFaults(faults, phase, meter);
+      case Event.AsOfReads reads ->
+          new AsOfReadRunner(name, reads, context, Watermarks.readClusterTime(context.admin()));
+      case Event.LargeChart chart -> new LargeChartRunner(name, chart, context);
       case Event.Merges merges -> new MergeRunner(name, merges, context);
       case Event.IdentitySplit split -> new SplitRunner(name, split, context);
       case Event.SilentSource silence -> new SilenceRunner(name, silence, context);

@@ -66,6 +66,7 @@ final class FaultInjector {
         nodeIds,
         nodeIds.size(),
         nodeId -> new NodeFaults(processes).disruptNode(nodeId, event.fault(), duration));
+    meter.addSample("faultDuration", startNanos, System.nanoTime());
     processes.startNodes(List.of());
     meter.addSample("fault." + description, startNanos, System.nanoTime());
   }

@@ -1,8 +1,6 @@
 package com.cireda.ledger.simulator.events;
 
 import com.cireda.ledger.client.api.Split;
-import com.cireda.ledger.client.api.Visit;
-import com.cireda.ledger.simulator.feeds.Watermarks;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.Phase;
@@ -11,12 +9,10 @@ import com.cireda.ledger.simulator.scenario.Event;
 import com.cireda.ledger.simulator.tablets.SimulatedDevice;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Splits a wrongly merged member while tablets that hold the member's package are offline. */
 final class SplitRunner implements EventRunner {
@@ -39,31 +35,15 @@ final class SplitRunner implements EventRunner {
     context.admin().post("/v1/members", Map.of("members", List.of(member.getMember())));
     context.sendFacts(member.generateOwnFacts());
     context.sendFacts(member.generateWrongFacts(settings.factCount() - settings.versionCount()));
-    registerDevices();
+    for (int index = 0; index < settings.deviceCount(); index++) {
+      devices.add(context.createDevice(memberId + "-" + index, memberId));
+    }
     // A sync evaluates the member, so each new result before it becomes a version of its own.
     for (int version = 1; version <= settings.versionCount(); version++) {
       context.sendFacts(List.of(member.generateNextResult()));
       SimulatedDevice device = devices.get(version % devices.size());
       device.runSync(System.nanoTime(), 1, new Meter(Instant.now()));
       device.prepareSync(ACTIONS_PER_DEVICE);
-    }
-  }
-
-  private void registerDevices() {
-    Instant visitStart = Watermarks.readClusterTime(context.admin()).plus(Duration.ofDays(2));
-    for (int index = 0; index < settings.deviceCount(); index++) {
-      String id = memberId + "-" + index;
-      String token = context.admin().registerDevice(id, id);
-      context.admin().scheduleVisits(List.of(new Visit(id, id, memberId, visitStart, false)));
-      // An invalid action is rejected, and every queued action is expected to conflict.
-      devices.add(
-          new SimulatedDevice(
-              context.plan(),
-              context.transport(),
-              id,
-              token,
-              Set.of(),
-              context.plan().scenario().clientFaults().withoutInvalidActions()));
     }
   }
 

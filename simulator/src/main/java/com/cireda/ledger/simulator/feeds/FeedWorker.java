@@ -10,6 +10,7 @@ import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
 import com.cireda.ledger.simulator.measure.Slice;
+import com.cireda.ledger.simulator.measure.SlowSyncBudget;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.measure.Worker;
 import com.cireda.ledger.simulator.population.Fact;
@@ -49,7 +50,7 @@ public final class FeedWorker implements Worker {
   private final Sources sources;
   private final ClusterObserver observer;
 
-  /** The first phase's leading batches by index, each until it is sent. */
+  /** The full phase's leading batches by index, each until it is sent. */
   private final Map<Integer, EncodedBatch> encodedBatches = new ConcurrentHashMap<>();
 
   private record EncodedBatch(Request request, int rowCount, OptionalInt changedMemberIndex) {}
@@ -98,7 +99,7 @@ public final class FeedWorker implements Worker {
 
   /** Encoding a row costs about as much as saving it, so it would limit a backfill's rate. */
   private void encodeLeadingBatches() throws IOException, InterruptedException {
-    RowStream stream = createStream("0");
+    RowStream stream = createStream("f");
     int batchCount =
         (int) (Math.min(feed.rowCount(), MAX_ENCODED_ROW_COUNT) / feed.batchRowCount());
     TaskGroup.runForEach(
@@ -131,9 +132,14 @@ public final class FeedWorker implements Worker {
   @Override
   public void runPhase(Phase phase, Meter meter) throws IOException, InterruptedException {
     long rowCount =
-        (phase.probe() ? 0 : feed.rowCount()) + Math.round(feed.rowsPerSecond() * phase.seconds());
+        (phase.isFull() ? feed.rowCount() : 0) + Math.round(feed.rowsPerSecond() * phase.seconds());
     int batchCount = Math.toIntExact(Math.ceilDiv(rowCount, feed.batchRowCount()));
-    RowStream stream = createStream(Integer.toString(phase.index()));
+    RowStream stream =
+        createStream(
+            phase.isFull() && !plan.scenario().search().enabled()
+                ? "f"
+                : Integer.toString(phase.index()));
+    var budget = new SlowSyncBudget(plan, phase);
     int samplingInterval = Math.ceilDiv(batchCount, REFLECTION_SAMPLE_COUNT);
     int concurrency = Math.ceilDiv(feed.concurrency(), feed.workerCount());
     try (var pollers = new TaskGroup()) {
@@ -141,6 +147,9 @@ public final class FeedWorker implements Worker {
           slice.listIndexes(batchCount),
           concurrency,
           batchIndex -> {
+            if (budget.isExhausted()) {
+              return;
+            }
             long firstRow = (long) batchIndex * feed.batchRowCount();
             EncodedBatch batch = encodedBatches.remove(batchIndex);
             if (batch == null) {
@@ -155,7 +164,7 @@ public final class FeedWorker implements Worker {
                       index -> pollers.startTask(() -> awaitReflection(index, dueNanos, meter)));
             }
           });
-      if (feed.rowCount() > 0 && !phase.probe()) {
+      if (feed.rowCount() > 0 && phase.isFull()) {
         timeCatchUp(meter);
       }
       pollers.awaitAll();

@@ -10,49 +10,54 @@ import java.io.UncheckedIOException;
 
 /** An HTTP body in the content encoding in which it was transferred. The bytes are not copied. */
 @SuppressWarnings("ArrayRecordComponent")
-public record Body(Encoding encoding, byte[] bytes) {
+public record Body(Format format, Encoding encoding, byte[] bytes) {
   public static final Body EMPTY = of(new byte[0]);
 
   private static final int COMPRESSION_THRESHOLD_BYTES = 512;
 
+  /** The syntax of the uncompressed content. */
+  public enum Format {
+    JSON,
+    /** The fields of a sync that the checker needs when it does not verify the packages. */
+    CONDENSED
+  }
+
   /** The supported values of {@code Content-Encoding}. */
   public enum Encoding {
-    IDENTITY(0),
-    ZSTD(2);
-
-    /** The value in a history file. */
-    final int code;
-
-    Encoding(int code) {
-      this.code = code;
-    }
-
-    static Encoding of(int code) {
-      return code == ZSTD.code ? ZSTD : IDENTITY;
-    }
+    IDENTITY,
+    ZSTD
   }
 
   public static Body of(byte[] bytes) {
-    return new Body(Encoding.IDENTITY, bytes);
+    return of(Format.JSON, bytes);
+  }
+
+  public static Body of(Format format, byte[] bytes) {
+    return new Body(format, Encoding.IDENTITY, bytes);
   }
 
   /** Returns the uncompressed content. */
   public byte[] decode() {
-    var encoded = new ByteArrayInputStream(bytes);
+    if (encoding == Encoding.IDENTITY) {
+      return bytes;
+    }
+    // A stream copies the content several times, but only it handles an unknown size.
+    if (Zstd.getFrameContentSize(bytes) > 0
+        && Zstd.findFrameCompressedSize(bytes) == bytes.length) {
+      return Zstd.decompress(bytes);
+    }
     try (InputStream decoded =
-        switch (encoding) {
-          case IDENTITY -> encoded;
-          case ZSTD -> new ZstdInputStreamNoFinalizer(encoded, RecyclingBufferPool.INSTANCE);
-        }) {
+        new ZstdInputStreamNoFinalizer(
+            new ByteArrayInputStream(bytes), RecyclingBufferPool.INSTANCE)) {
       return decoded.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot decode a body with encoding " + encoding, e);
     }
   }
 
-  Body compress() {
+  public Body compress() {
     return encoding == Encoding.IDENTITY && bytes.length > COMPRESSION_THRESHOLD_BYTES
-        ? new Body(Encoding.ZSTD, Zstd.compress(bytes, 1))
+        ? new Body(format, Encoding.ZSTD, Zstd.compress(bytes, 1))
         : this;
   }
 }

@@ -28,7 +28,8 @@ public record Exchange(Attempt attempt, Body request, Body reply) {
   }
 
   private static void writeBody(Body body, DataOutput output) throws IOException {
-    output.writeByte(body.encoding().code);
+    output.writeUTF(body.format().name());
+    output.writeUTF(body.encoding().name());
     output.writeInt(body.bytes().length);
     output.write(body.bytes());
   }

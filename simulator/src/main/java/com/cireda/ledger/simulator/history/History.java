@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class History implements AutoCloseable {
   static final String SUFFIX = ".history";
-  static final int MAGIC = 0x43484931;
+  static final int MAGIC = 0x43484932;
 
   private final Arena arena = Arena.ofShared();
   private final List<Entry> entries = new ArrayList<>();
@@ -30,10 +30,10 @@ public final class History implements AutoCloseable {
   public record Entry(String clockId, Attempt attempt, StoredBody request, StoredBody reply) {}
 
   /** A body inside a memory-mapped history file. */
-  public record StoredBody(Body.Encoding encoding, MemorySegment bytes) {
+  public record StoredBody(Body.Format format, Body.Encoding encoding, MemorySegment bytes) {
     /** Returns the uncompressed content. */
     public byte[] read() {
-      return new Body(encoding, bytes.toArray(ValueLayout.JAVA_BYTE)).decode();
+      return new Body(format, encoding, bytes.toArray(ValueLayout.JAVA_BYTE)).decode();
     }
   }
 
@@ -68,7 +68,7 @@ public final class History implements AutoCloseable {
       var stream = new SegmentStream(content);
       var input = new DataInputStream(stream);
       if (input.readInt() != MAGIC) {
-        throw new IOException(file + " is not a history file");
+        throw new IOException(file + " is not a history file of this release");
       }
       String clockId = input.readUTF();
       while (input.readBoolean()) {
@@ -84,7 +84,10 @@ public final class History implements AutoCloseable {
 
   private static StoredBody indexBody(DataInputStream input, SegmentStream stream)
       throws IOException {
-    return new StoredBody(Body.Encoding.of(input.readByte()), stream.slice(input.readInt()));
+    return new StoredBody(
+        Body.Format.valueOf(input.readUTF()),
+        Body.Encoding.valueOf(input.readUTF()),
+        stream.slice(input.readInt()));
   }
 
   /** Reads record headers from a mapped file and passes over bodies without copying them. */

@@ -1,12 +1,26 @@
 package com.cireda.ledger.simulator.measure;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 
 /**
- * One timed period. A scenario has one, unless it searches for its rate.
+ * One period of load.
  *
  * @param start the common start of all processes on all machines
- * @param probe whether this is a short trial of a rate, without events and without a backfill
  */
-public record Phase(
-    int index, Instant start, double syncsPerSecond, double seconds, boolean probe) {}
+public record Phase(int index, Instant start, double syncsPerSecond, double seconds, Kind kind) {
+  /** The purpose of a phase. */
+  public enum Kind {
+    /** Lets the nodes compile their hot paths; its waits are no result. */
+    WARMUP,
+    /** A short trial of a rate. */
+    PROBE,
+    /** The only kind with events, a backfill and a cooldown. */
+    FULL
+  }
+
+  @JsonIgnore
+  public boolean isFull() {
+    return kind == Kind.FULL;
+  }
+}

@@ -6,7 +6,6 @@ import static com.cireda.ledger.simulator.history.Attempt.NO_REPLY;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
-import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.simulator.history.Body;
@@ -50,7 +49,7 @@ public final class RecordedTransport implements AutoCloseable {
                 .withListener(attempt -> {
                   if (!(attempt.request().tag() instanceof Interceptor interceptor
                       && interceptor.interceptAttempt(attempt))) {
-                    recordAttempt(attempt, attempt.reply());
+                    history.appendExchange(toExchange(getNodeId(attempt), attempt));
                   }
                 }));
   }
@@ -59,29 +58,51 @@ public final class RecordedTransport implements AutoCloseable {
     return transport;
   }
 
-  /** Records {@code attempt} as having received {@code reply}; null records a lost reply. */
-  public void recordAttempt(Attempt attempt, @Nullable Reply reply) {
-    String nodeId = Objects.requireNonNull(nodeIds.get(attempt.gateway()));
-    history.appendExchange(toExchange(nodeId, attempt, reply));
+  /** Records {@code attempt} with other bodies; a null {@code reply} records a lost reply. */
+  public void recordAttempt(Attempt attempt, Body request, @Nullable Body reply) {
+    history.appendExchange(toExchange(getNodeId(attempt), attempt, request, reply));
   }
 
-  public static Exchange toExchange(String nodeId, Attempt attempt, @Nullable Reply reply) {
-    Request request = attempt.request();
+  public void recordLostReply(Attempt attempt) {
+    recordAttempt(attempt, getRequestBody(attempt), null);
+  }
+
+  public static Exchange toExchange(String nodeId, Attempt attempt) {
+    return toExchange(nodeId, attempt, getRequestBody(attempt), getReplyBody(attempt));
+  }
+
+  /** Returns the body of the reply as it was transferred, or null if none arrived. */
+  public static @Nullable Body getReplyBody(Attempt attempt) {
+    Reply reply = attempt.reply();
+    return reply == null
+        ? null
+        : new Body(
+            Body.Format.JSON,
+            reply.compressed() ? Body.Encoding.ZSTD : Body.Encoding.IDENTITY,
+            reply.wireBody());
+  }
+
+  private static Exchange toExchange(
+      String nodeId, Attempt attempt, Body request, @Nullable Body reply) {
     int statusWithoutReply = attempt.sent() ? NO_REPLY : NOT_SENT;
     return new Exchange(
         new com.cireda.ledger.simulator.history.Attempt(
             nodeId,
-            request.method(),
-            request.path(),
+            attempt.request().method(),
+            attempt.request().path(),
             attempt.startNanos(),
             attempt.endNanos(),
-            reply == null ? statusWithoutReply : reply.status()),
-        Body.of(request.body()),
-        reply == null
-            ? Body.EMPTY
-            : new Body(
-                reply.compressed() ? Body.Encoding.ZSTD : Body.Encoding.IDENTITY,
-                reply.wireBody()));
+            reply == null ? statusWithoutReply : Objects.requireNonNull(attempt.reply()).status()),
+        request,
+        reply == null ? Body.EMPTY : reply);
+  }
+
+  private static Body getRequestBody(Attempt attempt) {
+    return Body.of(attempt.request().body());
+  }
+
+  private String getNodeId(Attempt attempt) {
+    return Objects.requireNonNull(nodeIds.get(attempt.gateway()));
   }
 
   @Override

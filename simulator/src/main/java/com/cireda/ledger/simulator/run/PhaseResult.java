@@ -33,8 +33,15 @@ record PhaseResult(Phase phase, Measurement measurement) {
 
   /** Whether the syncs met the search's limit without the live feeds falling behind. */
   boolean isSustained(Scenario scenario) {
-    return computeSyncWaits().p99Ms() <= scenario.search().p99LimitMillis()
-        && measurement.getCount("sync.skipped") == 0
+    List<Measurement.Sample> syncs = measurement.getSamples(SimulatedDevice.SYNC_SERIES);
+    long skippedCount = measurement.getCount("sync.skipped");
+    long slowCount =
+        syncs.stream()
+            .filter(sync -> sync.waitMicros() > scenario.search().p99LimitMillis() * 1000)
+            .count();
+    // A skipped sync counts as one above the limit.
+    return (slowCount + skippedCount) * 100 <= syncs.size() + skippedCount
+        && measurement.getCount("sync.abandoned") == 0
         && scenario.feeds().keySet().stream()
             .allMatch(name ->
                 measurement.computeEndSeconds(name + ".saved")

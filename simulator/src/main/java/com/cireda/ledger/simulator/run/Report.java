@@ -5,6 +5,7 @@ import com.cireda.ledger.simulator.checker.CheckReport;
 import com.cireda.ledger.simulator.measure.Measurement;
 import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.Recovery;
+import com.cireda.ledger.simulator.measure.Timeline;
 import com.cireda.ledger.simulator.measure.Waits;
 import com.cireda.ledger.simulator.scenario.Scenario;
 import com.cireda.ledger.simulator.tablets.SimulatedDevice;
@@ -16,16 +17,16 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The report of one run. docs/simulator.md defines its fields. */
 public final class Report {
-  private static final int MICROS_PER_SECOND = 1_000_000;
-  private static final int MAX_TIMELINE_LENGTH = 150;
+
+  private static final String CPU_PER_SYNC = "cpuMicrosPerSync";
 
   private final ObjectNode json = Json.MAPPER.createObjectNode();
   private final Scenario scenario;
@@ -62,6 +63,7 @@ public final class Report {
 
     json.put("scenario", scenario.name())
         .put("seed", first.plan().seed())
+        .put("startedAt", phase.start().toString())
         .put("checked", check != null);
     ArrayNode violations = Json.MAPPER.valueToTree(failures);
     if (check != null) {
@@ -80,16 +82,31 @@ public final class Report {
     if (storage != null) {
       writeStorage(storage);
     }
-    writeEvents(json.putObject("events"), json.putArray("faults"));
+    writeEvents(json.putObject("events"));
+    var timeline = Timeline.of(measurement.getSamples(SimulatedDevice.SYNC_SERIES));
+    json.putPOJO("faults", FaultResult.listResults(measurement, timeline));
+    json.putPOJO("slowPeriods", timeline.listSlowPeriods());
+    CpuReport.writeCpuPerSync(json.putObject(CPU_PER_SYNC), measurement, shards.size());
     writeCpu(json.putObject("cpu"));
     if (scenario.search().enabled()) {
       boolean sustained = new PhaseResult(phase, measurement).isSustained(scenario);
       json.putPOJO("sustainedPerSecond", sustained ? json.requiredAt("/syncs/perSecond") : 0);
+    } else if (scenario.syncs().isRelativeToCapacity()) {
+      json.put("capacity", Math.round(phase.syncsPerSecond() / scenario.syncs().capacityShare()));
+    }
+    if (scenario.search().enabled() || scenario.syncs().isRelativeToCapacity()) {
       writeSearch(json.putArray("search"), phases);
     }
     json.putPOJO("hardware", first.hardware());
     json.putPOJO("checks", check == null ? Map.of() : check.counts());
-    writeTimeline(json.putArray("timeline"));
+    ArrayNode seconds = json.putArray("timeline");
+    timeline
+        .waitsBySecond()
+        .forEach((second, waits) ->
+            seconds
+                .addObject()
+                .put("second", second)
+                .setAll(Json.MAPPER.<ObjectNode>valueToTree(waits)));
     json.putPOJO("parameters", scenario);
   }
 
@@ -102,22 +119,26 @@ public final class Report {
   }
 
   /** Returns the main sections as text, one line each. */
-  public String toSummary() throws IOException {
+  public String toSummary() {
     StringBuilder text = new StringBuilder();
     for (Map.Entry<String, JsonNode> field : json.properties()) {
-      if (!Set.of("checks", "timeline", "parameters", "violations").contains(field.getKey())) {
-        String value =
-            Json.MAPPER
-                .writeValueAsString(field.getValue())
-                .replace("\"", "")
-                .replace(",", ", ")
-                .replace(":", " ");
-        text.append("%-16s %s%n".formatted(field.getKey(), value));
+      if (field.getKey().equals(CPU_PER_SYNC)) {
+        field
+            .getValue()
+            .forEachEntry((name, groups) -> text.append(formatLine("CPU us " + name, groups)));
+      } else if (!Set.of("checks", "timeline", "parameters", "violations")
+          .contains(field.getKey())) {
+        text.append(formatLine(field.getKey(), field.getValue()));
       }
     }
     json.path("violations")
         .forEach(violation -> text.append("VIOLATION %s%n".formatted(violation.asText())));
     return text.toString();
+  }
+
+  private static String formatLine(String name, JsonNode value) {
+    return "%-16s %s%n"
+        .formatted(name, value.toString().replace("\":", " ").replace("\"", "").replace(",", ", "));
   }
 
   private void writeSyncs(ObjectNode syncs) {
@@ -162,6 +183,7 @@ public final class Report {
   private void writeFeeds() {
     for (String name : scenario.feeds().keySet()) {
       long rowCount = measurement.getCount(name + ".rows");
+
       double savedSeconds = measurement.computeEndSeconds(name + ".saved");
       ObjectNode feed =
           json.putObject(name)
@@ -190,30 +212,38 @@ public final class Report {
         .put("totalBytesPerFact", computeRatio(storage.totalBytesPerFact(), 1));
   }
 
-  private void writeEvents(ObjectNode events, ArrayNode faults) {
+  private void writeEvents(ObjectNode events) {
     for (String name : scenario.events().keySet()) {
+      String prefix = "events." + name;
       measurement
-          .selectCounters("events." + name)
+          .selectCounters(prefix)
           .forEach((field, value) -> events.withObjectProperty(name).put(field, value));
+      measurement
+          .series()
+          .forEach((series, samples) -> {
+            if (series.startsWith(prefix + ".")) {
+              writeWaits(
+                  events.withObjectProperty(name).putObject(series.substring(prefix.length() + 1)),
+                  samples);
+            }
+          });
+      List<Measurement.Sample> periods = measurement.getSamples("activePeriod." + name);
+      if (!periods.isEmpty()) {
+        measurement.getSamples(SimulatedDevice.SYNC_SERIES).stream()
+            .collect(
+                Collectors.partitioningBy(sync ->
+                    periods.stream()
+                        .anyMatch(period ->
+                            period.dueMicros() <= sync.dueMicros()
+                                && sync.dueMicros() < period.computeEndMicros())))
+            .forEach((isActive, syncs) ->
+                writeWaits(
+                    events
+                        .withObjectProperty(name)
+                        .putObject(isActive ? "otherSyncsWhileActive" : "otherSyncsWhileIdle"),
+                    syncs));
+      }
     }
-    Map<Long, ObjectNode> byStart = new TreeMap<>();
-    measurement
-        .series()
-        .forEach((name, samples) -> {
-          for (Measurement.Sample sample :
-              name.startsWith("fault.") ? samples : List.<Measurement.Sample>of()) {
-            byStart.put(
-                sample.dueMicros(),
-                faults
-                    .objectNode()
-                    .put("fault", name.substring("fault.".length()))
-                    .put("atSeconds", computeRatio(sample.dueMicros(), MICROS_PER_SECOND))
-                    .put(
-                        "recoveredAtSeconds",
-                        computeRatio(sample.computeEndMicros(), MICROS_PER_SECOND)));
-          }
-        });
-    faults.addAll(byStart.values());
   }
 
   private void writeCpu(ObjectNode cpu) {
@@ -231,25 +261,12 @@ public final class Report {
       trials
           .addObject()
           .put("offeredPerSecond", Math.round(result.phase().syncsPerSecond()))
+          .put("kind", result.phase().kind().name().toLowerCase(Locale.ROOT))
           .put("seconds", result.phase().seconds())
           .put("p50Ms", result.computeSyncWaits().p50Ms())
           .put("p99Ms", result.computeSyncWaits().p99Ms())
           .put("sustained", result.isSustained(scenario));
     }
-  }
-
-  /** Groups the waits by due time, to show the effect of a fault and the recovery from it. */
-  private void writeTimeline(ArrayNode timeline) {
-    long intervalSeconds = (long) Math.ceil(phase.seconds() / MAX_TIMELINE_LENGTH);
-    measurement.getSamples(SimulatedDevice.SYNC_SERIES).stream()
-        .collect(
-            Collectors.groupingBy(
-                sample ->
-                    sample.dueMicros() / MICROS_PER_SECOND / intervalSeconds * intervalSeconds,
-                TreeMap::new,
-                Collectors.toList()))
-        .forEach(
-            (second, samples) -> writeWaits(timeline.addObject().put("second", second), samples));
   }
 
   private static void writeWaits(ObjectNode target, List<Measurement.Sample> samples) {

@@ -47,7 +47,10 @@ public final class Simulation {
     this.clusterDirectory = Files.createDirectories(clusterDirectory).toRealPath();
     scenario = options.scenario();
     files = new SimulationDirectory(this.clusterDirectory.resolve("simulation"));
-    processes = new ClusterProcesses(launcher, this.clusterDirectory);
+    String command = scenario.cluster().command();
+    processes =
+        new ClusterProcesses(
+            command.isEmpty() ? launcher : Launcher.ofCommand(command), this.clusterDirectory);
   }
 
   /**
@@ -59,7 +62,12 @@ public final class Simulation {
   public static Optional<Report> runScenario(SimulationOptions options, Launcher launcher)
       throws IOException, InterruptedException {
     if (options.clusterDirectory() != null) {
-      return new Simulation(options, launcher, options.clusterDirectory()).runSteps();
+      var simulation = new Simulation(options, launcher, options.clusterDirectory());
+      try {
+        return simulation.runSteps();
+      } finally {
+        simulation.processes.removeProxy();
+      }
     }
     try (var cluster = new TemporaryCluster(launcher)) {
       var simulation = new Simulation(options, launcher, cluster.getDirectory());
@@ -76,10 +84,15 @@ public final class Simulation {
 
   private Optional<Report> runSteps() throws IOException, InterruptedException {
     boolean exists = Files.exists(clusterDirectory.resolve("cluster.json"));
-    int localNodeCount = exists ? processes.findProcesses().size() : scenario.cluster().nodeCount();
+    int localNodeCount =
+        !exists
+            ? scenario.cluster().nodeCount()
+            : processes.isLocal() ? processes.listNodeIds().size() : 0;
     var cpus = CpuLayout.computeLayout(options, localNodeCount);
     if (!exists) {
       startCluster(cpus);
+    } else if (options.steps().contains(SimulationOptions.Step.RUN)) {
+      resumeCluster(localNodeCount);
     }
     try (var observer =
         new ClusterObserver(ClusterFile.read(clusterDirectory), scenario.maxLostNodeCount())) {
@@ -95,6 +108,22 @@ public final class Simulation {
     }
   }
 
+  private void resumeCluster(int localNodeCount) throws IOException, InterruptedException {
+    if (localNodeCount == 0) {
+      if (scenario.needsProxy() || scenario.cluster().restartsBeforeRun()) {
+        throw new IllegalArgumentException(
+            "network faults and cluster.restartsBeforeRun need a cluster on this machine");
+      }
+    } else if (scenario.needsProxy()) {
+      LOG.info("Restarting the nodes behind a proxy");
+      processes.stopCluster();
+      processes.startBehindProxy(localNodeCount, List.of());
+    } else if (processes.findProcesses().isEmpty()) {
+      LOG.info("Starting the nodes in {}", clusterDirectory);
+      processes.startNodes(List.of());
+    }
+  }
+
   private void startCluster(CpuLayout cpus) throws IOException, InterruptedException {
     LOG.info("Starting {} nodes in {}", scenario.cluster().nodeCount(), clusterDirectory);
     int basePort = options.basePort() == null ? processes.reserveBasePort() : options.basePort();
@@ -103,7 +132,7 @@ public final class Simulation {
     arguments.add("--base-port=" + basePort);
     arguments.add("--cpus-per-node=" + cpus.cpusPerNode());
     arguments.add("--first-cpu=" + cpus.firstCpu());
-    if (scenario.hasPartition()) {
+    if (scenario.needsProxy()) {
       processes.startBehindProxy(scenario.cluster().nodeCount(), arguments);
     } else {
       processes.createCluster(arguments);
@@ -149,7 +178,9 @@ public final class Simulation {
       throws IOException, InterruptedException {
     RunPlan plan = createPlan(files.reserveRunNumber());
     var population = new Population(plan.population());
-    try (RecordedTransport transport = plan.openTransport(UnaryOperator.identity())) {
+    try (RecordedTransport transport = plan.openTransport(UnaryOperator.identity());
+        RecordedTransport deviceTransport =
+            plan.openTransport(defaults -> defaults.withConnections(false, 1))) {
       var admin = new AdminClient(transport.getTransport(), plan.readClusterFile().adminToken());
       var sources = new Sources(population, admin);
       var watermarks = new Watermarks(population, sources, transport.getTransport(), admin);
@@ -159,7 +190,15 @@ public final class Simulation {
       observer.awaitRecomputed();
       var context =
           new EventContext(
-              plan, population, transport, admin, sources, watermarks, processes, observer);
+              plan,
+              population,
+              transport,
+              deviceTransport,
+              admin,
+              sources,
+              watermarks,
+              processes,
+              observer);
       try (var run = new TimedRun(context, options)) {
         List<PhaseResult> phases = run.runPhases(launcher, cpus);
         files.writeResult(

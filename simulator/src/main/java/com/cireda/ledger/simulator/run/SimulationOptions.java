@@ -39,10 +39,7 @@ public record SimulationOptions(
   }
 
   public SimulationOptions {
-    if (scenario.hasPartition() && clusterDirectory != null) {
-      throw new IllegalArgumentException(
-          "partitions need the simulator's own cluster; omit --dir, or --set other faults");
-    }
+
     if (shard.count() > 1) {
       if (clusterDirectory == null
           || steps.size() > 1
@@ -50,7 +47,15 @@ public record SimulationOptions(
         throw new IllegalArgumentException(
             "--shard-count above 1 needs --dir and a single step in --steps, and the step run needs --start-at");
       }
-      if (scenario.search().enabled() && scenario.search().probeRates().isEmpty()) {
+      if (scenario.syncs().isRelativeToCapacity()
+          && scenario.search().capacity() == 0
+          && steps.contains(Step.RUN)) {
+        throw new IllegalArgumentException(
+            "--shard-count above 1 needs a fixed rate: --set search.capacity or syncs.perSecond");
+      }
+      if (steps.contains(Step.RUN)
+          && scenario.search().enabled()
+          && scenario.search().probeRates().isEmpty()) {
         throw new IllegalArgumentException(
             "--shard-count above 1 needs fixed rates: --set search.enabled=false or search.probeRates");
       }

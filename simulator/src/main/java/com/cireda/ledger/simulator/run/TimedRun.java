@@ -36,13 +36,14 @@ final class TimedRun implements AutoCloseable {
   /** Between two scheduled probes, for the last replies and recomputations of the first. */
   private static final Duration PROBE_GAP = Duration.ofSeconds(8);
 
-  private static final double CPU_SAMPLE_SECONDS = 0.5;
+  private static final double INITIAL_PROBE_RATE = 1000;
   private static final int READS_PER_MEMBER = 4;
 
   private final EventContext context;
   private final SimulationOptions options;
   private final Scenario scenario;
   private final List<WorkerHandle> workers = new ArrayList<>();
+  private final List<ProcessHandle> tabletProcesses = new ArrayList<>();
   private final Map<String, EventRunner> eventRunners = new LinkedHashMap<>();
   private final List<PhaseResult> results = new ArrayList<>();
 
@@ -57,18 +58,63 @@ final class TimedRun implements AutoCloseable {
       throws IOException, InterruptedException {
     LOG.info("Preparing devices and feeds");
     prepareWorkers(launcher, cpus);
-    if (scenario.search().enabled() && !scenario.search().probeRates().isEmpty()) {
+    Scenario.Search search = scenario.search();
+    double rate = scenario.syncs().perSecond();
+    if (search.enabled() && !search.probeRates().isEmpty()) {
+      warmUp(search.probeRates().getFirst());
       runScheduledProbes();
-    } else if (scenario.search().enabled()) {
-      RateSearch.findRate(
-          scenario.syncs().perSecond(),
-          scenario.search().precision(),
-          (rate, probe) -> runPhase(rate, probe).isSustained(scenario));
+    } else if (search.enabled()) {
+      warmUp(rate);
+      RateSearch.findRate(rate, search.initialStep(), search.precision(), this::runTrial);
     } else {
-      runPhase(scenario.syncs().perSecond(), false);
+      if (scenario.syncs().isRelativeToCapacity()) {
+        rate = findCapacity() * scenario.syncs().capacityShare();
+      } else {
+        warmUp(rate);
+      }
+      if (scenario.cluster().restartsBeforeRun()) {
+        LOG.info("Restarting the nodes");
+        context.processes().stopNodes(List.of());
+        context.processes().startNodes(List.of());
+      }
+      runPhase(rate, Phase.Kind.FULL);
     }
     finishWorkers();
     return results;
+  }
+
+  /** Warms the nodes up, and returns the given capacity or else probes for it. */
+  private double findCapacity() throws IOException, InterruptedException {
+    double capacity = scenario.search().capacity();
+    if (capacity > 0) {
+      warmUp(capacity / 2);
+      return capacity;
+    }
+    warmUp(INITIAL_PROBE_RATE);
+    capacity =
+        RateSearch.probeRate(
+            INITIAL_PROBE_RATE,
+            scenario.search().initialStep(),
+            scenario.search().precision(),
+            this::runTrial);
+    if (capacity == 0) {
+      finishWorkers();
+      throw new IOException(
+          "no probe met search.p99LimitMillis; set search.capacity or syncs.perSecond");
+    }
+    return capacity;
+  }
+
+  private void warmUp(double syncsPerSecond) throws IOException, InterruptedException {
+    if (scenario.syncs().warmupSeconds() > 0) {
+      runPhase(Instant.now().plus(START_DELAY), syncsPerSecond, Phase.Kind.WARMUP);
+    }
+  }
+
+  private boolean runTrial(double syncsPerSecond, boolean isProbe)
+      throws IOException, InterruptedException {
+    return runPhase(syncsPerSecond, isProbe ? Phase.Kind.PROBE : Phase.Kind.FULL)
+        .isSustained(scenario);
   }
 
   private void finishWorkers() throws IOException, InterruptedException {
@@ -84,14 +130,14 @@ final class TimedRun implements AutoCloseable {
       if (start.isBefore(Instant.now())) {
         return;
       }
-      runPhase(start, rate, true);
+      runPhase(start, rate, Phase.Kind.PROBE);
       start = start.plusMillis((long) (scenario.search().probeSeconds() * 1000)).plus(PROBE_GAP);
     }
   }
 
   private void prepareWorkers(Launcher launcher, CpuLayout cpus)
       throws IOException, InterruptedException {
-    if (scenario.syncs().perSecond() > 0) {
+    if (scenario.syncs().perSecond() > 0 || scenario.syncs().isRelativeToCapacity()) {
       startWorkers(launcher, cpus, null, scenario.syncs().workerCount());
     }
     for (Map.Entry<String, Scenario.Feed> feed : scenario.feeds().entrySet()) {
@@ -116,24 +162,36 @@ final class TimedRun implements AutoCloseable {
           scenario.workerProcesses()
               ? new WorkerProcess(launcher, cpus, task)
               : new WorkerThread(task));
+      if (feedName == null && workers.getLast() instanceof WorkerProcess worker) {
+        tabletProcesses.add(worker.getProcess());
+      }
     }
   }
 
-  private PhaseResult runPhase(double syncsPerSecond, boolean probe)
+  private PhaseResult runPhase(double syncsPerSecond, Phase.Kind kind)
       throws IOException, InterruptedException {
     context.observer().awaitRecomputed();
-    return runPhase(chooseStart(), syncsPerSecond, probe);
+    return runPhase(chooseStart(), syncsPerSecond, kind);
   }
 
-  private PhaseResult runPhase(Instant start, double syncsPerSecond, boolean probe)
+  private PhaseResult runPhase(Instant start, double syncsPerSecond, Phase.Kind kind)
       throws IOException, InterruptedException {
-    double seconds = probe ? scenario.search().probeSeconds() : scenario.syncs().seconds();
-    var phase = new Phase(results.size(), start, syncsPerSecond, seconds, probe);
+    double seconds =
+        switch (kind) {
+          case WARMUP -> scenario.syncs().warmupSeconds();
+          case PROBE -> scenario.search().probeSeconds();
+          case FULL -> scenario.syncs().seconds();
+        };
+    var phase = new Phase(results.size(), start, syncsPerSecond, seconds, kind);
     LOG.info(
-        "Offering {} syncs/s for {} s from {}", Math.round(syncsPerSecond), seconds, phase.start());
+        "Offering {} syncs/s for {} s from {} ({})",
+        Math.round(syncsPerSecond),
+        seconds,
+        start,
+        kind);
     var meter = new Meter(phase.start());
     var parts = new ConcurrentLinkedQueue<Measurement>();
-    var cpuSampler = new CpuSampler(context.processes(), meter);
+    var cpuSampler = new CpuSampler(context.processes(), context.observer(), tabletProcesses);
     var loadEnd = new CountDownLatch(workers.size());
     try (var tasks = new TaskGroup()) {
       for (WorkerHandle worker : workers) {
@@ -142,12 +200,8 @@ final class TimedRun implements AutoCloseable {
           loadEnd.countDown();
         });
       }
-      tasks.startTask(() -> {
-        repeatTask(cpuSampler::takeSample, CPU_SAMPLE_SECONDS, loadEnd, meter);
-        cpuSampler.takeSample();
-        meter.addSample("load", meter.toNanoTime(0), System.nanoTime());
-      });
       if (isFirstShard()) {
+        tasks.startTask(() -> cpuSampler.samplePhase(phase, loadEnd, meter));
         startCoordinatorTasks(tasks, phase, loadEnd, meter);
       }
       tasks.awaitAll();
@@ -162,7 +216,8 @@ final class TimedRun implements AutoCloseable {
   private Instant chooseStart() throws IOException, InterruptedException {
     Instant earliest = Instant.now().plus(START_DELAY);
     Instant startAt = options.startAt();
-    if (startAt == null || !results.isEmpty()) {
+    if (startAt == null
+        || results.stream().anyMatch(result -> result.phase().kind() != Phase.Kind.WARMUP)) {
       return earliest;
     }
     if (startAt.isBefore(earliest)) {
@@ -191,7 +246,7 @@ final class TimedRun implements AutoCloseable {
               loadEnd,
               meter));
     }
-    if (!phase.probe()) {
+    if (phase.isFull()) {
       eventRunners.forEach((name, runner) ->
           tasks.startTask(() -> {
             meter.sleepUntil(Objects.requireNonNull(scenario.events().get(name)).atSeconds());

@@ -32,6 +32,8 @@ final class WorkerProcess implements WorkerHandle {
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
   private static final List<String> LOW_LATENCY_OPTIONS =
       List.of(
+          // By default, code that runs once per sync is optimized only after 15,000 syncs.
+          "-XX:CompileThresholdScaling=0.2",
           // Collector pauses would count as waits.
           "-XX:+UseZGC",
           // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
@@ -57,6 +59,10 @@ final class WorkerProcess implements WorkerHandle {
         .daemon()
         .start(() -> process.errorReader(UTF_8).lines().forEach(System.err::println));
     WorkerMain.writeLine(task, process.getOutputStream());
+  }
+
+  ProcessHandle getProcess() {
+    return process.toHandle();
   }
 
   @Override

@@ -11,16 +11,18 @@ import java.util.List;
   @JsonSubTypes.Type(value = Event.RandomFaults.class, name = "randomFaults"),
   @JsonSubTypes.Type(value = Event.Merges.class, name = "merges"),
   @JsonSubTypes.Type(value = Event.IdentitySplit.class, name = "identitySplit"),
-  @JsonSubTypes.Type(value = Event.SilentSource.class, name = "silentSource")
+  @JsonSubTypes.Type(value = Event.SilentSource.class, name = "silentSource"),
+  @JsonSubTypes.Type(value = Event.AsOfReads.class, name = "asOfReads"),
+  @JsonSubTypes.Type(value = Event.LargeChart.class, name = "largeChart")
 })
 public sealed interface Event {
   double atSeconds();
 
-  default boolean hasPartition() {
+  default boolean needsProxy() {
     return switch (this) {
-      case NodeFault event -> event.fault().isPartition();
-      case RandomFaults event -> event.faults().stream().anyMatch(Fault::isPartition);
-      case Merges _, IdentitySplit _, SilentSource _ -> false;
+      case NodeFault event -> event.fault().affectsNetwork();
+      case RandomFaults event -> event.faults().stream().anyMatch(Fault::affectsNetwork);
+      case Merges _, IdentitySplit _, SilentSource _, AsOfReads _, LargeChart _ -> false;
     };
   }
 
@@ -30,6 +32,8 @@ public sealed interface Event {
     KILL,
     /** SIGSTOP, and SIGCONT after the fault's duration. */
     PAUSE,
+    /** As {@link #KILL}, but its connections stay open and silent until the start. */
+    POWER_LOSS,
     /** A graceful stop, and a start after the fault's duration. */
     RESTART,
     /** As {@link #KILL}, but the node returns without its data directory. */
@@ -41,10 +45,20 @@ public sealed interface Event {
     /** The node receives from the other nodes, but they receive nothing from it. */
     PARTITION_OUTBOUND,
     /** The other nodes receive from the node, but it receives nothing from them. */
-    PARTITION_INBOUND;
+    PARTITION_INBOUND,
+    /** All that the node sends arrives 200 ms later. */
+    DELAY,
+    /** A fifth of the packets that the node sends must be retransmitted. */
+    PACKET_LOSS,
+    /** The node's link carries 10 Mbit/s in each direction. */
+    LOW_BANDWIDTH;
 
-    boolean isPartition() {
-      return this == PARTITION || this == PARTITION_OUTBOUND || this == PARTITION_INBOUND;
+    boolean affectsNetwork() {
+      return switch (this) {
+        case KILL, PAUSE, POWER_LOSS, RESTART, WIPE, ROLLBACK -> false;
+        case PARTITION, PARTITION_OUTBOUND, PARTITION_INBOUND, DELAY, PACKET_LOSS, LOW_BANDWIDTH ->
+            true;
+      };
     }
 
     public boolean losesData() {
@@ -97,4 +111,29 @@ public sealed interface Event {
   record SilentSource(
       double atSeconds, String sourceId, int silentHours, double durationSeconds, int rowCount)
       implements Event {}
+
+  /** Timed reads of visited members' recommendations, as of a time before the timed part. */
+  record AsOfReads(double atSeconds, double perSecond) implements Event {
+    public AsOfReads {
+      Checks.requirePositive("perSecond", perSecond);
+    }
+  }
+
+  /**
+   * A member with a large chart who gets relevant rows, and whose tablet syncs, in every second
+   * period of {@code periodSeconds}.
+   */
+  record LargeChart(
+      double atSeconds,
+      int factCount,
+      double rowsPerSecond,
+      double syncsPerSecond,
+      double periodSeconds)
+      implements Event {
+    public LargeChart {
+      Checks.requirePositive("rowsPerSecond", rowsPerSecond);
+      Checks.requirePositive("syncsPerSecond", syncsPerSecond);
+      Checks.requirePositive("periodSeconds", periodSeconds);
+    }
+  }
 }

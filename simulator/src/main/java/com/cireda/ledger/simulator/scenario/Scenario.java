@@ -2,6 +2,7 @@ package com.cireda.ledger.simulator.scenario;
 
 import com.cireda.ledger.simulator.population.PopulationSize;
 import com.cireda.ledger.simulator.population.RowMix;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import java.util.Map;
 
@@ -32,12 +33,17 @@ public record Scenario(
     Checks.requirePositive("watermarkIntervalSeconds", watermarkIntervalSeconds);
   }
 
-  public boolean hasPartition() {
-    return events.values().stream().anyMatch(Event::hasPartition);
+  public boolean needsProxy() {
+    return events.values().stream().anyMatch(Event::needsProxy);
   }
 
-  /** Applies only when the simulator starts the cluster. */
-  public record Cluster(int nodeCount, int cpusPerNode, List<String> startOptions) {}
+  /** The nodes on this machine. */
+  public record Cluster(
+      int nodeCount,
+      int cpusPerNode,
+      List<String> startOptions,
+      String command,
+      boolean restartsBeforeRun) {}
 
   /** The tablets and the members that each one holds. */
   public record Devices(
@@ -61,12 +67,17 @@ public record Scenario(
 
   /** The timed syncs. */
   public record Syncs(
+      Client client,
       double perSecond,
+      double capacityShare,
       double seconds,
       Arrival arrival,
       int actionCount,
       double sharedMemberWeight,
+      double noteShare,
+      double unscheduledShare,
       int warmupCount,
+      double warmupSeconds,
       boolean skipOverlapping,
       double cooldownPerSecond,
       double cooldownSeconds,
@@ -80,13 +91,30 @@ public record Scenario(
       Checks.requirePositive("seconds", seconds);
       Checks.requirePositive("workerCount", workerCount);
       Checks.requirePositive("sharedMemberWeight", sharedMemberWeight);
+      Checks.requireShare("noteShare", noteShare);
+      Checks.requireShare("unscheduledShare", unscheduledShare);
       Checks.requireShare("checkedShareAbove", checkedShareAbove);
+    }
+
+    @JsonIgnore
+    public boolean isRelativeToCapacity() {
+      return perSecond == 0 && capacityShare > 0;
     }
 
     /** Returns the share of syncs whose packages are recorded in full. */
     public double getCheckedShare(double syncsPerSecond) {
       return syncsPerSecond <= checkAllUpToPerSecond ? 1 : checkedShareAbove;
     }
+  }
+
+  /** How tablets choose gateways, retry and encode. */
+  public enum Client {
+    /** The Java client. */
+    JAVA,
+    /** The Java client's hedging with uncompressed JSON, which every release accepts. */
+    JAVA_JSON,
+    /** JSON through a load balancer, without hedging. */
+    PLAIN
   }
 
   /** The distribution of due times. */
@@ -149,13 +177,16 @@ public record Scenario(
   /** The search for the highest sustainable rate, which starts at {@code syncs.perSecond}. */
   public record Search(
       boolean enabled,
+      double capacity,
       double p99LimitMillis,
       double probeSeconds,
+      double initialStep,
       double precision,
       List<Double> probeRates) {
     public Search {
       probeRates.forEach(rate -> Checks.requirePositive("probeRates", rate));
       Checks.requirePositive("probeSeconds", probeSeconds);
+      Checks.requirePositive("initialStep", initialStep);
       Checks.requirePositive("precision", precision);
       Checks.requireShare("precision", precision);
     }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.scenario;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,9 +28,14 @@ public final class Scenarios {
           "storm",
           "evening",
           "capacity",
+          "profile",
+          "burst",
+          "large-chart",
           "backfill",
           "morning",
           "failover",
+          "degraded",
+          "restart",
           "chaos",
           "overload",
           "split",
@@ -37,6 +43,14 @@ public final class Scenarios {
           "national");
 
   private static final String DEFAULTS = "defaults";
+  private static final List<String> SCALED_FIELDS =
+      List.of(
+          "/population/memberCount",
+          "/population/visitedMemberCount",
+          "/population/factCount",
+          "/devices/count",
+          "/syncs/warmupCount",
+          "/feeds/backfill/rowCount");
   private static final ObjectMapper YAML =
       YAMLMapper.builder()
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
@@ -63,6 +77,7 @@ public final class Scenarios {
       }
       mergePatch(tree, patch);
     }
+    applyScale(tree);
     try {
       return YAML.treeToValue(tree, Scenario.class);
     } catch (JsonMappingException e) {
@@ -76,6 +91,22 @@ public final class Scenarios {
               : e.getOriginalMessage();
       throw new IllegalArgumentException(
           "scenario %s, %s: %s".formatted(nameOrFile, path, cause), e);
+    }
+  }
+
+  /** Replaces the field {@code scale} by its effect on the sizes. */
+  private static void applyScale(ObjectNode tree) {
+    double scale = tree.path("scale").asDouble();
+    tree.remove("scale");
+    Checks.requirePositive("scale", scale);
+    for (String field : SCALED_FIELDS) {
+      JsonPointer pointer = JsonPointer.compile(field);
+      if (tree.at(pointer).isIntegralNumber()) {
+        tree.withObject(pointer.head())
+            .put(
+                pointer.last().getMatchingProperty(),
+                Math.round(tree.at(pointer).asDouble() * scale));
+      }
     }
   }
 

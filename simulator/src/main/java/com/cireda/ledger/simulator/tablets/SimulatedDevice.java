@@ -2,11 +2,13 @@ package com.cireda.ledger.simulator.tablets;
 
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.simulator.checker.wire.PackageSummary;
+import com.cireda.ledger.simulator.checker.wire.SyncReply;
+import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.measure.Meter;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
@@ -19,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,47 +38,70 @@ public final class SimulatedDevice {
   private static final Duration VERDICT_POLL_INTERVAL = Duration.ofMillis(50);
 
   private final RecordedTransport transport;
-  private final DeviceClient client;
+  private final SyncClient client;
+  private final DeviceClient encoder;
+  private final String token;
+  private final Scenario.Syncs settings;
   private final Scenario.ClientFaults faults;
   private final RandomGenerator random;
   private final ActionGenerator actionGenerator;
   private final Map<String, PackageSummary> packagesByMemberId = new LinkedHashMap<>();
-  private Request nextRequest;
+  private PreparedSync nextSync;
+  private @Nullable PreparedSync syncWithGap;
+  private @Nullable PreparedSync syncWithReuse;
   private @Nullable Runnable replyProcessor;
 
-  /** Counts a request's refusals and withholds its first final reply from the history. */
-  private static final class SyncInterceptor implements RecordedTransport.Interceptor {
+  /** Counts and records a request's attempts, but withholds its first final one if asked to. */
+  private final class AttemptRecorder implements RecordedTransport.Interceptor {
     final CompletableFuture<Attempt> finalAttempt = new CompletableFuture<>();
-    final AtomicInteger refusalCount = new AtomicInteger();
+    final AtomicInteger attemptCount = new AtomicInteger();
+    volatile boolean wasRefused;
+    private final PreparedSync sync;
+    private final boolean withholdsFinal;
+
+    AttemptRecorder(PreparedSync sync, boolean withholdsFinal) {
+      this.sync = sync;
+      this.withholdsFinal = withholdsFinal;
+    }
 
     @Override
     public boolean interceptAttempt(Attempt attempt) {
       Reply reply = attempt.reply();
+      // An attempt that lost a hedge may still be in flight.
+      attemptCount.updateAndGet(count -> Math.max(count + 1, attempt.number()));
       if (reply != null && reply.isRetryLater()) {
-        refusalCount.incrementAndGet();
+        wasRefused = true;
       }
-      return reply != null && reply.status() == 200 && finalAttempt.complete(attempt);
+      if (!(withholdsFinal
+          && reply != null
+          && reply.status() == 200
+          && finalAttempt.complete(attempt))) {
+        transport.recordAttempt(
+            attempt, sync.recordedBody(), RecordedTransport.getReplyBody(attempt));
+      }
+      return true;
     }
   }
 
+  /** {@code client} must send through {@code transport}. */
   public SimulatedDevice(
       RunPlan plan,
       RecordedTransport transport,
+      SyncClient client,
       String deviceId,
       String token,
       Set<String> sharedMemberIds,
       Scenario.ClientFaults faults) {
     this.transport = transport;
-    client = new DeviceClient(transport.getTransport(), deviceId, token);
+    this.client = client;
+    this.token = token;
+    settings = plan.scenario().syncs();
     this.faults = faults;
+    encoder = new DeviceClient(transport.getTransport(), deviceId, token);
     random = plan.createRandom("device", deviceId.hashCode());
     actionGenerator =
-        new ActionGenerator(
-            sharedMemberIds,
-            plan.scenario().syncs().sharedMemberWeight(),
-            faults.invalidActionShare(),
-            random);
-    nextRequest = client.createSyncRequest(new SyncRequest(List.of(), List.of(), null));
+        new ActionGenerator(sharedMemberIds, settings, faults.invalidActionShare(), random);
+    nextSync = encodeSync(List.of());
   }
 
   boolean hasUnreadReply() {
@@ -88,13 +112,22 @@ public final class SimulatedDevice {
   public void prepareSync(int actionCount) {
     Objects.requireNonNull(replyProcessor, "no sync has run since the last call").run();
     replyProcessor = null;
-    List<SyncRequest.Held> held =
-        packagesByMemberId.values().stream()
-            .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
-            .toList();
     List<Action> actions =
         actionGenerator.generateActions(packagesByMemberId.values(), actionCount);
-    nextRequest = client.createSyncRequest(new SyncRequest(actions, held, null));
+    nextSync = encodeSync(actions);
+    syncWithGap =
+        actions.size() > 1 && random.nextDouble() < faults.sequenceGapShare()
+            ? encodeSync(actions.subList(1, actions.size()))
+            : null;
+    syncWithReuse =
+        actions.size() > 1 && random.nextDouble() < faults.sequenceReuseShare()
+            ? encodeSync(List.of(changeKind(actions.getLast())))
+            : null;
+  }
+
+  void openUnscheduledVisit(String memberId) throws InterruptedException {
+    client.execute(
+        createJsonRequest("access", Map.of("memberId", memberId, "reason", "Urgent visit")));
   }
 
   /**
@@ -104,72 +137,91 @@ public final class SimulatedDevice {
    * @return the {@link System#nanoTime} of that arrival
    */
   public long runSync(long dueNanos, double checkedShare, Meter meter) throws InterruptedException {
-    if (random.nextDouble() < faults.sequenceGapShare()) {
-      sendAltered(actions -> actions.subList(1, actions.size()));
+    PreparedSync sync = nextSync;
+    if (syncWithGap != null) {
+      sendUntimed(syncWithGap);
     }
-    var interceptor = new SyncInterceptor();
     if (random.nextDouble() < faults.lostReplyShare()) {
-      transport.recordAttempt(sendUntilDecided(new SyncInterceptor()), null);
+      transport.recordAttempt(sendUntilDecided().finalAttempt.join(), sync.recordedBody(), null);
     }
-    Attempt attempt = sendUntilDecided(interceptor);
+    AttemptRecorder recorder = sendUntilDecided();
+    Attempt attempt = recorder.finalAttempt.join();
     meter.addSample(SYNC_SERIES, dueNanos, attempt.endNanos());
-    meter.addCount("sync.refused", Math.min(1, interceptor.refusalCount.get()));
-    meter.addCount("sync.attempts", attempt.number());
-    meter.addCount("sync.requestBytes", nextRequest.body().length);
+    meter.addCount("sync.refused", recorder.wasRefused ? 1 : 0);
+    meter.addCount("sync.attempts", recorder.attemptCount.get());
+    meter.addCount("sync.requestBytes", sync.request().getWireBody().length);
     boolean recordsPackages = random.nextDouble() < checkedShare;
-    replyProcessor = () -> processReply(attempt, recordsPackages, meter);
+    replyProcessor =
+        () -> {
+          Body body = Objects.requireNonNull(RecordedTransport.getReplyBody(attempt));
+          SyncReply reply = SyncReply.summarize(body);
+          transport.recordAttempt(
+              attempt, sync.recordedBody(), recordsPackages ? body : reply.toCondensedBody());
+          meter.addCount("sync.replyBytes", body.bytes().length);
+          applyReply(reply, meter);
+        };
     if (random.nextDouble() < faults.resendShare()) {
-      transport.getTransport().execute(nextRequest);
+      client.execute(sync.request().withTag(new AttemptRecorder(sync, false)));
     }
-    if (random.nextDouble() < faults.sequenceReuseShare()) {
-      sendAltered(actions -> List.of(changeKind(actions.getLast())));
+    if (syncWithReuse != null) {
+      sendUntimed(syncWithReuse);
     }
     return attempt.endNanos();
   }
 
-  private Attempt sendUntilDecided(SyncInterceptor interceptor) throws InterruptedException {
-    transport.getTransport().execute(nextRequest.withTag(interceptor));
-    while (!interceptor.finalAttempt.isDone()) { // Status 202: saved, but not yet decided.
-      Thread.sleep(VERDICT_POLL_INTERVAL);
-      transport.getTransport().execute(nextRequest.withTag(interceptor));
-    }
-    return interceptor.finalAttempt.join();
+  private PreparedSync encodeSync(List<Action> actions) {
+    List<SyncRequest.Held> held =
+        packagesByMemberId.values().stream()
+            .map(summary -> new SyncRequest.Held(summary.memberId(), summary.packageId()))
+            .toList();
+    var sync = new SyncRequest(actions, held, null);
+    return PreparedSync.of(
+        settings.client() == Scenario.Client.JAVA
+            ? encoder.createSyncRequest(sync)
+            : createJsonRequest("sync", sync),
+        sync);
   }
 
-  private void processReply(Attempt attempt, boolean recordsPackages, Meter meter) {
-    Reply reply = Objects.requireNonNull(attempt.reply());
-    byte[] condensed = ReplyCondenser.condenseReply(reply.decodeBody());
-    transport.recordAttempt(
-        attempt,
-        recordsPackages ? reply : new Reply(reply.status(), Duration.ZERO, false, condensed));
-    CondensedReply body = Json.decode(condensed, CondensedReply.class);
-    meter.addCount("sync.replyBytes", reply.wireBody().length);
-    body.results().stream()
+  private Request createJsonRequest(String resource, Object body) {
+    String deviceId = encoder.getDeviceId();
+    return Request.of(
+            "POST", Request.formatPath("/v1/devices/%s/%s", deviceId, resource), token, body)
+        .withAffinityKey(deviceId);
+  }
+
+  private AttemptRecorder sendUntilDecided() throws InterruptedException {
+    var recorder = new AttemptRecorder(nextSync, true);
+    Request request = nextSync.request().withTag(recorder);
+    client.execute(request);
+    while (!recorder.finalAttempt.isDone()) { // Status 202: saved, but not yet decided.
+      Thread.sleep(VERDICT_POLL_INTERVAL);
+      client.execute(request);
+    }
+    return recorder;
+  }
+
+  /** Sends a request that the checker expects to be refused. */
+  private void sendUntimed(PreparedSync sync) {
+    transport.getTransport().send(sync.request().withTag(new AttemptRecorder(sync, false))).join();
+  }
+
+  private void applyReply(SyncReply reply, Meter meter) {
+    reply.results().stream()
         .collect(
             Collectors.groupingBy(
                 result -> Objects.requireNonNullElse(result.reason(), result.outcome()),
                 Collectors.counting()))
         .forEach((verdict, count) -> meter.addCount("verdict." + verdict, count));
-    for (CondensedReply.Recall recall : body.recalls()) {
+    for (var recall : reply.recalls()) {
       packagesByMemberId.values().removeIf(held -> held.packageId().equals(recall.packageId()));
     }
-    meter.addCount("sync.recalls", body.recalls().size());
-    for (CondensedReply.Entry entry : body.packages()) {
-      PackageSummary summary = entry.summary();
+    meter.addCount("sync.recalls", reply.recalls().size());
+    meter.addCount("package.count", reply.packages().size());
+    for (PackageSummary summary : reply.listSummaries()) {
       packagesByMemberId.put(summary.memberId(), summary);
-      meter.addCount("package.count", 1);
       meter.addCount("package.stale", summary.stale() ? 1 : 0);
-      meter.addCount("package.bytes", summary.escapedLength());
-      meter.addCount("package.recommendations", summary.recommendations().size());
-    }
-  }
-
-  /** Sends a variant of the prepared request that the checker expects to be refused. */
-  private void sendAltered(UnaryOperator<List<Action>> alter) {
-    SyncRequest original = Json.decode(nextRequest.body(), SyncRequest.class);
-    if (original.actions().size() > 1) {
-      var altered = new SyncRequest(alter.apply(original.actions()), original.held(), null);
-      transport.getTransport().send(client.createSyncRequest(altered)).join();
+      meter.addCount("package.bytes", summary.byteCount());
+      meter.addCount("package.recommendations", summary.versions().size());
     }
   }
 

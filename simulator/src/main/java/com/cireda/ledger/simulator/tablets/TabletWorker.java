@@ -11,6 +11,7 @@ import com.cireda.ledger.simulator.measure.Phase;
 import com.cireda.ledger.simulator.measure.RecordedTransport;
 import com.cireda.ledger.simulator.measure.RunPlan;
 import com.cireda.ledger.simulator.measure.Slice;
+import com.cireda.ledger.simulator.measure.SlowSyncBudget;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.measure.Worker;
 import com.cireda.ledger.simulator.population.Population;
@@ -35,6 +36,7 @@ import java.util.stream.Gatherers;
 public final class TabletWorker implements Worker {
   private static final int SETUP_CONCURRENCY = 16;
   private static final int VISITS_PER_REQUEST = 1000;
+  private static final int UNSCHEDULED_VISIT_COUNT = 3;
 
   private final RunPlan plan;
   private final Scenario.Syncs syncs;
@@ -43,6 +45,7 @@ public final class TabletWorker implements Worker {
   private final Map<Integer, SimulatedDevice> devices = new ConcurrentHashMap<>();
   private final ShapedLink link;
   private final RecordedTransport transport;
+  private final SyncClient client;
 
   /** Registers the devices, and leaves each with its packages and a queue of actions. */
   public TabletWorker(RunPlan plan, Slice slice) throws IOException, InterruptedException {
@@ -54,13 +57,23 @@ public final class TabletWorker implements Worker {
     link = new ShapedLink(plan.scenario().link(), cluster.toTransportOptions().gateways());
     int eventLoopCount =
         Math.ceilDiv(Runtime.getRuntime().availableProcessors(), syncs.workerCount());
+    boolean isPlain = syncs.client() == Scenario.Client.PLAIN;
     // Real tablets share neither connections nor knowledge of failed gateways.
     transport =
         plan.openTransport(options ->
             options
                 .withGateways(link.getGateways())
                 .withConnections(false, eventLoopCount)
-                .withFailover(Duration.ofMillis(syncs.hedgeDelayMillis()), Duration.ZERO));
+                .withFailover(Duration.ofMillis(syncs.hedgeDelayMillis()), Duration.ZERO)
+                .withTimeouts(
+                    isPlain ? PlainClient.ATTEMPT_TIMEOUT : options.timeouts().attempt(),
+                    RecordedTransport.REQUEST_TIMEOUT));
+    client =
+        isPlain
+            ? new PlainClient(
+                transport.getTransport(),
+                cluster.toTransportOptions().withGateways(link.getGateways()))
+            : transport.getTransport()::execute;
     try (RecordedTransport setup = plan.openTransport(FeedWorker::configureBulk)) {
       prepareDevices(new AdminClient(setup.getTransport(), cluster.adminToken()), slice);
     }
@@ -68,7 +81,8 @@ public final class TabletWorker implements Worker {
 
   private void prepareDevices(AdminClient admin, Slice slice)
       throws IOException, InterruptedException {
-    TaskGroup.runForEach(deviceIndexes, SETUP_CONCURRENCY, index -> registerDevice(admin, index));
+    TaskGroup.runForEach(
+        deviceIndexes, 4 * SETUP_CONCURRENCY, index -> registerDevice(admin, index));
     Instant now = Watermarks.readClusterTime(admin);
     scheduleVisits(admin, now, false);
     int concurrency =
@@ -96,11 +110,17 @@ public final class TabletWorker implements Worker {
             .filter(roster::isShared)
             .map(Population::formatMemberId)
             .collect(Collectors.toSet());
-    String token = admin.registerDevice(deviceId, "c-" + deviceIndex);
+    String token = admin.registerDevice(deviceId, formatClinicianId(deviceIndex));
     devices.put(
         deviceIndex,
         new SimulatedDevice(
-            plan, transport, deviceId, token, sharedMemberIds, plan.scenario().clientFaults()));
+            plan,
+            transport,
+            client,
+            deviceId,
+            token,
+            sharedMemberIds,
+            plan.scenario().clientFaults()));
   }
 
   /**
@@ -119,7 +139,7 @@ public final class TabletWorker implements Worker {
         visits.add(
             new Visit(
                 "v-" + deviceIndex + "-" + slot,
-                "c-" + deviceIndex,
+                formatClinicianId(deviceIndex),
                 Population.formatMemberId(members.get(slot)),
                 now.truncatedTo(ChronoUnit.MINUTES).plus(Duration.ofMinutes(minutes)),
                 cancels));
@@ -130,11 +150,19 @@ public final class TabletWorker implements Worker {
         .forEach(admin::scheduleVisits);
   }
 
+  /** Each run has its own clinicians, so that no unscheduled visit outlasts its run. */
+  private String formatClinicianId(int deviceIndex) {
+    return "c" + plan.runNumber() + "-" + deviceIndex;
+  }
+
   private void syncUntimed(int deviceIndex, int nextActionCount)
       throws IOException, InterruptedException {
     SimulatedDevice device = Objects.requireNonNull(devices.get(deviceIndex));
     device.runSync(
-        System.nanoTime(), syncs.getCheckedShare(syncs.perSecond()), new Meter(Instant.now()));
+        System.nanoTime(),
+        syncs.getCheckedShare(
+            syncs.isRelativeToCapacity() ? Double.POSITIVE_INFINITY : syncs.perSecond()),
+        new Meter(Instant.now()));
     device.prepareSync(nextActionCount);
   }
 
@@ -145,14 +173,20 @@ public final class TabletWorker implements Worker {
         Arrivals.computeOffsets(syncs.arrival(), phase.syncsPerSecond(), phase.seconds(), random);
     double[] cooldown =
         Arrivals.computeOffsets(
-            Scenario.Arrival.POISSON, syncs.cooldownPerSecond(), syncs.cooldownSeconds(), random);
+            Scenario.Arrival.POISSON,
+            syncs.cooldownPerSecond(),
+            phase.isFull() ? syncs.cooldownSeconds() : 0,
+            random);
     double[] offsets =
         DoubleStream.concat(
                 Arrays.stream(load),
                 Arrays.stream(cooldown).map(offset -> phase.seconds() + offset))
             .toArray();
+    var budget = new SlowSyncBudget(plan, phase);
     TaskGroup.runForEach(
-        deviceIndexes, deviceIndexes.size(), index -> runDevice(index, offsets, phase, meter));
+        deviceIndexes,
+        deviceIndexes.size(),
+        index -> runDevice(index, offsets, phase, budget, meter));
     // Decoding a reply costs more than its sync's I/O, so it waits for the end of the timed part.
     TaskGroup.runForEach(
         devices.values().stream().filter(SimulatedDevice::hasUnreadReply).toList(),
@@ -161,24 +195,35 @@ public final class TabletWorker implements Worker {
   }
 
   /** Runs the device's syncs; the schedule assigns syncs to devices in round-robin order. */
-  private void runDevice(int deviceIndex, double[] offsets, Phase phase, Meter meter)
+  private void runDevice(
+      int deviceIndex, double[] offsets, Phase phase, SlowSyncBudget budget, Meter meter)
       throws IOException, InterruptedException {
     SimulatedDevice device = Objects.requireNonNull(devices.get(deviceIndex));
-    boolean skipsOverlapping = syncs.skipOverlapping() || plan.scenario().search().enabled();
+    boolean skipsOverlapping =
+        syncs.skipOverlapping() || !phase.isFull() || plan.scenario().search().enabled();
     long busyUntilNanos = meter.toNanoTime(0);
     for (int index = deviceIndex;
         index < offsets.length;
         index += plan.scenario().devices().count()) {
+      if (budget.isExhausted()) {
+        meter.addCount("sync.abandoned", 1);
+        return;
+      }
       long dueNanos = meter.sleepUntil(offsets[index]);
       if (dueNanos - busyUntilNanos >= 0) {
         meter.addSample("dispatchLag", dueNanos, System.nanoTime());
       } else if (skipsOverlapping) {
         meter.addCount("sync.skipped", 1);
+        budget.recordWait(Long.MAX_VALUE);
         continue;
       }
       try {
+        if (phase.isFull() && index == deviceIndex) {
+          openUnscheduledVisits(deviceIndex, device);
+        }
         busyUntilNanos =
             device.runSync(dueNanos, syncs.getCheckedShare(phase.syncsPerSecond()), meter);
+        budget.recordWait(busyUntilNanos - dueNanos);
       } catch (ApiException e) {
         // Lost writes leave a sequence gap. The run goes on, so that the checker can name them.
         meter.addFailure("device %d stopped: %s".formatted(deviceIndex, e.getMessage()));
@@ -190,8 +235,22 @@ public final class TabletWorker implements Worker {
     }
   }
 
+  private void openUnscheduledVisits(int deviceIndex, SimulatedDevice device)
+      throws InterruptedException {
+    RandomGenerator random = plan.createRandom("unscheduled", deviceIndex);
+    if (random.nextDouble() < syncs.unscheduledShare()) {
+      for (int count = 0; count < UNSCHEDULED_VISIT_COUNT; count++) {
+        device.openUnscheduledVisit(
+            Population.formatMemberId(random.nextInt(plan.population().size().memberCount())));
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
+    if (client instanceof PlainClient plain) {
+      plain.close();
+    }
     transport.close();
     link.close();
   }

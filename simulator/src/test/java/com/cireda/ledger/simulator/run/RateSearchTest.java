@@ -14,6 +14,7 @@ class RateSearchTest {
       RateSearch.findRate(
           initialRate,
           0.05,
+          0.05,
           (rate, probe) -> probe ? rate <= 2000 : heldRates.add(rate) && rate <= 1900);
       assertThat(heldRates.getLast()).isBetween(1800.0, 1900.0);
     }
@@ -24,7 +25,7 @@ class RateSearchTest {
     for (boolean probesHold : List.of(false, true)) {
       List<Double> rates = new ArrayList<>();
       RateSearch.findRate(
-          100, 0.05, (rate, probe) -> rates.add(rate) && probesHold && probe && rate <= 200);
+          100, 0.5, 0.05, (rate, probe) -> rates.add(rate) && probesHold && probe && rate <= 200);
       assertThat(rates.getLast()).isBetween(1.0, 2.0);
     }
   }

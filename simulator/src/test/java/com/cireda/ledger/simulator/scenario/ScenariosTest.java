@@ -35,11 +35,20 @@ class ScenariosTest {
     assertThat(scenario.name()).isEqualTo("custom");
     assertThat(scenario.syncs().perSecond()).isEqualTo(7);
     assertThat(scenario.syncs().seconds()).isEqualTo(9);
-    assertThat(scenario.feeds().get("backfill").rowCount()).isEqualTo(3_000_000);
+    assertThat(scenario.feeds().get("live").rowsPerSecond()).isEqualTo(20_000);
     assertThat(scenario.events().values())
-        .containsExactly(new Event.NodeFault(8, Event.Fault.PAUSE, "leader", 8));
+        .containsExactly(new Event.NodeFault(5, Event.Fault.PAUSE, "leader", 12));
     assertThat(Scenarios.loadScenario("failover", Map.of("events.fault", "null")).events())
         .isEmpty();
+  }
+
+  @Test
+  void scaleAppliesToSizesButNotToRates() throws IOException {
+    Scenario scenario = Scenarios.loadScenario("storm", Map.of("scale", "0.1"));
+
+    assertThat(scenario.population().factCount()).isEqualTo(3_000_000);
+    assertThat(scenario.devices().count()).isEqualTo(800);
+    assertThat(scenario.syncs().perSecond()).isEqualTo(300);
   }
 
   @Test

@@ -3,7 +3,9 @@ package com.cireda.ledger.simulator.checker.model;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Route;
+import com.cireda.ledger.simulator.checker.wire.SyncReply;
 import com.cireda.ledger.simulator.history.Attempt;
+import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.history.History;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -53,6 +55,9 @@ public record Operation(History.Entry entry, Route route, long floor, long syste
     Attempt attempt = entry.attempt();
     if (!attempt.isSuccessful() || !attempt.path().startsWith("/v1/")) {
       return Micros.MIN;
+    }
+    if (entry.reply().format() != Body.Format.JSON) {
+      return SyncReply.parse(entry.reply().format(), entry.reply().read()).systemTime();
     }
     String time =
         Json.findText(entry.reply().read(), attempt.method().equals("GET") ? "asOf" : "systemTime");

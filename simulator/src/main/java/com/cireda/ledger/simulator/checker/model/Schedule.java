@@ -30,6 +30,8 @@ public final class Schedule {
       @Timestamp long start,
       boolean cancelled) {}
 
+  private record Access(String memberId) {}
+
   private record Visits(List<Visit> visits) {}
 
   private record VisitWrite(Visit visit, Window window) {}
@@ -40,16 +42,30 @@ public final class Schedule {
         Device device = operation.parseRequest(Device.class);
         cliniciansByDevice.put(device.deviceId, device.clinicianId);
       } else if (operation.matches("POST /v1/visits") && operation.mayHaveCommitted()) {
-        for (Visit visit : operation.parseRequest(Visits.class).visits) {
-          visitIdsByClinician
-              .computeIfAbsent(visit.clinicianId, _ -> new HashSet<>())
-              .add(visit.visitId);
-          writesByVisit
-              .computeIfAbsent(visit.visitId, _ -> new ArrayList<>(1))
-              .add(new VisitWrite(visit, operation.getWindow()));
-        }
+        operation.parseRequest(Visits.class).visits.forEach(visit -> addVisit(visit, operation));
       }
     }
+    for (Operation operation : operations) {
+      if (operation.matches("POST /v1/devices/{id}/access") && operation.mayHaveCommitted()) {
+        String deviceId = operation.route().id();
+        String memberId = operation.parseRequest(Access.class).memberId;
+        addVisit(
+            new Visit(
+                deviceId + "\n" + memberId,
+                cliniciansByDevice.getOrDefault(deviceId, ""),
+                memberId,
+                operation.getWindow().earliest(),
+                false),
+            operation);
+      }
+    }
+  }
+
+  private void addVisit(Visit visit, Operation operation) {
+    visitIdsByClinician.computeIfAbsent(visit.clinicianId, _ -> new HashSet<>()).add(visit.visitId);
+    writesByVisit
+        .computeIfAbsent(visit.visitId, _ -> new ArrayList<>(1))
+        .add(new VisitWrite(visit, operation.getWindow()));
   }
 
   /** Returns the members visited from 12 hours before {@code time} to 72 hours after it. */

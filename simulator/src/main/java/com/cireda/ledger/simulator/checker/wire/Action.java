@@ -3,7 +3,6 @@ package com.cireda.ledger.simulator.checker.wire;
 import com.ethlo.time.ITU;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,21 +20,56 @@ public record Action(
     @Nullable String deferUntil,
     @Nullable String overrideReason,
     @Nullable String note) {
+  /** Stands for any valid {@code occurredAt}, which orders nothing. */
+  public static final String ANY_TIME = "1970-01-01T00:00:00Z";
+
   private static final List<String> KINDS = List.of("accept", "dismiss", "defer");
 
   public boolean isWellFormed() {
-    return Stream.of(memberId, packageId, recommendationId)
-            .allMatch(id -> id != null && !id.isEmpty())
+    return isPresent(memberId)
+        && isPresent(packageId)
+        && isPresent(recommendationId)
         && getVersion() > 0
         && kind != null
         && KINDS.contains(kind)
         && occurredAt != null
-        && ITU.isValid(occurredAt)
+        && (occurredAt.equals(ANY_TIME) || ITU.isValid(occurredAt))
         && (deferUntil == null || ITU.isValid(deferUntil));
   }
 
   /** Returns {@code recommendationVersion}, or 0 if it is not an integer. */
   public int getVersion() {
     return recommendationVersion instanceof Integer version ? version : 0;
+  }
+
+  /** Omits the free text, on which no verdict depends. */
+  public void writeTo(BinaryWriter output) {
+    output
+        .writeNumber(sequence)
+        .writeString(memberId)
+        .writeString(packageId)
+        .writeString(recommendationId)
+        .writeNumber(getVersion())
+        .writeString(kind)
+        .writeString(occurredAt)
+        .writeString(deferUntil);
+  }
+
+  public static Action readFrom(BinaryReader input) {
+    return new Action(
+        input.readLong(),
+        input.readNullableString(),
+        input.readNullableString(),
+        input.readNullableString(),
+        input.readInt(),
+        input.readNullableString(),
+        input.readNullableString(),
+        input.readNullableString(),
+        null,
+        null);
+  }
+
+  private static boolean isPresent(@Nullable String id) {
+    return id != null && !id.isEmpty();
   }
 }

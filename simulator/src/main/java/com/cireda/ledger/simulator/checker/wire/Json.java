@@ -42,6 +42,14 @@ public final class Json {
     }
   }
 
+  public static byte[] encode(Object value) {
+    try {
+      return MAPPER.writeValueAsBytes(value);
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot encode " + value, e);
+    }
+  }
+
   public static <T> T convert(JsonNode tree, Class<T> type) {
     try {
       return MAPPER.treeToValue(tree, type);

@@ -1,7 +1,10 @@
 package com.cireda.ledger.simulator.checker.wire;
 
+import com.cireda.ledger.simulator.history.Body;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The reply to a sync: status 200, 202 or a 409 problem with its {@code code}. */
@@ -10,15 +13,66 @@ public record SyncReply(
     @Nullable Long acknowledgedThrough,
     @Nullable String code,
     List<Verdict> results,
-    List<Envelope> packages,
+    @JsonDeserialize(contentAs = Envelope.class) List<ReceivedPackage> packages,
     List<SyncRequest.HeldPackage> recalls) {
 
-  /**
-   * A flattened JWS, or only the {@code summary} of a package that the simulator did not sample.
-   */
-  public record Envelope(
-      @JsonProperty("protected") String header,
-      String payload,
-      String signature,
-      @Nullable MemberView summary) {}
+  /** A flattened JWS. */
+  public record Envelope(@JsonProperty("protected") String header, String payload, String signature)
+      implements ReceivedPackage {}
+
+  public static SyncReply parse(Body.Format format, byte[] content) {
+    return switch (format) {
+      case JSON -> Json.parse(content, SyncReply.class);
+      case CONDENSED -> readCondensed(new BinaryReader(content));
+    };
+  }
+
+  /** Like {@link #parse}, but faster: every package is a {@link PackageSummary}. */
+  public static SyncReply summarize(Body body) {
+    return switch (body.format()) {
+      case JSON -> JsonReplyScanner.summarizeReply(body.decode());
+      case CONDENSED -> parse(body.format(), body.decode());
+    };
+  }
+
+  /** Requires a result of {@link #summarize}. */
+  public List<PackageSummary> listSummaries() {
+    return packages.stream().map(PackageSummary.class::cast).toList();
+  }
+
+  /** Requires a result of {@link #summarize} with status 200. */
+  public Body toCondensedBody() {
+    var output = new BinaryWriter();
+    output
+        .writeNumber(systemTime)
+        .writeNumber(Objects.requireNonNull(acknowledgedThrough, "acknowledgedThrough"))
+        .writeList(
+            results,
+            (result, _) ->
+                output
+                    .writeNumber(result.sequence() - acknowledgedThrough)
+                    .writeString(result.outcome())
+                    .writeString(result.reason())
+                    .writeNumber(result.systemTime() - systemTime))
+        .writeList(listSummaries(), PackageSummary::writeTo)
+        .writeList(recalls, SyncRequest.HeldPackage::writeTo);
+    return Body.of(Body.Format.CONDENSED, output.toByteArray()).compress();
+  }
+
+  private static SyncReply readCondensed(BinaryReader input) {
+    long time = input.readLong();
+    long cursor = input.readLong();
+    return new SyncReply(
+        time,
+        cursor,
+        null,
+        input.readList(_ ->
+            new Verdict(
+                cursor + input.readLong(),
+                input.readString(),
+                input.readNullableString(),
+                time + input.readLong())),
+        input.readList(PackageSummary::readFrom),
+        input.readList(SyncRequest.HeldPackage::readFrom));
+  }
 }

@@ -1,0 +1,4 @@
+# 60% of capacity while all nodes are killed and started at once. Set events.fault.target for one node.
+extends: failover
+events:
+  fault: {target: all, durationSeconds: 0}
