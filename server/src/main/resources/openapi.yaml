@@ -1528,7 +1528,7 @@ components:
     Status:
       description: Counts and sizes cover this node's replicas.
       type: object
-      required: [nodeId, ready, waitingFor, warnings, clockSkewMillis, settled, leaderId, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes]
+      required: [nodeId, ready, waitingFor, warnings, clockSkewMillis, settled, leaderId, voterCount, appliedIndex, systemTime, pendingRecomputeCount, storedBytes, factBytes, nodes]
       properties:
         nodeId: {type: string}
         ready: {type: boolean}
@@ -1540,6 +1540,7 @@ components:
           additionalProperties: {type: integer}
         settled: {type: boolean, description: No move of a replica or a vote is planned or in progress.}
         leaderId: {type: [string, "null"]}
+        voterCount: {type: integer}
         appliedIndex: {type: integer}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         pendingRecomputeCount: {type: integer}

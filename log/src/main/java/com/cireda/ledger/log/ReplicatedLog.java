@@ -40,11 +40,20 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   LogState exportState(long index) throws IOException, LogTruncatedException;
 
+  /**
+   * Returns the system time of the committed entry at {@code index}. Two logs that have forked
+   * differ in it, so it proves that state derived from that entry belongs to this log.
+   *
+   * @throws LogTruncatedException if every voter has truncated past {@code index}
+   */
+  long readSystemTime(long index) throws IOException, LogTruncatedException;
+
   LogStatus getStatus();
 
   /**
    * Changes the voters one at a time and returns when that is committed. Added nodes must be
-   * running. A failure can leave an intermediate set.
+   * running. A failure can leave an intermediate set. At least three voters must remain, and a log
+   * with one voter cannot change: see {@link HistoryId}.
    */
   void setVoters(List<Peer> voters) throws IOException;
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -31,6 +32,7 @@ record ClusterDefinition(
     Map<String, String> overrides) {
   static final String PARTITION_COUNT_FIELD = "partitionCount";
   static final String SIMULATED_CLOCK_FIELD = "simulatedClock";
+  static final String HISTORY_ID_FIELD = "historyId";
   static final Path DATA_DIRECTORY = Path.of("data");
   static final TlsFiles TLS_FILES =
       new TlsFiles(Path.of("ca.pem"), Path.of("cert.pem"), Path.of("key.pem"));
@@ -38,24 +40,28 @@ record ClusterDefinition(
   private static final Set<String> GENERATED_FIELDS =
       Set.of("dataDir", "clusterSecret", "adminToken");
   private static final Set<String> CLUSTER_FIELDS =
-      Set.of("clusterId", PARTITION_COUNT_FIELD, SIMULATED_CLOCK_FIELD);
+      Set.of("clusterId", HISTORY_ID_FIELD, PARTITION_COUNT_FIELD, SIMULATED_CLOCK_FIELD);
   private static final Pattern NODE_PREFIX = Pattern.compile("^n\\d+\\.");
   private static final int SECRET_BYTE_COUNT = 32;
 
   /** Defines a new cluster with random secrets. */
   static ClusterDefinition create(List<NodeAddress> nodes, Map<String, String> overrides) {
+    var fields = new TreeMap<>(overrides);
+    fields.putIfAbsent(HISTORY_ID_FIELD, HistoryId.generate().value());
     return new ClusterDefinition(
-        nodes, selectVoters(nodes), generateSecret(), generateSecret(), overrides);
+        nodes, selectVoters(nodes), generateSecret(), generateSecret(), fields);
   }
 
   /** Returns a copy with {@code changes} applied, unless one alters a field fixed at creation. */
   ClusterDefinition withOverrides(Map<String, String> changes) throws IOException {
     Map<String, String> merged = new TreeMap<>(overrides);
+    NodeConfig before = toNodeConfig(initialNodes.getFirst());
+    merged.putIfAbsent(HISTORY_ID_FIELD, before.resolveHistoryId().value());
     merged.putAll(changes);
     ClusterDefinition updated =
         new ClusterDefinition(initialNodes, initialVoters, clusterSecret, adminToken, merged);
-    NodeConfig before = toNodeConfig(initialNodes.getFirst());
     NodeConfig after = updated.toNodeConfig(initialNodes.getFirst());
+    checkUnchanged(HISTORY_ID_FIELD, before.resolveHistoryId(), after.resolveHistoryId());
     checkUnchanged(PARTITION_COUNT_FIELD, before.partitionCount(), after.partitionCount());
     checkUnchanged(SIMULATED_CLOCK_FIELD, before.simulatedClock(), after.simulatedClock());
     return updated;
@@ -63,6 +69,17 @@ record ClusterDefinition(
 
   ClusterDefinition withMembers(List<NodeAddress> nodes, List<String> voterIds) {
     return new ClusterDefinition(nodes, voterIds, clusterSecret, adminToken, overrides);
+  }
+
+  /** Continues a sole voter's history with {@code nodes}, the first of which is that voter. */
+  ClusterDefinition withSuccessorHistory(List<NodeAddress> nodes) throws IOException {
+    HistoryId history = toNodeConfig(nodes.getFirst()).resolveHistoryId();
+    if (history.isSuccessor()) {
+      return this; // Some nodes may already have started with these voters.
+    }
+    var fields = new TreeMap<>(overrides);
+    fields.put(HISTORY_ID_FIELD, history.getSuccessor().value());
+    return new ClusterDefinition(nodes, selectVoters(nodes), clusterSecret, adminToken, fields);
   }
 
   /** Returns the configuration of {@code node}, with paths relative to the node's directory. */
@@ -122,7 +139,7 @@ record ClusterDefinition(
     for (NodeAddress node : nodes) {
       candidates.add(new Candidate(node.id(), nodeCountByZone.merge(node.zone(), 1, Integer::sum)));
     }
-    int voterCount = nodes.size() >= 5 ? 5 : Math.min(nodes.size(), 3);
+    int voterCount = nodes.size() >= 5 ? 5 : nodes.size() >= 3 ? 3 : 1;
     return candidates.stream()
         .sorted(Comparator.comparingInt(Candidate::indexInZone))
         .limit(voterCount)

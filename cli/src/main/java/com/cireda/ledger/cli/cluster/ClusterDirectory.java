@@ -80,20 +80,31 @@ record ClusterDirectory(Path root) {
     return definition;
   }
 
-  /**
-   * Makes {@code members} the initial nodes of their configurations. A node that is its own only
-   * initial voter would create a second log after losing its disk.
-   */
+  /** Makes {@code members} the initial nodes, through which an empty disk finds the cluster. */
   void recordMembers(List<NodeStatus.Member> members) throws IOException, GeneralSecurityException {
-    List<NodeAddress> nodes = new ArrayList<>();
-    for (NodeStatus.Member member : members) {
-      nodes.add(NodeConfig.read(getConfigFile(member.id())).node());
-    }
+    List<NodeAddress> nodes = readAddresses(members.stream().map(NodeStatus.Member::id).toList());
     List<String> voterIds =
         members.stream().filter(NodeStatus.Member::voter).map(NodeStatus.Member::id).toList();
-    ClusterDefinition definition = readDefinition().withMembers(nodes, voterIds);
+    replaceDefinition(readDefinition().withMembers(nodes, voterIds));
+  }
+
+  /** See {@link ClusterDefinition#withSuccessorHistory}. */
+  void recordSuccessorHistory(List<String> nodeIds) throws IOException, GeneralSecurityException {
+    replaceDefinition(readDefinition().withSuccessorHistory(readAddresses(nodeIds)));
+  }
+
+  List<NodeAddress> readAddresses(List<String> nodeIds) throws IOException {
+    List<NodeAddress> nodes = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      nodes.add(NodeConfig.read(getConfigFile(nodeId)).node());
+    }
+    return nodes;
+  }
+
+  private void replaceDefinition(ClusterDefinition definition)
+      throws IOException, GeneralSecurityException {
     PrivateFiles.writeJson(getDefinitionFile(), definition);
-    for (NodeAddress node : nodes) {
+    for (NodeAddress node : definition.initialNodes()) {
       writeNodeFiles(definition, node);
     }
   }

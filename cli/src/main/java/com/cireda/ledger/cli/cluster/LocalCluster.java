@@ -96,6 +96,26 @@ record LocalCluster(
     return processes;
   }
 
+  /**
+   * Creates and launches {@code addedIds}. The caller holds the directory's lock.
+   *
+   * @param successorIds the nodes that restart with the successor of the history, if any
+   */
+  void addNodes(List<String> addedIds, List<String> successorIds)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    LocalCluster grown = updateSettings(stored -> stored.withNodes(addedIds));
+    if (successorIds.isEmpty()) {
+      grown.startNodes(grown.selectNodes(addedIds));
+      return;
+    }
+    for (NodeAddress node : grown.selectNodes(addedIds)) {
+      directory.writeNodeFiles(definition, node);
+    }
+    grown.stopNodes(grown.selectNodes(successorIds));
+    directory.recordSuccessorHistory(successorIds);
+    open(directory.root()).startNodes(grown.selectNodes(successorIds));
+  }
+
   void stopNodes(List<NodeAddress> nodes) throws IOException, InterruptedException {
     getProcesses().stopNodes(nodes);
     updateConnectionFile();

@@ -2,16 +2,19 @@ package com.cireda.ledger.cli.cluster;
 
 import com.cireda.ledger.cli.cluster.OperatorClient.Status;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.server.config.NodeAddress;
-import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.runtime.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -41,26 +44,42 @@ final class NodesCommand {
       name = "add",
       description = {
         "Adds nodes, or returns drained ones to service, and waits until they have their replicas.",
-        "On one machine it also creates and starts them; otherwise they must be running."
+        "On one machine it also creates and starts them; otherwise they must be running.",
+        "Growing from one or two nodes to three or more needs a restart of every node."
       })
   void addNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
-    if (LocalCluster.exists(target.path)) {
-      LocalCluster cluster = LocalCluster.open(target.path);
-      try (var _ = LocalCluster.lockDirectory(cluster.directory())) {
-        cluster = cluster.updateSettings(settings -> settings.withNodes(target.nodeIds));
-        cluster.startNodes(cluster.selectNodes(target.nodeIds));
+    List<String> restartedIds = listNodesOfSuccessorHistory(target);
+    var directory = new ClusterDirectory(target.path);
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      if (LocalCluster.exists(target.path)) {
+        LocalCluster.open(target.path).addNodes(target.nodeIds, restartedIds);
+      } else if (!restartedIds.isEmpty()) {
+        directory.recordSuccessorHistory(restartedIds);
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "To get three voters, copy the new node.json of each of %s to its host and restart the node."
+                    .formatted(restartedIds));
+      }
+    }
+    if (!restartedIds.isEmpty()) {
+      try (var client = OperatorClient.connectTo(target.path, restartedIds.getFirst())) {
+        client.waitUntil(
+            Instant.EPOCH,
+            status -> status.voterCount() > 1,
+            Duration.ofSeconds(target.timeoutSeconds),
+            command.commandLine().getErr());
       }
     }
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
       Instant changeTime = Instant.EPOCH;
-      for (String nodeId : target.nodeIds) {
-        NodeAddress node =
-            NodeConfig.read(new ClusterDirectory(target.path).getConfigFile(nodeId)).node();
+      for (NodeAddress node : directory.readAddresses(target.nodeIds)) {
         changeTime =
             client.sendChange(
                 "PUT",
-                formatNodePath(nodeId),
+                formatNodePath(node.id()),
                 Map.of(
                     "zone", node.zone(),
                     "host", node.host(),
@@ -80,6 +99,31 @@ final class NodesCommand {
             .println(
                 "Rebalancing is paused, waiting for: " + String.join(", ", joined.waitingFor()));
       }
+    }
+  }
+
+  /** Returns all nodes, the voter first, if a cluster with one voter grows to need three. */
+  private List<String> listNodesOfSuccessorHistory(Target target)
+      throws IOException, InterruptedException {
+    try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
+      client.checkReachable();
+      Status status =
+          client.waitUntil(
+              Instant.EPOCH,
+              _ -> true,
+              Duration.ofSeconds(target.timeoutSeconds),
+              command.commandLine().getErr());
+      List<String> nodeIds =
+          Stream.concat(
+                  status.nodes().stream()
+                      .sorted(Comparator.comparing(node -> !node.voter()))
+                      .map(NodeStatus.Member::id),
+                  target.nodeIds.stream())
+              .distinct()
+              .toList();
+      return status.voterCount() == 1 && nodeIds.size() >= LogConfig.MIN_REPLICATED_VOTER_COUNT
+          ? nodeIds
+          : List.of();
     }
   }
 

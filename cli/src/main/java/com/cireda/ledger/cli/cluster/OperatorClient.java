@@ -24,6 +24,7 @@ final class OperatorClient implements AutoCloseable {
       Instant systemTime,
       List<String> waitingFor,
       boolean settled,
+      int voterCount,
       List<NodeStatus.Member> nodes) {
     /** A node that is starting lists no nodes, and one that is behind lists outdated ones. */
     boolean reflectsChange(Instant changeTime) {
@@ -84,20 +85,30 @@ final class OperatorClient implements AutoCloseable {
       Instant changeTime, Predicate<Status> condition, Duration timeout, PrintWriter progress)
       throws IOException, InterruptedException {
     var poller = new Poller(timeout, "timeout; the change continues in the cluster, ", progress);
-    Status status = readStatus();
-    for (; !status.reflectsChange(changeTime) || !condition.test(status); status = readStatus()) {
-      String summary =
-          "waiting for: "
-              + (status.waitingFor().isEmpty()
-                  ? "replicas or votes to move"
-                  : String.join(", ", status.waitingFor()));
-      poller.awaitNextPoll(summary);
+    while (true) {
+      String summary;
+      try {
+        Status status =
+            transport.execute(Request.get("/v1/status", adminToken)).parseBody(Status.class);
+        if (status.reflectsChange(changeTime) && condition.test(status)) {
+          return status;
+        }
+        summary =
+            status.waitingFor().isEmpty()
+                ? "replicas or votes to move"
+                : String.join(", ", status.waitingFor());
+      } catch (UnavailableException e) {
+        summary = "a node to answer: " + e.getMessage();
+      } catch (ApiException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+      poller.awaitNextPoll("waiting for: " + summary);
     }
-    return status;
   }
 
-  private Status readStatus() throws IOException {
-    return executeRequest(Request.get("/v1/status", adminToken), Status.class);
+  /** Fails unless a node answers. */
+  void checkReachable() throws IOException {
+    var _ = executeRequest(Request.get("/v1/status", adminToken), Status.class);
   }
 
   private <T> T executeRequest(Request request, Class<T> replyType) throws IOException {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.backup.BackupManifest;
 import com.cireda.ledger.server.backup.LostIntervalMarker;
 import com.cireda.ledger.server.backup.Restore;
@@ -111,6 +112,7 @@ final class RestoreCommand implements Callable<Integer> {
             : PrivateFiles.readJson(oldDefinitionFile, ClusterDefinition.class);
     var overrides = new TreeMap<>(old.overrides());
     overrides.put("clusterId", "restored-" + UUID.randomUUID());
+    overrides.put(ClusterDefinition.HISTORY_ID_FIELD, HistoryId.generate().value());
     overrides.put(
         ClusterDefinition.PARTITION_COUNT_FIELD, String.valueOf(manifest.partitionCount()));
     overrides.putAll(definitionOptions.toOverrides());

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
 final class EmbeddedCluster implements AutoCloseable {
@@ -48,6 +49,28 @@ final class EmbeddedCluster implements AutoCloseable {
     if (transport == null) {
       transport = new Transport(ClusterFile.read(directory).toTransportOptions());
     }
+  }
+
+  /** Starts n1 as a process instead, with a transport to every node that may be added later. */
+  void startProcess(int maxNodeCount, String... options) throws IOException {
+    var command =
+        new ArrayList<Object>(
+            List.of(
+                "cluster",
+                "start",
+                "--nodes=1",
+                "--dir",
+                directory,
+                "--base-port",
+                ports.getBasePort()));
+    command.addAll(List.of(options));
+    runCommand(command.toArray()).requireSuccess();
+    List<URI> gateways =
+        IntStream.range(0, maxNodeCount)
+            .mapToObj(i -> URI.create("https://127.0.0.1:" + (ports.getBasePort() + i)))
+            .toList();
+    transport =
+        new Transport(ClusterFile.read(directory).toTransportOptions().withGateways(gateways));
   }
 
   Path getDirectory() {

@@ -124,7 +124,13 @@ final class FixtureCoverage {
     var peer = node.node().toLogPeer();
     var config =
         new LogConfig(
-            node.clusterId(), peer, List.of(peer), directory, node.tls(), LogState.INITIAL);
+            node.clusterId(),
+            node.resolveHistoryId(),
+            peer,
+            List.of(peer),
+            directory,
+            node.tls(),
+            LogState.INITIAL);
     Set<Integer> partitions =
         IntStream.range(0, Fixture.PARTITION_COUNT).boxed().collect(Collectors.toSet());
     try (ReplicatedLog log = RatisLog.open(config.withBindHost(node.bindHost()));

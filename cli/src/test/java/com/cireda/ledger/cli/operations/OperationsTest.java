@@ -213,35 +213,6 @@ class OperationsTest {
   }
 
   @Test
-  void firstNodeOfAGrownClusterWaitsForTheOtherVotersAfterLosingItsDisk(@TempDir Path directory)
-      throws Exception {
-    try (var grown = new EmbeddedCluster(directory)) {
-      grown.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
-      grown.configureCluster(3, "configure");
-      grown.startNodes("n1", "n2", "n3");
-      runCommand("cluster", "nodes", "add", "--timeout=180", "--dir", directory, "n2", "n3")
-          .requireSuccess();
-      var grownWriter = new FactWriter(grown.getTransport(), grown.readConfig("n1").adminToken());
-      Instant asOf = grownWriter.writeBatch();
-      List.of("n1", "n2", "n3").forEach(grown::stopNode);
-      StoreDirectory.deleteRecursively(grown.readConfig("n1").dataDir());
-
-      grown.startNodes("n1");
-
-      JsonNode first =
-          grown.waitForStatus(
-              "n1",
-              status ->
-                  status.path("ready").asBoolean()
-                      || status.path("waitingFor").toString().contains("n2"));
-      assertThat(first.required("ready").asBoolean()).as("serves a second, empty log").isFalse();
-      grown.startNodes("n2", "n3");
-      grown.waitUntilHealthy();
-      grownWriter.assertFacts(grown, "n1", asOf);
-    }
-  }
-
-  @Test
   void removalThatWouldLeaveTooFewNodesIsRefused() {
     CommandResult result = changeNodes("remove", "n3");
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.cluster;
 
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.log.format.Protos;
@@ -40,9 +41,22 @@ public final class KnownVoters {
   public synchronized void offerVoterSet(VoterSet candidate) {
     if (candidate.getCurrentCount() > 0
         && candidate.getSeenAt().getTerm() > 0
-        && Protos.POSITION_ORDER.compare(candidate.getSeenAt(), voters.getSeenAt()) > 0) {
+        && !isGrownFrom(voters, candidate)
+        && (isGrownFrom(candidate, voters)
+            || Protos.POSITION_ORDER.compare(candidate.getSeenAt(), voters.getSeenAt()) > 0)) {
       voters = candidate;
     }
+  }
+
+  /**
+   * Release 0.1.0 added voters to a sole voter in place. Three voters never return to one, whatever
+   * terms an old disk of that voter has reached by electing itself.
+   */
+  private static boolean isGrownFrom(VoterSet grown, VoterSet sole) {
+    return sole.getCurrentCount() == 1
+        && grown.getCurrentCount() >= LogConfig.MIN_REPLICATED_VOTER_COUNT
+        && (grown.getPreviousCount() == 0
+            || grown.getPreviousCount() >= LogConfig.MIN_REPLICATED_VOTER_COUNT);
   }
 
   /** Writes the set if its members or term have changed. One thread calls this. */

@@ -25,4 +25,14 @@ public final class DurableFiles {
       channel.force(true);
     }
   }
+
+  /** Creates {@code directory}, and returns the first of name-1, name-2, ... that it lacks. */
+  public static Path findUnusedPath(Path directory, String name) throws IOException {
+    Files.createDirectories(directory);
+    int number = 1;
+    while (Files.exists(directory.resolve(name + "-" + number))) {
+      number++;
+    }
+    return directory.resolve(name + "-" + number);
+  }
 }

@@ -9,20 +9,21 @@ import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.SetVotersReply;
-import com.cireda.ledger.log.format.proto.StateSnapshot;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.rpc.Futures;
 import com.cireda.ledger.log.rpc.RpcConnection;
 import com.cireda.ledger.log.rpc.RpcMethod;
 import com.cireda.ledger.log.rpc.RpcTransport;
+import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The operations that are rare and blocking: exporting the state and changing the voters. */
 final class Administration {
-  private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(10);
 
   /** Added voters copy the whole retained log before the change commits. */
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(30);
@@ -30,26 +31,34 @@ final class Administration {
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
   private static final int MAX_VOTER_COUNT = 9;
 
+  private final Peer self;
+  private final Voter voter;
   private final ClusterView view;
   private final RpcTransport transport;
   private final Duration leaderTimeout;
 
-  Administration(LogConfig config, ClusterView view, RpcTransport transport) {
+  Administration(LogConfig config, ClusterView view, Voter voter, RpcTransport transport) {
+    this.self = config.self();
+    this.voter = voter;
     this.view = view;
     this.transport = transport;
     this.leaderTimeout = config.submitTimeout().multipliedBy(2);
   }
 
-  LogState exportState(long index) throws IOException, LogTruncatedException {
-    byte[] request = ExportRequest.newBuilder().setIndex(index).build().toByteArray();
+  LogState exportState(ExportRequest request) throws IOException, LogTruncatedException {
+    long index = request.getIndex();
     long deadlineNanos = System.nanoTime() + leaderTimeout.toNanos();
     String lastFailure = "no voter is reachable";
     do {
-      for (StatusReport holder : Sources.listHolders(view, index + 1)) {
-        try (RpcConnection connection = transport.connect(holder.peer(), EXPORT_TIMEOUT)) {
-          return Protos.toState(
-              Futures.awaitResult(
-                  connection.call(RpcMethod.EXPORT, StateSnapshot::parseFrom, request)));
+      List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, index + 1));
+      holders.sort(
+          Comparator.comparing((StatusReport holder) -> holder.status().getAppliedIndex() < index)
+              .thenComparing(holder -> !holder.peer().equals(self)));
+      for (StatusReport holder : holders) {
+        try {
+          return holder.peer().equals(self)
+              ? voter.exportState(request)
+              : voter.fetchState(holder.peer(), request);
         } catch (IOException e) {
           lastFailure = Futures.describeFailure(e);
         }
@@ -59,11 +68,12 @@ final class Administration {
   }
 
   void setVoters(List<Peer> voters) throws IOException {
-    if (voters.isEmpty()
+    if (voters.size() < LogConfig.MIN_REPLICATED_VOTER_COUNT
         || voters.size() > MAX_VOTER_COUNT
         || voters.stream().map(Peer::nodeId).distinct().count() != voters.size()) {
       throw new IllegalArgumentException(
-          "voters must be 1 to " + MAX_VOTER_COUNT + " distinct nodes: " + voters);
+          "voters must be %d to %d distinct nodes: %s"
+              .formatted(LogConfig.MIN_REPLICATED_VOTER_COUNT, MAX_VOTER_COUNT, voters));
     }
     byte[] request =
         VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(voters)).build().toByteArray();

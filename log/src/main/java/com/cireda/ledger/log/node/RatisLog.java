@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogState;
@@ -13,6 +14,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.KnownVoters;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.rpc.RpcTransport;
@@ -20,9 +22,11 @@ import com.cireda.ledger.log.voter.LogDirectory;
 import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -62,7 +66,7 @@ public final class RatisLog implements ReplicatedLog {
     voter = new Voter(config, directory, transport, view);
     submitter = new Submitter(config, view, voter, transport);
     barriers = new BarrierCoalescer(() -> submit(LogEntry.EMPTY));
-    administration = new Administration(config, view, transport);
+    administration = new Administration(config, view, voter, transport);
     ownStatus = voter.getStatus();
   }
 
@@ -74,7 +78,10 @@ public final class RatisLog implements ReplicatedLog {
       KnownVoters knownVoters = new KnownVoters(directory.getVotersFile(), config.initialVoters());
       transport =
           new RpcTransport(
-              config.clusterId(), config.self().nodeId(), config.bindHost(), config.tls());
+              config.historyId().qualifyClusterId(config.clusterId()),
+              config.self().nodeId(),
+              config.bindHost(),
+              config.tls());
       RatisLog log = new RatisLog(config, directory, knownVoters, transport);
       log.start();
       return log;
@@ -85,6 +92,11 @@ public final class RatisLog implements ReplicatedLog {
       directory.close();
       throw e;
     }
+  }
+
+  /** Whether {@code directory} holds the log that the successor {@code history} continues. */
+  public static boolean holdsPredecessor(Path directory, HistoryId history) throws IOException {
+    return LogDirectory.holdsPredecessor(directory, history);
   }
 
   @Override
@@ -116,7 +128,14 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public LogState exportState(long index) throws IOException, LogTruncatedException {
-    return administration.exportState(index);
+    return administration.exportState(ExportRequest.newBuilder().setIndex(index).build());
+  }
+
+  @Override
+  public long readSystemTime(long index) throws IOException, LogTruncatedException {
+    return administration
+        .exportState(ExportRequest.newBuilder().setIndex(index).setOmitRegisters(true).build())
+        .systemTimeMicros();
   }
 
   @Override
@@ -188,7 +207,15 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   private void start() throws IOException {
-    transport.listen(config.self().port(), new RequestDispatcher(voter, view));
+    HistoryId history = config.historyId();
+    transport.listen(
+        config.self().port(),
+        new RequestDispatcher(voter, view),
+        history.isSuccessor()
+            ? Map.of()
+            : Map.of(
+                history.getSuccessor().qualifyClusterId(config.clusterId()),
+                voter::markSuperseded));
     submitter.start();
     scheduleTask(voter::superviseSession, TIMER_INTERVAL_MILLIS);
     scheduleTask(voter::performHousekeeping, HOUSEKEEPING_INTERVAL_MILLIS);

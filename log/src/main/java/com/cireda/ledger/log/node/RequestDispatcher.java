@@ -28,8 +28,6 @@ final class RequestDispatcher implements RpcHandler {
   /** Longer than the tick interval, so an empty reply means that this voter is not being fed. */
   private static final long READ_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  private static final long EXPORT_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final Voter voter;
   private final ClusterView view;
 
@@ -53,7 +51,8 @@ final class RequestDispatcher implements RpcHandler {
       case STATUS -> Futures.runBlocking(() -> exchangeStatus(VoterSet.parseFrom(body)));
       case READ -> Futures.runBlocking(() -> handleRead(ReadRequest.parseFrom(body)));
       case EXPORT ->
-          Futures.runBlocking(() -> handleExport(ExportRequest.parseFrom(body).getIndex()));
+          Futures.runBlocking(() ->
+              Protos.toSnapshot(voter.exportState(ExportRequest.parseFrom(body))).toByteArray());
       case SET_VOTERS -> Futures.runBlocking(() -> setVoters(VoterSet.parseFrom(body)));
       case INSTALL_SNAPSHOT ->
           Futures.runBlocking(() -> voter.acceptReplication().getInbox().installSnapshot(body));
@@ -82,13 +81,6 @@ final class RequestDispatcher implements RpcHandler {
             .requireSession()
             .getCommittedLog()
             .readEntries(request.getFirstIndex(), partitions, READ_WAIT_NANOS));
-  }
-
-  private byte[] handleExport(long index)
-      throws IOException, InterruptedException, LogTruncatedException {
-    return Protos.toSnapshot(
-            voter.requireSession().getCommittedLog().awaitState(index, EXPORT_WAIT_NANOS))
-        .toByteArray();
   }
 
   private byte[] setVoters(VoterSet voters) throws IOException {

@@ -189,12 +189,23 @@ final class FollowerAppender extends LogAppenderBase {
               connection.call(
                   RpcMethod.INSTALL_SNAPSHOT,
                   InstallSnapshotReplyProto::parseFrom,
-                  request.toByteArray()));
+                  backdateConfiguration(request, snapshot.getIndex()).toByteArray()));
       getFollower().updateLastRpcResponseTime();
       if (reply.getResult() != InstallSnapshotResult.SUCCESS
           && reply.getResult() != InstallSnapshotResult.ALREADY_INSTALLED) {
         throw new IOException("snapshot refused: " + reply.getResult());
       }
     }
+  }
+
+  /**
+   * The request carries the leader's latest configuration. If its index were after the snapshot's,
+   * the first append would remove it and leave the follower with the voters of its discarded log.
+   */
+  private static InstallSnapshotRequestProto backdateConfiguration(
+      InstallSnapshotRequestProto request, long snapshotIndex) {
+    var configuration = request.getLastRaftConfigurationLogEntryProto().toBuilder();
+    configuration.setIndex(Math.min(configuration.getIndex(), snapshotIndex));
+    return request.toBuilder().setLastRaftConfigurationLogEntryProto(configuration).build();
   }
 }

@@ -59,6 +59,9 @@ public final class Leadership {
     if (!isAccepting()) {
       return false;
     }
+    if (division.getRaftConf().getCurrentPeers().size() == 1) {
+      throw new IOException("a log with one voter cannot change its voters");
+    }
     Set<String> nodeIds = voters.stream().map(Peer::nodeId).collect(Collectors.toSet());
     if (!nodeIds.contains(division.getId().toString())) {
       // A leader that removes itself stops serving until the others' election timeout.

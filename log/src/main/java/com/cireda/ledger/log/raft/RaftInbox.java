@@ -69,8 +69,7 @@ public final class RaftInbox {
     if (hasEntries) {
       repeatCommitNotice();
     }
-    CompletableFuture<AppendEntriesReplyProto> reply =
-        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request);
+    CompletableFuture<AppendEntriesReplyProto> reply = appendKeepingConfiguration(request);
     if (hasEntries) {
       // Ratis acknowledges a resent entry at once, even if its first copy is not yet synced.
       reply =
@@ -92,6 +91,32 @@ public final class RaftInbox {
   }
 
   /**
+   * Ratis forgets every configuration from a request's first entry on, even if its log already has
+   * all of the entries and so keeps the later ones. Such a request is passed on without them.
+   */
+  private CompletableFuture<AppendEntriesReplyProto> appendKeepingConfiguration(
+      AppendEntriesRequestProto request) throws IOException {
+    var server = (RaftServerAsynchronousProtocol) division;
+    if (request.getEntriesCount() > 0) {
+      TermIndex last = TermIndex.valueOf(request.getEntriesList().getLast());
+      if (last.getIndex() < division.getRaftConf().getLogEntryIndex() && containsEntry(last)) {
+        return server
+            .appendEntriesAsync(
+                request.toBuilder().clearEntries().setPreviousLog(last.toProto()).build())
+            .thenApply(reply ->
+                reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS
+                    ? reply.toBuilder().setMatchIndex(last.getIndex()).build()
+                    : reply);
+      }
+    }
+    return server.appendEntriesAsync(request);
+  }
+
+  private boolean containsEntry(TermIndex entry) {
+    return entry.equals(division.getRaftLog().getTermIndex(entry.getIndex()));
+  }
+
+  /**
    * After a truncation, Ratis acknowledges a write below its former flush index without a sync if
    * another is queued. The reply to that one raises the match index.
    */
@@ -104,12 +129,19 @@ public final class RaftInbox {
 
   public synchronized byte[] installSnapshot(byte[] body) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
-    if (request.getLeaderTerm() < requireMinTerm()) {
+    if (request.getLeaderTerm() < Math.max(requireMinTerm(), division.getInfo().getCurrentTerm())) {
       throw new IOException("term " + request.getLeaderTerm() + " has ended");
     }
     // Ratis discards queued writes when it installs a snapshot, and never completes their futures.
     Futures.awaitResult(earlierAppends);
-    truncateIfConflicting(TermIndex.valueOf(request.getSnapshotChunk().getTermIndex()));
+    TermIndex snapshotEnd = TermIndex.valueOf(request.getSnapshotChunk().getTermIndex());
+    // Ratis adopts the configuration of any request, even one that leaves its log as it is.
+    if (!request.getSnapshotChunk().getDone()
+        || containsEntry(snapshotEnd)
+        || division.getRaftLog().getLastCommittedIndex() >= snapshotEnd.getIndex()) {
+      request = request.toBuilder().clearLastRaftConfigurationLogEntryProto().build();
+    }
+    truncateIfConflicting(snapshotEnd);
     return ((RaftServerProtocol) division).installSnapshot(request).toByteArray();
   }
 

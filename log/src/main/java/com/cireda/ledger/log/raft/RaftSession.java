@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.RaftGroup;
@@ -64,13 +65,14 @@ public final class RaftSession implements AutoCloseable {
       Seed seed,
       RpcTransport transport,
       ClusterView view,
-      VoteGate gate)
+      VoteGate gate,
+      LongConsumer commitListener)
       throws IOException {
     Consumer<Throwable> failureListener = cause -> failure.compareAndSet(null, cause);
     RaftGroupId groupId =
         RaftGroupId.valueOf(
             UUID.nameUUIDFromBytes(config.clusterId().getBytes(StandardCharsets.UTF_8)));
-    stateMachine = new LogStateMachine(seed.initialState(), failureListener);
+    stateMachine = new LogStateMachine(seed.initialState(), failureListener, commitListener);
     Parameters parameters = new Parameters();
     parameters.put(
         RaftRpcType.PARAMETER_KEY,
@@ -198,6 +200,8 @@ public final class RaftSession implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    try (server) {
+      LogShutdown.prepareForClose(division.getRaftLog());
+    }
   }
 }

@@ -1,7 +1,7 @@
 package com.cireda.ledger.log.raft;
 
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.LogEntry;
+import com.cireda.ledger.log.state.Segment;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +19,6 @@ final class RaftSettings {
   private static final int MAX_PENDING_BYTES = 128 << 20;
 
   private static final int MAX_PENDING_ENTRIES = 32_768;
-  private static final int MAX_RAFT_ENTRY_BYTES = LogEntry.MAX_BYTES + 1_024;
 
   private RaftSettings() {}
 
@@ -28,10 +27,6 @@ final class RaftSettings {
    */
   static Duration getMaxElectionTimeout(LogConfig config) {
     return config.electionTimeout().multipliedBy(3).dividedBy(2);
-  }
-
-  static SizeInBytes getMaxEntrySize() {
-    return SizeInBytes.valueOf(MAX_RAFT_ENTRY_BYTES);
   }
 
   static RaftProperties createProperties(LogConfig config, Path storageDirectory) {
@@ -47,8 +42,7 @@ final class RaftSettings {
         properties, toTimeDuration(config.electionTimeout().multipliedBy(2)));
     // By default a process pause of 60 s closes the server.
     RaftServerConfigKeys.setCloseThreshold(properties, toTimeDuration(Duration.ofDays(3_650)));
-    // Growing from one voter to three adds a majority; they catch up before they count.
-    RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
+
     RaftServerConfigKeys.setStagingTimeout(properties, toTimeDuration(Duration.ofSeconds(10)));
 
     RaftServerConfigKeys.Write.setElementLimit(properties, MAX_PENDING_ENTRIES);
@@ -72,8 +66,8 @@ final class RaftSettings {
     // A follower completes its appends on this pool; one thread handles several per wake-up.
     RaftServerConfigKeys.ThreadPool.setServerCached(properties, false);
     RaftServerConfigKeys.ThreadPool.setServerSize(properties, 1);
-    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_RAFT_ENTRY_BYTES + 8));
-    Log.Appender.setBufferByteLimit(properties, getMaxEntrySize());
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(Segment.MAX_ENTRY_BYTES + 8));
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(Segment.MAX_ENTRY_BYTES));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(1 << 20));
     return properties;
   }

@@ -13,7 +13,7 @@ final class Frames {
   static final int SUCCESS = 0;
   static final int FAILURE = 1;
 
-  private static final int PROTOCOL_VERSION = 1;
+  private static final int PROTOCOL_VERSION = 2;
   private static final int HEADER_BYTES = 9;
   private static final int MAX_FRAME_BYTES = 256 << 20;
 
@@ -31,7 +31,7 @@ final class Frames {
     return frame.writerIndex(frameBytes);
   }
 
-  static String formatHello(String clusterId, String nodeId) {
-    return "protocol " + PROTOCOL_VERSION + ", cluster " + clusterId + ", node " + nodeId;
+  static String formatHello(String clusterName, String nodeId) {
+    return "protocol " + PROTOCOL_VERSION + ", cluster " + clusterName + ", node " + nodeId;
   }
 }

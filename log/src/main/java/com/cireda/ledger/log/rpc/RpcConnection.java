@@ -123,6 +123,12 @@ public final class RpcConnection implements AutoCloseable {
     sendQueuedCalls();
   }
 
+  /** Fails the queued calls once the event loop, which refuses tasks, no longer touches them. */
+  void failAfterShutdown() {
+    var _ =
+        eventLoop.terminationFuture().addListener(_ -> failConnection("the transport is closed"));
+  }
+
   private boolean runInEventLoop(Runnable task) {
     if (eventLoop.inEventLoop()) {
       task.run();

@@ -3,6 +3,7 @@ package com.cireda.ledger.log.rpc;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
 import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufUtil;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
@@ -17,9 +18,11 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final RpcHandler handler;
   private final String expectedHello;
+  private final Consumer<String> helloListener;
   private String hello = "";
 
-  RpcServerHandler(RpcHandler handler, String expectedHello) {
+  RpcServerHandler(RpcHandler handler, String expectedHello, Consumer<String> helloListener) {
+    this.helloListener = helloListener;
     this.handler = handler;
     this.expectedHello = expectedHello;
   }
@@ -31,6 +34,7 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     byte[] body = ByteBufUtil.getBytes(frame);
     if (method == RpcMethod.HELLO) {
       hello = new String(body, StandardCharsets.UTF_8);
+      helloListener.accept(hello);
       return;
     }
     Channel channel = context.channel();

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLParameters;
 import org.apache.ratis.thirdparty.io.netty.bootstrap.Bootstrap;
 import org.apache.ratis.thirdparty.io.netty.bootstrap.ServerBootstrap;
@@ -34,18 +36,30 @@ public final class RpcTransport implements AutoCloseable {
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 3_000;
   private static final String TLS_PROTOCOL = "TLSv1.3";
 
-  private final String clusterId;
+  private final String clusterName;
   private final String nodeId;
   private final InetAddress bindAddress;
   private final SslContext serverTls;
   private final SslContext clientTls;
   private final EventLoopGroup eventLoops;
+  private final HostResolver resolver;
+
+  interface HostResolver {
+    InetAddress resolveHost(String host) throws IOException;
+  }
 
   /** Connections are accepted at {@code bindHost} and, unless it is the wildcard, made from it. */
-  public RpcTransport(String clusterId, String nodeId, String bindHost, TlsFiles tls)
+  public RpcTransport(String clusterName, String nodeId, String bindHost, TlsFiles tls)
       throws IOException {
+    this(clusterName, nodeId, bindHost, tls, InetAddress::getByName);
+  }
+
+  RpcTransport(
+      String clusterName, String nodeId, String bindHost, TlsFiles tls, HostResolver resolver)
+      throws IOException {
+    this.resolver = resolver;
     bindAddress = InetAddress.getByName(bindHost);
-    this.clusterId = clusterId;
+    this.clusterName = clusterName;
     this.nodeId = nodeId;
     File certificate = tls.certFile().toFile();
     File privateKey = tls.keyFile().toFile();
@@ -70,6 +84,19 @@ public final class RpcTransport implements AutoCloseable {
   }
 
   public void listen(int port, RpcHandler handler) throws IOException {
+    listen(port, handler, Map.of());
+  }
+
+  /** A caller from another cluster is refused, and runs the listener of that cluster's name. */
+  public void listen(int port, RpcHandler handler, Map<String, Runnable> listenersByClusterName)
+      throws IOException {
+    Consumer<String> helloListener =
+        hello ->
+            listenersByClusterName.forEach((name, listener) -> {
+              if (hello.equals(Frames.formatHello(name, nodeId))) {
+                listener.run();
+              }
+            });
     ChannelFuture bound =
         new ServerBootstrap()
             .group(eventLoops)
@@ -85,7 +112,8 @@ public final class RpcTransport implements AutoCloseable {
                             serverTls.newHandler(channel.alloc()),
                             new FlushConsolidationHandler(256, true),
                             Frames.createDecoder(),
-                            new RpcServerHandler(handler, Frames.formatHello(clusterId, nodeId)));
+                            new RpcServerHandler(
+                                handler, Frames.formatHello(clusterName, nodeId), helloListener));
                   }
                 })
             .bind(bindAddress, port)
@@ -114,7 +142,28 @@ public final class RpcTransport implements AutoCloseable {
 
   public RpcConnection connect(Peer peer, Duration timeout, EventLoop eventLoop) {
     RpcConnection connection =
-        new RpcConnection(peer, eventLoop, Frames.formatHello(clusterId, peer.nodeId()), timeout);
+        new RpcConnection(peer, eventLoop, Frames.formatHello(clusterName, peer.nodeId()), timeout);
+    // A lookup can block for seconds, which would stall every connection of the event loop.
+    var _ =
+        Futures.runBlocking(() -> resolver.resolveHost(peer.host()))
+            .whenCompleteAsync(
+                (address, failure) -> {
+                  if (failure != null) {
+                    connection.failConnection(Futures.describeFailure(failure));
+                  } else if (!connection.isClosed()) {
+                    openChannel(connection, peer, address, eventLoop);
+                  }
+                },
+                eventLoop)
+            .exceptionally(failure -> {
+              connection.failAfterShutdown();
+              return null;
+            });
+    return connection;
+  }
+
+  private void openChannel(
+      RpcConnection connection, Peer peer, InetAddress address, EventLoop eventLoop) {
     var _ =
         new Bootstrap()
             .group(eventLoop)
@@ -129,13 +178,12 @@ public final class RpcTransport implements AutoCloseable {
                 })
             .localAddress(
                 bindAddress.isAnyLocalAddress() ? null : new InetSocketAddress(bindAddress, 0))
-            .connect(peer.host(), peer.port())
+            .connect(address, peer.port())
             .addListener(connected -> {
               if (!connected.isSuccess()) {
                 connection.failConnection(Futures.describeFailure(connected.cause()));
               }
             });
-    return connection;
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.format.EntryFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,12 +19,21 @@ public final class CommittedLog {
   private static final int MAX_BATCH_ENTRIES = 1_024;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
+  /** A tail within this many entries of the end reads Ratis's cache. */
+  private static final int MAX_CACHED_LAG = 512;
+
+  private final ClosedSegments closedSegments;
   private final OutcomeHistory history;
   private final RaftLog raftLog;
   private final Consumer<Throwable> failureListener;
   private final PartsCache partsCache = new PartsCache();
 
-  CommittedLog(OutcomeHistory history, RaftLog raftLog, Consumer<Throwable> failureListener) {
+  CommittedLog(
+      OutcomeHistory history,
+      RaftLog raftLog,
+      Path segmentDirectory,
+      Consumer<Throwable> failureListener) {
+    this.closedSegments = new ClosedSegments(segmentDirectory);
     this.history = history;
     this.raftLog = raftLog;
     this.failureListener = failureListener;
@@ -42,11 +52,19 @@ public final class CommittedLog {
       throws IOException, InterruptedException, LogTruncatedException {
     List<Outcome> outcomes = history.awaitOutcomes(firstIndex, MAX_BATCH_ENTRIES, timeoutNanos);
     List<CommittedEntry> entries = new ArrayList<>(outcomes.size());
+    List<LogEntryProto> segment =
+        getLastIndex() - firstIndex > MAX_CACHED_LAG
+            ? closedSegments.readFrom(firstIndex, getLastIndex())
+            : List.of();
+    int count = segment.isEmpty() ? outcomes.size() : Math.min(outcomes.size(), segment.size());
     long byteCount = 0;
-    for (int i = 0; i < outcomes.size() && byteCount < MAX_BATCH_BYTES; i++) {
+    for (int i = 0; i < count && byteCount < MAX_BATCH_BYTES; i++) {
       Outcome outcome = outcomes.get(i);
       long index = firstIndex + i;
-      LogEntryProto stored = outcome.admitted() ? loadEntry(index) : null;
+      LogEntryProto stored = null;
+      if (outcome.admitted()) {
+        stored = segment.isEmpty() ? loadEntry(index) : segment.get(i);
+      }
       if (stored != null && stored.hasStateMachineLogEntry()) {
         ByteBuffer parts = partsCache.getParts(index, getPayload(stored));
         byteCount += parts.remaining();
@@ -57,16 +75,19 @@ public final class CommittedLog {
                 index, outcome.systemTimeMicros(), outcome.admitted(), List.of(), null, null));
       }
     }
+    if (!segment.isEmpty() && entries.size() == segment.size()) {
+      closedSegments.releaseSegment(entries.getLast().index());
+    }
     return entries;
   }
 
   /** Returns the state after {@code index}, waiting for that entry to be applied. */
-  public LogState awaitState(long index, long timeoutNanos)
+  public LogState awaitState(long index, boolean omitRegisters, long timeoutNanos)
       throws IOException, InterruptedException, LogTruncatedException {
     if (index > getLastIndex() && history.awaitOutcomes(index, 1, timeoutNanos).isEmpty()) {
       throw new IOException("index " + index + " is not committed");
     }
-    return history.computeState(index);
+    return omitRegisters ? history.getStateWithoutRegisters(index) : history.computeState(index);
   }
 
   static ByteBuffer getPayload(LogEntryProto entry) {

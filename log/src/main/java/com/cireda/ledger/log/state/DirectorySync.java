@@ -2,36 +2,58 @@ package com.cireda.ledger.log.state;
 
 import com.cireda.ledger.log.format.DurableFiles;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
-import java.util.concurrent.TimeUnit;
+import java.nio.file.attribute.BasicFileAttributes;
+import org.jspecify.annotations.Nullable;
 
-/** Syncs a directory when its entries have changed. Ratis syncs a new segment but not its name. */
-final class DirectorySync {
-  /** Changes within one tick of the kernel's clock, at most 10 ms, get the same timestamp. */
-  private static final long TIMESTAMP_RESOLUTION_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
+/**
+ * Syncs the directory whenever it has a new open segment. Ratis syncs the file but not its name.
+ */
+final class DirectorySync implements AutoCloseable {
   private final Path directory;
-  private FileTime seenTime = FileTime.fromMillis(0);
-  private long seenNanos;
-  private boolean synced;
+  private @Nullable SyncedSegment synced;
+
+  /** The open {@code channel} keeps a later file of the same name from reusing {@code fileKey}. */
+  private record SyncedSegment(Path file, @Nullable Object fileKey, FileChannel channel) {}
 
   DirectorySync(Path directory) {
     this.directory = directory;
   }
 
-  void syncIfChanged() throws IOException {
-    FileTime modifiedTime = Files.getLastModifiedTime(directory);
-    long nowNanos = System.nanoTime();
-    if (!modifiedTime.equals(seenTime)) {
-      seenTime = modifiedTime;
-      seenNanos = nowNanos;
-      synced = false;
+  synchronized void syncIfChanged() throws IOException {
+    if (synced != null
+        && synced.fileKey() != null
+        && synced.fileKey().equals(readFileKey(synced.file()))) {
+      return;
     }
-    if (!synced) {
-      DurableFiles.syncPath(directory);
-      synced = nowNanos - seenNanos > TIMESTAMP_RESOLUTION_NANOS;
+    close();
+    DurableFiles.syncPath(directory);
+    for (Segment segment : Segment.listSegments(directory).reversed()) {
+      if (segment.isOpen()) {
+        synced =
+            new SyncedSegment(
+                segment.file(), readFileKey(segment.file()), FileChannel.open(segment.file()));
+        return;
+      }
+    }
+  }
+
+  private static @Nullable Object readFileKey(Path file) throws IOException {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (synced != null) {
+      synced.channel().close();
+      synced = null;
     }
   }
 }

@@ -8,9 +8,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -33,19 +35,26 @@ public final class LogStateMachine extends BaseStateMachine {
 
   private final @Nullable LogState initialState;
   private final Consumer<Throwable> failureListener;
+  private final LongConsumer commitListener;
   private final SnapshotStore snapshots = new SnapshotStore();
   private final OutcomeHistory history = new OutcomeHistory();
   private final RecentSubmissions recentSubmissions = new RecentSubmissions();
   private RegisterMachine machine = new RegisterMachine(LogState.INITIAL);
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
-  private volatile @Nullable DirectorySync segmentDirectory;
+  private volatile @Nullable Path segmentDirectory;
+  private volatile @Nullable DirectorySync directorySync;
   private volatile RaftServer.@Nullable Division division;
 
   /**
    * @param initialState the first snapshot, when this voter creates the cluster
    * @param failureListener notified when the log can no longer be written or read
+   * @param commitListener receives each committed index before any reader or submitter does
    */
-  public LogStateMachine(@Nullable LogState initialState, Consumer<Throwable> failureListener) {
+  public LogStateMachine(
+      @Nullable LogState initialState,
+      Consumer<Throwable> failureListener,
+      LongConsumer commitListener) {
+    this.commitListener = commitListener;
     this.initialState = initialState;
     this.failureListener = failureListener;
   }
@@ -55,7 +64,8 @@ public final class LogStateMachine extends BaseStateMachine {
   }
 
   public CommittedLog createCommittedLog(RaftLog raftLog) {
-    return new CommittedLog(history, raftLog, failureListener);
+    return new CommittedLog(
+        history, raftLog, Objects.requireNonNull(segmentDirectory), failureListener);
   }
 
   public long countUnappliedEntries() {
@@ -84,7 +94,8 @@ public final class LogStateMachine extends BaseStateMachine {
     super.initialize(server, groupId, storage);
     division = server.getDivision(groupId);
     snapshots.init(storage);
-    segmentDirectory = new DirectorySync(storage.getStorageDir().getCurrentDir().toPath());
+    segmentDirectory = storage.getStorageDir().getCurrentDir().toPath();
+    directorySync = new DirectorySync(segmentDirectory);
     if (initialState != null) {
       snapshots.saveSnapshot(0, initialState);
     }
@@ -161,7 +172,7 @@ public final class LogStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
     try {
-      Objects.requireNonNull(segmentDirectory).syncIfChanged();
+      Objects.requireNonNull(directorySync).syncIfChanged();
       return CompletableFuture.allOf();
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
@@ -173,10 +184,19 @@ public final class LogStateMachine extends BaseStateMachine {
     failureListener.accept(cause);
   }
 
+  @Override
+  public void close() throws IOException {
+    DirectorySync current = directorySync;
+    if (current != null) {
+      current.close();
+    }
+  }
+
   private void applyOutcome(long term, long index, long submissionId, Outcome outcome) {
     if (index != machine.getIndex() + 1) {
       throw new IllegalStateException("entry " + index + " does not follow " + machine.getIndex());
     }
+    commitListener.accept(index);
     machine.applyOutcome(outcome);
     recentSubmissions.appendOutcome(submissionId, outcome);
     history.appendOutcome(outcome);

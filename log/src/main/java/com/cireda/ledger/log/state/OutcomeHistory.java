@@ -4,6 +4,7 @@ import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -92,5 +93,22 @@ final class OutcomeHistory {
     RegisterMachine machine = new RegisterMachine(start);
     replayed.forEach(machine::applyOutcome);
     return machine.toState();
+  }
+
+  /** As {@link #computeState}, in constant time. */
+  LogState getStateWithoutRegisters(long index) throws LogTruncatedException {
+    lock.lock();
+    try {
+      if (index < base.index()) {
+        throw new LogTruncatedException(index, firstIndex);
+      }
+      if (index == base.index()) {
+        return new LogState(index, base.systemTimeMicros(), base.clockOffsetMicros(), Map.of());
+      }
+      Outcome outcome = outcomes.get((int) (index - firstIndex));
+      return new LogState(index, outcome.systemTimeMicros(), outcome.clockOffsetMicros(), Map.of());
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -1,7 +1,10 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.log.format.HistoryFile;
+import com.cireda.ledger.log.state.Segment;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,13 +13,29 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import org.apache.ratis.util.FileUtils;
+import java.util.Locale;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A node's log directory, locked for one process and tied to one format, cluster and node. */
+/**
+ * A node's log directory, locked for one process and tied to one format, cluster, history and node.
+ * A log that is no longer used is moved to a subdirectory, and only an operator deletes it.
+ */
 public final class LogDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final int FORMAT_VERSION = 1;
 
+  private static final String RAFT_DIRECTORY = "raft";
+
+  /** Why a log is set aside, which names the subdirectory. */
+  enum Reason {
+    DAMAGED,
+    REMOVED,
+    SUPERSEDED
+  }
+
   private final Path root;
+  private final CommitMark commitMark;
   private final FileChannel lockChannel;
 
   public LogDirectory(LogConfig config) throws IOException {
@@ -34,10 +53,18 @@ public final class LogDirectory implements AutoCloseable {
               + config.clusterId()
               + ", node "
               + config.self().nodeId());
+      adoptHistory(config.historyId());
+      commitMark = new CommitMark(root.resolve("committed"));
     } catch (IOException | RuntimeException e) {
       lockChannel.close();
       throw e;
     }
+  }
+
+  /** Whether {@code root} holds the log that the successor {@code history} continues. */
+  public static boolean holdsPredecessor(Path root, HistoryId history) throws IOException {
+    return !HistoryFile.readRelatedHistory(root, history).equals(history)
+        && Files.exists(root.resolve(RAFT_DIRECTORY));
   }
 
   public Path getVotersFile() {
@@ -46,11 +73,17 @@ public final class LogDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockChannel.close();
+    try (lockChannel) {
+      commitMark.close();
+    }
   }
 
   Path getRaftDirectory() {
-    return root.resolve("raft");
+    return root.resolve(RAFT_DIRECTORY);
+  }
+
+  CommitMark getCommitMark() {
+    return commitMark;
   }
 
   boolean hasRaftDirectory() {
@@ -58,7 +91,7 @@ public final class LogDirectory implements AutoCloseable {
   }
 
   boolean hasDamagedCopy() {
-    return Files.exists(getDamagedDirectory());
+    return Files.exists(getDirectory(Reason.DAMAGED));
   }
 
   long getUsableBytes() {
@@ -69,23 +102,75 @@ public final class LogDirectory implements AutoCloseable {
     return countBytes(getRaftDirectory().toFile());
   }
 
-  /** Keeps an unreadable log for manual recovery, replacing any earlier one. */
-  void moveRaftDirectoryAside() throws IOException {
-    FileUtils.deleteFully(getDamagedDirectory());
-    Files.move(getRaftDirectory(), getDamagedDirectory());
+  void moveRaftDirectoryAside(Reason reason) throws IOException {
+    Path target = createAsidePath(reason);
+    Files.move(getRaftDirectory(), target);
+    DurableFiles.syncPath(getDirectory(reason));
     DurableFiles.syncPath(root);
+    LOG.warn(
+        "Moved this node's copy of the log to {}; delete it when the cluster is healthy", target);
   }
 
-  /** Renames first, so that a crash cannot leave part of a log. */
-  void deleteRaftDirectory() throws IOException {
-    Path deleted = root.resolve("deleted");
-    FileUtils.deleteFully(deleted);
-    Files.move(getRaftDirectory(), deleted);
-    FileUtils.deleteFully(deleted);
+  /**
+   * Cuts off the damaged end of the open segment, and keeps a copy of that file.
+   *
+   * @param isOnlyCopy whether damage or a missing entry is an error, because nothing can replace it
+   */
+  void repairSegments(boolean isOnlyCopy, boolean isVouched) throws IOException {
+    long lastIndex = 0;
+    for (Segment segment : Segment.listSegments(getRaftDirectory())) {
+      if (!isOnlyCopy && !segment.isOpen()) {
+        continue;
+      }
+      SegmentScan scan = SegmentScan.scanSegment(segment);
+      if (scan.damaged() && isOnlyCopy && !(isVouched && segment.isOpen())) {
+        throw new IOException(
+            "%s is damaged from byte %d and has no other copy; %s"
+                .formatted(
+                    scan.file(),
+                    scan.validByteCount(),
+                    segment.isOpen()
+                        ? "vouching for this node's disk discards the rest of that file"
+                        : "restore a backup"));
+      }
+      if (scan.damaged()) {
+        Files.copy(
+            scan.file(),
+            Files.createDirectory(createAsidePath(Reason.DAMAGED))
+                .resolve(scan.file().getFileName()));
+      }
+      if (segment.isOpen()) {
+        scan.repairFile();
+      }
+      lastIndex = scan.lastValidIndex();
+    }
+    if (isOnlyCopy && lastIndex < commitMark.getIndex()) {
+      if (!isVouched) {
+        throw new IOException(
+            "the log ends at index %d, but index %d was committed and has no other copy; vouching for this node's disk accepts the loss"
+                .formatted(lastIndex, commitMark.getIndex()));
+      }
+      commitMark.setIndex(lastIndex);
+    }
   }
 
-  private Path getDamagedDirectory() {
-    return root.resolve("damaged");
+  private Path getDirectory(Reason reason) {
+    return root.resolve(reason.name().toLowerCase(Locale.ROOT));
+  }
+
+  private Path createAsidePath(Reason reason) throws IOException {
+    return DurableFiles.findUnusedPath(getDirectory(reason), RAFT_DIRECTORY);
+  }
+
+  /** The file is written last, so that a crash repeats the other steps. */
+  private void adoptHistory(HistoryId history) throws IOException {
+    if (!HistoryFile.readRelatedHistory(root, history).equals(history)) {
+      Files.deleteIfExists(getVotersFile());
+      if (hasRaftDirectory()) {
+        moveRaftDirectoryAside(Reason.SUPERSEDED);
+      }
+    }
+    HistoryFile.writeHistory(root, history);
   }
 
   private void checkIdentity(String expected) throws IOException {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
@@ -34,7 +35,7 @@ final class RecoveryPolicy {
    * @param earlierVotesExpired whether no candidate can still count a vote from before the restart
    */
   static Decision decideRecovery(
-      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
+      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired, HistoryId history) {
     VoterSet voters = own.getVoters();
     Map<String, NodeStatus> replies = new HashMap<>();
     Stream.concat(others.stream(), Stream.of(own))
@@ -63,6 +64,7 @@ final class RecoveryPolicy {
           own,
           statuses,
           hasLeader,
+          history,
           new RecoveryTerms(term, target, !hasQuorum(voters, statuses, NodeStatus::getRecovered)));
     }
     // The leader's reply is needed because it may still count this voter's lost acknowledgements.
@@ -78,20 +80,19 @@ final class RecoveryPolicy {
   }
 
   private static Decision decideWithAllReplies(
-      NodeStatus own, List<NodeStatus> statuses, boolean hasLeader, RecoveryTerms terms) {
+      NodeStatus own,
+      List<NodeStatus> statuses,
+      boolean hasLeader,
+      HistoryId history,
+      RecoveryTerms terms) {
     boolean neverCommitted =
         own.getVoters().getSeenAt().getTerm() == 0
             && terms.target().getTerm() == 0
             && statuses.stream().noneMatch(NodeStatus::getDamaged);
     if (neverCommitted) {
-      if (!isEmpty(own)) {
-        return new Decision.Proceed(terms);
-      }
-      return statuses.stream()
-              .filter(RecoveryPolicy::isEmpty)
-              .allMatch(status -> status.getInitialStateHash() == own.getInitialStateHash())
-          ? new Decision.CreateCluster(new RecoveryTerms(terms.minTerm(), terms.target(), false))
-          : new Decision.Wait("the log voters to be configured with the same initial state");
+      return isEmpty(own)
+          ? decideCreation(own, statuses, history, terms)
+          : new Decision.Proceed(terms);
     }
     VoterSet voters = own.getVoters();
     boolean quorumLost =
@@ -110,6 +111,27 @@ final class RecoveryPolicy {
               + " or for an operator to vouch for the most complete remaining disk");
     }
     return new Decision.Proceed(terms);
+  }
+
+  /** In a successor history, one voter has the initial state and the others copy it. */
+  private static Decision decideCreation(
+      NodeStatus own, List<NodeStatus> statuses, HistoryId history, RecoveryTerms terms) {
+    var creation =
+        new Decision.CreateCluster(new RecoveryTerms(terms.minTerm(), terms.target(), false));
+    if (history.isSuccessor()) {
+      return own.hasInitialStateHash() || terms.target().getIndex() >= 0
+          ? creation
+          : new Decision.Wait("the voter that has the data of history " + history.getOriginal());
+    }
+    List<NodeStatus> empty = statuses.stream().filter(RecoveryPolicy::isEmpty).toList();
+    if (!empty.stream().allMatch(NodeStatus::hasInitialStateHash)) {
+      return new Decision.Wait(
+          "an operator: every copy of the log was lost, but stores remain; put the log back or restore a backup");
+    }
+    return empty.stream()
+            .allMatch(status -> status.getInitialStateHash() == own.getInitialStateHash())
+        ? creation
+        : new Decision.Wait("the log voters to be configured with the same initial state");
   }
 
   private static boolean isEmpty(NodeStatus status) {

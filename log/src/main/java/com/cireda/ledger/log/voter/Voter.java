@@ -1,26 +1,34 @@
 package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.ExportRequest;
+import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.StateSnapshot;
 import com.cireda.ledger.log.format.proto.VoterSet;
-import com.cireda.ledger.log.raft.OpenSegment;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.RecoveryTerms;
 import com.cireda.ledger.log.raft.VoteGate;
 import com.cireda.ledger.log.rpc.Futures;
+import com.cireda.ledger.log.rpc.RpcConnection;
+import com.cireda.ledger.log.rpc.RpcMethod;
 import com.cireda.ledger.log.rpc.RpcTransport;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,16 +45,21 @@ public final class Voter implements AutoCloseable {
   /** How long after a leader's last request a node outside the voter set keeps its copy. */
   private static final long REPLICATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration EXPORT_COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
   private final LogConfig config;
   private final LogDirectory directory;
   private final RpcTransport transport;
   private final ClusterView view;
-  private final int initialStateHash;
+  private final OptionalInt initialStateHash;
   private final Truncator truncator = new Truncator();
   private volatile VoteGate gate = new VoteGate();
   private volatile @Nullable RaftSession session;
   private volatile @Nullable String waitReason;
   private volatile boolean vouched;
+  private volatile boolean superseded;
+  private volatile boolean startedAsSoleVoter;
   private volatile long retainedBytes;
   private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
   private boolean housekeepingFailing;
@@ -58,7 +71,9 @@ public final class Voter implements AutoCloseable {
     this.directory = directory;
     this.transport = transport;
     this.view = view;
-    this.initialStateHash = config.initialState().hashCode();
+    LogState initialState = config.initialState();
+    this.initialStateHash =
+        initialState == null ? OptionalInt.empty() : OptionalInt.of(initialState.hashCode());
   }
 
   public @Nullable RaftSession getSession() {
@@ -85,7 +100,7 @@ public final class Voter implements AutoCloseable {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (current == null) {
       status.setAvailable(!directory.hasRaftDirectory()).setLastEntry(Protos.EMPTY_LOG);
-    } else if (current.findFailure() == null) {
+    } else if (current.findFailure() == null && !predatesOtherVoters(current)) {
       RecoveryTerms terms = currentGate.getTerms();
       status =
           current
@@ -96,12 +111,12 @@ public final class Voter implements AutoCloseable {
       status.setTerm(Math.max(status.getTerm(), terms == null ? 0 : terms.minTerm()));
       view.getKnownVoters().offerVoterSet(status.getVoters());
     }
+    initialStateHash.ifPresent(status::setInitialStateHash);
     return status
         .setNodeId(config.self().nodeId())
         .setClockMicros(view.getClock().readLocalMicros())
         .setVoters(view.getKnownVoters().getVoterSet())
         .setDamaged(!status.getRecovered() && directory.hasDamagedCopy())
-        .setInitialStateHash(initialStateHash)
         .build();
   }
 
@@ -116,6 +131,34 @@ public final class Voter implements AutoCloseable {
 
   public void truncateThrough(long index) {
     truncator.requestTruncation(index);
+  }
+
+  public LogState exportState(ExportRequest request) throws IOException {
+    try {
+      return requireSession()
+          .getCommittedLog()
+          .awaitState(
+              request.getIndex(), request.getOmitRegisters(), EXPORT_COMMIT_TIMEOUT.toNanos());
+    } catch (LogTruncatedException e) {
+      throw new IOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for index " + request.getIndex());
+    }
+  }
+
+  /** As {@link #exportState}, from the copy of {@code peer}. */
+  public LogState fetchState(Peer peer, ExportRequest request) throws IOException {
+    try (RpcConnection connection = transport.connect(peer, EXPORT_TIMEOUT)) {
+      return Protos.toState(
+          Futures.awaitResult(
+              connection.call(RpcMethod.EXPORT, StateSnapshot::parseFrom, request.toByteArray())));
+    }
+  }
+
+  /** Stops this voter until the process ends, because a node of the history's successor exists. */
+  public void markSuperseded() {
+    superseded = true;
   }
 
   public void vouchForDisk() {
@@ -133,11 +176,15 @@ public final class Voter implements AutoCloseable {
     try {
       RaftSession current = session;
       String failure = current == null ? null : current.findFailure();
-      if (isRemoved() && directory.hasRaftDirectory()) {
-        LOG.info(
-            "Node {} is no longer a voter; deleting its copy of the log", config.self().nodeId());
+      if (superseded) {
+        waitReason =
+            "a restart with the current node.json, because the cluster continues with historyId "
+                + config.historyId().getSuccessor();
         close();
-        directory.deleteRaftDirectory();
+      } else if (isRemoved() && directory.hasRaftDirectory()) {
+        LOG.info("Node {} is no longer a voter", config.self().nodeId());
+        close();
+        directory.moveRaftDirectoryAside(LogDirectory.Reason.REMOVED);
       } else if (failure != null) {
         throw new IOException(failure);
       } else if (current != null && predatesOtherVoters(current)) {
@@ -145,7 +192,7 @@ public final class Voter implements AutoCloseable {
             "The log of {} is from when it was the only voter and will be rebuilt from the others",
             config.self().nodeId());
         close();
-        directory.moveRaftDirectoryAside();
+        directory.moveRaftDirectoryAside(LogDirectory.Reason.SUPERSEDED);
       } else if (current != null) {
         superviseSession(current);
       } else if (System.nanoTime() - nextStartNanos >= 0) {
@@ -212,7 +259,7 @@ public final class Voter implements AutoCloseable {
         }
         case RecoveryPolicy.Decision.CreateCluster ignored -> {
           close(); // The directory is empty: a crash interrupted an earlier creation.
-          directory.deleteRaftDirectory();
+          directory.moveRaftDirectoryAside(LogDirectory.Reason.SUPERSEDED);
           return;
         }
       }
@@ -245,38 +292,44 @@ public final class Voter implements AutoCloseable {
       case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
       case RecoveryPolicy.Decision.Proceed ignored ->
           startSession(new RaftSession.Seed(group, null));
-      case RecoveryPolicy.Decision.CreateCluster ignored -> {
+      case RecoveryPolicy.Decision.CreateCluster(RecoveryTerms terms) -> {
         // If the voters have changed since creation, the current ones get time to say so.
         if (System.nanoTime() - recoveryStartNanos > config.electionTimeout().toNanos()) {
           LOG.info("Creating the log of cluster {}", config.clusterId());
-          startSession(new RaftSession.Seed(group, config.initialState()));
+          startSession(new RaftSession.Seed(group, getInitialState(terms.target())));
         }
       }
     }
   }
 
-  private void reopenSession() throws IOException {
-    Optional<OpenSegment> segment = OpenSegment.find(directory.getRaftDirectory());
-    if (segment.isPresent()) {
-      if (segment.get().damaged()
-          && view.getKnownVoters().getVoterSet().getCurrentCount() == 1
-          && !vouched) {
-        throw new IOException(
-            segment.get().file()
-                + " is damaged from byte "
-                + segment.get().validByteCount()
-                + " and has no other copy; vouching for this node's disk discards the rest of that file");
-      }
-      segment.get().repair();
+  /** Without one of its own, copies the state of a voter whose new log ends at {@code created}. */
+  private LogState getInitialState(LogPosition created) throws IOException {
+    LogState configured = config.initialState();
+    if (configured != null) {
+      return configured;
     }
+    StatusReport holder =
+        view.listReports().stream()
+            .filter(report ->
+                report.status().getAvailable() && report.status().getLastEntry().equals(created))
+            .findAny()
+            .orElseThrow(() -> new IOException("no reachable voter has the initial state"));
+    return fetchState(
+        holder.peer(), ExportRequest.newBuilder().setIndex(created.getIndex()).build());
+  }
+
+  private boolean isOnlyVoter() {
+    return view.getKnownVoters().getVoterSet().getCurrentCount() == 1;
+  }
+
+  private void reopenSession() throws IOException {
+    directory.repairSegments(isOnlyVoter(), vouched);
     requireDiskSpace();
     try {
       startSession(RaftSession.Seed.NONE);
     } catch (IOException | RuntimeException e) {
       Throwable cause = Futures.getRootCause(e);
-      if (cause instanceof FileSystemException
-          || cause instanceof Error
-          || view.getKnownVoters().getVoterSet().getCurrentCount() == 1) {
+      if (cause instanceof FileSystemException || cause instanceof Error || isOnlyVoter()) {
         throw e; // Not corruption, or no other copy to rebuild from.
       }
       LOG.error(
@@ -284,14 +337,19 @@ public final class Voter implements AutoCloseable {
           config.self().nodeId(),
           e);
       vouched = false;
-      directory.moveRaftDirectoryAside();
+      directory.moveRaftDirectoryAside(LogDirectory.Reason.DAMAGED);
     }
   }
 
   private void startSession(RaftSession.Seed seed) throws IOException {
     requireDiskSpace();
     Path raftDirectory = Files.createDirectories(directory.getRaftDirectory());
-    session = new RaftSession(config, raftDirectory, seed, transport, view, gate);
+    LongConsumer commitListener = isOnlyVoter() ? directory.getCommitMark()::raiseIndex : _ -> {};
+    var started =
+        new RaftSession(config, raftDirectory, seed, transport, view, gate, commitListener);
+    startedAsSoleVoter = started.isSoleVoter();
+    view.getKnownVoters().offerVoterSet(started.getNodeStatus().getVoters());
+    session = started;
   }
 
   private void requireDiskSpace() throws IOException {
@@ -313,7 +371,8 @@ public final class Voter implements AutoCloseable {
         getStatus(),
         reports.stream().map(StatusReport::status).toList(),
         reports.stream()
-            .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos));
+            .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos),
+        config.historyId());
   }
 
   private boolean isReplicationTarget() {
@@ -321,17 +380,16 @@ public final class Voter implements AutoCloseable {
   }
 
   /**
-   * Ratis elects a sole voter without a request that the gate could refuse. A change of voters
-   * completes only after this voter has synced its start, so a log without that is an old copy.
+   * Ratis elects a sole voter without a request that the gate could refuse. A log that release
+   * 0.1.0 grew in place starts with such a configuration, which an old disk still has, and which a
+   * voter has while it copies those entries.
    */
   private boolean predatesOtherVoters(RaftSession current) {
-    // Read before the log, which only advances.
-    VoterSet known = view.getKnownVoters().getVoterSet();
     return current.isSoleVoter()
-        && known.getPreviousCount() == 0
-        && known.getCurrentList().stream()
+        && view.getKnownVoters().getVoterSet().getCurrentList().stream()
             .anyMatch(voter -> !voter.getNodeId().equals(config.self().nodeId()))
-        && Protos.POSITION_ORDER.compare(known.getSeenAt(), current.getLastEntry()) > 0;
+        && (startedAsSoleVoter
+            || System.nanoTime() - lastReplicationNanos > config.electionTimeout().toNanos() / 2);
   }
 
   private boolean isRemoved() {

@@ -5,6 +5,7 @@ import static com.cireda.ledger.log.node.Entries.readTexts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Receipt;
@@ -25,11 +26,8 @@ class MembershipTest {
 
   @Test
   void votersAreAddedReplacedAndRemovedUnderLoad() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 5, 1).startAll();
+    try (TestCluster cluster = new TestCluster(directory, 5, 3).startAll();
         Workload workload = new Workload(cluster.getLog(4))) {
-      workload.waitForProgress();
-      cluster.getLog(4).setVoters(cluster.getPeers(0, 1, 2));
-      cluster.waitUntilHealthy();
       workload.waitForProgress();
 
       cluster.crashNodes(1);
@@ -41,15 +39,62 @@ class MembershipTest {
       workload.waitForProgress();
       Map<String, Receipt> expected = workload.stopAndGetReceipts();
       TestCluster.waitUntil(
-          "the removed voter deletes its copy",
+          "the removed voter sets its copy aside",
           () -> cluster.getLog(0).getStatus().retainedBytes() == 0);
+      assertThat(cluster.findFile(0, "log_inprogress_.*"))
+          .startsWith(cluster.getDirectory(0).resolve("removed"));
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
 
-      // Its configuration names only itself as a voter, but it must not create a second log.
+      // Its configuration still names it as a voter, but it must not create a second log.
       cluster.crashNodes(0);
       cluster.startNodes(0);
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
       assertThat(cluster.getLog(0).getStatus().voters()).isEqualTo(cluster.getPeers(2, 3, 4));
+    }
+  }
+
+  @Test
+  void noChangeOfVotersPassesThroughOneOrTwo() throws Exception {
+    try (TestCluster sole = new TestCluster(directory.resolve("sole"), 3, 1).startAll()) {
+      assertThatThrownBy(() -> sole.getLog(1).setVoters(sole.getPeers(0, 1, 2)))
+          .hasMessageContaining("one voter cannot change");
+      assertThatThrownBy(() -> sole.getLog(1).setVoters(sole.getPeers(0, 1)))
+          .hasMessageContaining("3 to 9");
+    }
+  }
+
+  @Test
+  void successorHistoryStopsTheSoleVoterAndStartsFromItsState() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      cluster.startNodes(0);
+      long index = cluster.getLog(0).submit(createIncrement("cursor", 0)).join().index();
+      LogState state = cluster.getLog(0).exportState(index);
+
+      cluster.history = cluster.history.getSuccessor();
+      cluster.voterCount = 3;
+      cluster.initialState = null;
+      cluster.startNodes(1, 2);
+      cluster.waitUntilWaitingFor(0, "continues with historyId test.2");
+      cluster.crashNodes(0);
+      cluster.initialState = state;
+      cluster.startNodes(0);
+      cluster.waitUntilHealthy();
+      cluster.crashNodes(0);
+
+      assertThat(cluster.getLog(1).submit(createIncrement("cursor", 1)).join().admitted()).isTrue();
+      assertThat(cluster.getDirectory(0).resolve("superseded/raft-1")).isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  void directoryOfAnotherHistoryIsRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1)) {
+      cluster.startNodes(0);
+      cluster.crashNodes(0);
+      cluster.history = new HistoryId("other");
+
+      assertThatThrownBy(() -> cluster.startNodes(0))
+          .hasMessageContaining("holds history test, but this node's historyId is other");
     }
   }
 

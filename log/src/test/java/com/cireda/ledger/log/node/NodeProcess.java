@@ -2,6 +2,7 @@ package com.cireda.ledger.log.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Peer;
@@ -64,6 +65,7 @@ final class NodeProcess implements AutoCloseable {
     return RatisLog.open(
         new LogConfig(
             "test",
+            new HistoryId("test"),
             new Peer(arguments[1], TestCluster.HOST, Integer.parseInt(arguments[2])),
             voters,
             directory,

@@ -1,6 +1,7 @@
 package com.cireda.ledger.log.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
@@ -15,10 +16,14 @@ import com.cireda.ledger.log.rpc.RpcTransport;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -29,6 +34,7 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AutoCloseableLock;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +103,99 @@ class RaftInboxTest {
     }
   }
 
+  @Test
+  void staleRequestsLeaveTheVotersOfTheLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        RaftSession session = startSession(cluster.createConfig(0), transport)) {
+      RaftServer.Division division = getDivision(session);
+      RaftInbox inbox = session.getInbox();
+      byte[] firstEntry = encodeAppend(division, 2, 0, 1);
+      inbox.appendEntries(firstEntry).get();
+      inbox
+          .appendEntries(
+              AppendEntriesRequestProto.parseFrom(encodeAppend(division, 2, 1, 0)).toBuilder()
+                  .addEntries(createConfiguration(5).setTerm(2).setIndex(2))
+                  .build()
+                  .toByteArray())
+          .get();
+
+      var reply = AppendEntriesReplyProto.parseFrom(inbox.appendEntries(firstEntry).get());
+      assertThat(reply.getMatchIndex()).isEqualTo(1);
+      assertThat(division.getRaftConf().getCurrentPeers())
+          .as("after an overtaken append")
+          .hasSize(5);
+
+      var snapshot =
+          InstallSnapshotRequestProto.newBuilder()
+              .setServerRequest(createHeader(division, "n1"))
+              .setSnapshotChunk(
+                  InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                      .setTermIndex(INITIAL_ENTRY)
+                      .setDone(true))
+              .setLastRaftConfigurationLogEntryProto(createConfiguration(3));
+      assertThatThrownBy(
+              () -> inbox.installSnapshot(snapshot.setLeaderTerm(1).build().toByteArray()))
+          .hasMessage("term 1 has ended");
+      inbox.installSnapshot(snapshot.setLeaderTerm(2).build().toByteArray());
+      assertThat(division.getRaftConf().getCurrentPeers()).as("after stale snapshots").hasSize(5);
+    }
+  }
+
+  /** Ratis would hold the write lock while joining the eviction thread, which waits for it. */
+  @Test
+  void closeCompletesWhileAnEvictionWaitsForTheLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls)) {
+      RaftSession session = startSession(cluster.createConfig(0), transport);
+      var log = (RaftLogBase) getDivision(session).getRaftLog();
+      var closing =
+          new FutureTask<>(() -> {
+            session.close();
+            return true;
+          });
+      var evictionStarted = new CountDownLatch(1);
+      var eviction =
+          new AwaitToRun(
+                  "eviction",
+                  () -> {
+                    evictionStarted.countDown();
+                    while (!Thread.currentThread().isInterrupted()) {
+                      LockSupport.park();
+                    }
+                    log.writeLock().close();
+                  })
+              .start();
+      Field field = log.getClass().getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(log)).close();
+      field.set(log, eviction);
+      TestCluster.waitUntil(
+          "the eviction runs",
+          () -> {
+            eviction.signal();
+            return evictionStarted.getCount() == 0;
+          });
+
+      Thread.ofPlatform().daemon().start(closing);
+
+      assertThat(closing).succeedsWithin(TestCluster.TIMEOUT);
+    }
+  }
+
+  private static LogEntryProto.Builder createConfiguration(int voterCount) {
+    var entry = LogEntryProto.newBuilder();
+    for (int node = 0; node < voterCount; node++) {
+      entry
+          .getConfigurationEntryBuilder()
+          .addPeersBuilder()
+          .setId(ByteString.copyFromUtf8("n" + node))
+          .setAddress("127.0.0.1:0")
+          .setStartupRole(RaftPeerRole.FOLLOWER);
+    }
+    return entry;
+  }
+
   private RaftSession startSession(LogConfig config, RpcTransport transport) throws Exception {
     var knownVoters = new KnownVoters(directory.resolve("voters"), config.initialVoters());
     var gate = new VoteGate();
@@ -107,7 +206,8 @@ class RaftInboxTest {
         new RaftSession.Seed(config.initialVoters(), LogState.INITIAL),
         transport,
         new ClusterView(config, knownVoters, transport),
-        gate);
+        gate,
+        _ -> {});
   }
 
   private static RaftServer.Division getDivision(RaftSession session) throws Exception {

@@ -7,6 +7,7 @@ import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.toReceipt;
 import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.log.Claims;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,28 @@ class ReplicatedLogTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  @Test
+  void tailsOnDifferentClosedSegmentsDeliverEveryEntry(@TempDir Path ownDirectory)
+      throws Exception {
+    try (TestCluster single = new TestCluster(ownDirectory, 1, 1).startAll()) {
+      ReplicatedLog log = single.getLog(0);
+      Map<String, Receipt> written = Entries.writeEntries(log, Entries.createFiller(8_000), 4_000);
+      LongStream.of(1, 1_100, 2_200)
+          .parallel()
+          .forEach(firstIndex ->
+              assertThatCode(() ->
+                      assertThat(Entries.readTexts(log, firstIndex))
+                          .hasSize(
+                              (int)
+                                  written.values().stream()
+                                      .filter(receipt -> receipt.index() >= firstIndex)
+                                      .count())
+                          .allSatisfy(
+                              (text, receipt) -> assertThat(receipt).isEqualTo(written.get(text))))
+                  .doesNotThrowAnyException());
+    }
   }
 
   @Test

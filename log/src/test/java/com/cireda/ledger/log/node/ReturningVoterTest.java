@@ -24,6 +24,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReturningVoterTest {
   /** Several election timeouts: long enough for an ungated voter to elect a leader. */
@@ -53,18 +55,25 @@ class ReturningVoterTest {
 
   /** Ratis elects a sole voter without a request, so the vote gate never sees that election. */
   @Test
-  void oldDiskOfAFormerSoleVoterCannotElectItself() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 3, 1).startAll()) {
-      copyDiskDuringRestart(cluster, 0);
-      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2));
-      cluster.waitUntilHealthy();
-      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
-      cluster.crashNodes(0, 2);
+  void oldDiskOfAFormerSoleVoterNeitherLeadsNorRemovesTheOthers() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
+      // Each start raises the term, until it is beyond that of the three voters.
+      for (int start = 0; start < 4; start++) {
+        cluster.startNodes(0);
+        cluster.waitUntilHealthy();
+        cluster.crashNodes(0);
+      }
+      cluster.copyDisk(0);
+      cluster.wipeDisk(0);
+      cluster.voterCount = 3;
+      Map<String, Receipt> expected = writeEntries(cluster.startAll().getLog(0), "entry", 50);
+      cluster.crashNodes(0, 1, 2);
+
       cluster.restoreDiskCopy(0);
       cluster.startNodes(0);
       assertNoCommit(cluster.getLog(0));
 
-      cluster.startNodes(2);
+      cluster.startNodes(1, 2);
       for (int node = 0; node < 3; node++) {
         assertThat(readTexts(cluster.getLog(node), 1)).isEqualTo(expected);
       }
@@ -115,8 +124,10 @@ class ReturningVoterTest {
       cluster.waitUntilHealthy();
       assertThat(cluster.getDirectory(follower).resolve("damaged")).isDirectory();
 
-      cluster.getLog(leader).setVoters(cluster.getPeers(follower));
-      cluster.crashNodes(leader, (leader + 2) % 3);
+      cluster.crashNodes((leader + 2) % 3);
+      transferLeadershipUntil(
+          () -> cluster.getLog(follower).getStatus().role() == LogStatus.Role.LEADER,
+          cluster.getLog(leader));
       assertThat(readTexts(cluster.getLog(follower), truncatedIndex + 1)).isEqualTo(expected);
       assertThat(cluster.getLog(follower).submit(createIncrement("cursor", 1)).join().admitted())
           .isTrue();
@@ -215,6 +226,30 @@ class ReturningVoterTest {
       cluster.waitUntilWaitingFor(0, "has no other copy");
       cluster.getLog(0).vouchForDisk();
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+    }
+  }
+
+  /** Ratis reads each of these as the end of the log. */
+  @ParameterizedTest
+  @ValueSource(strings = {"overlong length", "zeroed header", "zeroed end", "shortened"})
+  void singleVoterNeverDiscardsCommittedEntriesSilently(String damage) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
+      writeEntries(cluster.getLog(0), "entry", 200);
+      cluster.crashNodes(0);
+      Path segment = cluster.findFile(0, "log_inprogress_\\d+");
+      byte[] content = Files.readAllBytes(segment);
+      switch (damage) {
+        case "overlong length" -> System.arraycopy(new byte[] {-1, -1, 127}, 0, content, 8, 3);
+        case "zeroed header" -> Arrays.fill(content, 0, 512, (byte) 0);
+        case "zeroed end" -> Arrays.fill(content, 8, content.length, (byte) 0);
+        default -> content = Arrays.copyOf(content, 8);
+      }
+      Files.write(segment, content);
+
+      cluster.startNodes(0);
+
+      cluster.waitUntilWaitingFor(0, "has no other copy");
+      assertThat(segment).hasBinaryContent(content);
     }
   }
 

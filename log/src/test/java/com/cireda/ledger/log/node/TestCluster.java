@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
@@ -33,12 +34,14 @@ final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private final Path directory;
-  private final int voterCount;
+
   private final List<ReservedPort> ports = new ArrayList<>();
   private final List<Peer> peers = new ArrayList<>();
   private final Map<Integer, RatisLog> nodes = new ConcurrentHashMap<>();
   final Map<Integer, Clock> clocks = new HashMap<>();
+  HistoryId history = new HistoryId("test");
   LogState initialState = LogState.INITIAL;
+  int voterCount;
   Duration submitTimeout = TIMEOUT;
   String bindHost = HOST;
   TlsFiles tls;
@@ -64,6 +67,7 @@ final class TestCluster implements AutoCloseable {
   LogConfig createConfig(int node) {
     return new LogConfig(
         "test",
+        history,
         peers.get(node),
         bindHost,
         peers.subList(0, voterCount),

@@ -2,6 +2,7 @@ package com.cireda.ledger.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Peer;
@@ -38,6 +39,7 @@ class RaftSettingsTest {
     Path unused = Path.of("unused");
     return new LogConfig(
         "test",
+        new HistoryId("test"),
         self,
         List.of(self),
         unused,

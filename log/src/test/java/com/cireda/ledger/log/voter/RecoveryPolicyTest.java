@@ -2,6 +2,7 @@ package com.cireda.ledger.log.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
@@ -58,16 +59,14 @@ class RecoveryPolicyTest {
   @Test
   void clusterIsCreatedOnlyIfNoVoterEverHadALogAndAllAgreeOnTheInitialState() {
     NodeStatus own = createEmpty(0).setVoters(createVoters(2).clearSeenAt()).build();
-    assertThat(RecoveryPolicy.decideRecovery(own, List.of(createEmpty(1).build()), true))
+    assertThat(decideRecovery(own, List.of(createEmpty(1).build()), true))
         .isInstanceOf(RecoveryPolicy.Decision.CreateCluster.class);
     assertThat(
             List.of(
-                RecoveryPolicy.decideRecovery(own, List.of(), true),
-                RecoveryPolicy.decideRecovery(
-                    own, List.of(createEmpty(1).setDamaged(true).build()), true),
-                RecoveryPolicy.decideRecovery(
-                    own, List.of(createEmpty(1).setInitialStateHash(1).build()), true),
-                RecoveryPolicy.decideRecovery(
+                decideRecovery(own, List.of(), true),
+                decideRecovery(own, List.of(createEmpty(1).setDamaged(true).build()), true),
+                decideRecovery(own, List.of(createEmpty(1).setInitialStateHash(1).build()), true),
+                decideRecovery(
                     own.toBuilder().setVoters(createVoters(2)).build(),
                     List.of(createEmpty(1).build()),
                     true)))
@@ -76,7 +75,7 @@ class RecoveryPolicyTest {
 
   private static RecoveryPolicy.Decision decideRecovery(
       int voterCount, boolean earlierVotesExpired, NodeStatus.Builder... others) {
-    return RecoveryPolicy.decideRecovery(
+    return decideRecovery(
         createRecovering(0).setVoters(createVoters(voterCount)).build(),
         Stream.of(others).map(NodeStatus.Builder::build).toList(),
         earlierVotesExpired);
@@ -95,7 +94,7 @@ class RecoveryPolicyTest {
   private static NodeStatus.Builder createEmpty(int node) {
     return NodeStatus.newBuilder()
         .setNodeId("n" + node)
-        .setAvailable(true)
+        .setAvailable(true).setInitialStateHash(0)
         .setLastEntry(Protos.EMPTY_LOG);
   }
 
@@ -109,5 +108,10 @@ class RecoveryPolicyTest {
 
   private static NodeStatus.Builder createLeader(int node) {
     return createRecovered(node).setLastEntry(LONG_LOG).setLeader(true);
+  }
+
+  private static RecoveryPolicy.Decision decideRecovery(
+      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
+    return RecoveryPolicy.decideRecovery(own, others, earlierVotesExpired, new HistoryId("test"));
   }
 }

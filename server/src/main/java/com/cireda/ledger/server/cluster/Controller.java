@@ -10,7 +10,6 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.VoterPlanner;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -50,17 +49,17 @@ public final class Controller {
     }
     Topology topology = replicas.getTopology();
     Set<String> voterIds = getVoterIds(status);
-    List<Member> planned = VoterPlanner.planVoters(topology, voterIds, config.node().id(), reports);
+    Set<String> plannedIds =
+        VoterPlanner.planVoters(topology, voterIds, config.node().id(), reports);
     Topology next =
         topology.version() == 0
             ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
-            : dropRemovedMembers(
-                    PlacementPlanner.planNext(topology, getIds(planned), reports), voterIds)
+            : dropRemovedMembers(PlacementPlanner.planNext(topology, plannedIds, reports), voterIds)
                 .raiseEngineVersion(reports::getEngineVersion);
     if (!next.equals(topology)) {
       writer.submitTopology(next);
     } else if (mayChangeVoters(topology, voterIds)) {
-      reconcileVoters(planned, voterIds);
+      reconcileVoters(topology, plannedIds, voterIds);
     }
   }
 
@@ -78,15 +77,11 @@ public final class Controller {
         && leaderId != null
         && !topology.hasMoves()
         && PlacementPlanner.planNext(topology, voterIds, reports).equals(topology)
-        && getIds(VoterPlanner.planVoters(topology, voterIds, leaderId, reports)).equals(voterIds);
+        && VoterPlanner.planVoters(topology, voterIds, leaderId, reports).equals(voterIds);
   }
 
   private static Set<String> getVoterIds(LogStatus status) {
     return status.voters().stream().map(Peer::nodeId).collect(Collectors.toSet());
-  }
-
-  private static Set<String> getIds(List<Member> members) {
-    return members.stream().map(Member::id).collect(Collectors.toSet());
   }
 
   private static Topology dropRemovedMembers(Topology topology, Set<String> voterIds) {
@@ -101,9 +96,10 @@ public final class Controller {
     return remaining;
   }
 
-  private void reconcileVoters(List<Member> planned, Set<String> voterIds) throws IOException {
+  private void reconcileVoters(Topology topology, Set<String> plannedIds, Set<String> voterIds)
+      throws IOException {
     String nodeId = config.node().id();
-    Set<String> plannedIds = getIds(planned);
+
     if (plannedIds.equals(voterIds)) {
       return;
     }
@@ -112,7 +108,11 @@ public final class Controller {
       log.handOverLeadership();
     } else {
       LOG.info("Changing the voters from {} to {}", voterIds, plannedIds);
-      log.setVoters(planned.stream().map(member -> member.address().toLogPeer()).toList());
+      log.setVoters(
+          topology.members().stream()
+              .filter(member -> plannedIds.contains(member.id()))
+              .map(member -> member.address().toLogPeer())
+              .toList());
     }
   }
 }

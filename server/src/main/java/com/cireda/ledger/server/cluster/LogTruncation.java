@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
@@ -13,7 +14,26 @@ public final class LogTruncation {
   /** The least that a backup may add to the budget: several of the log's segments. */
   private static final long MIN_BACKUP_ALLOWANCE_BYTES = 64 << 20;
 
+  /**
+   * A retained entry takes about 300 bytes of heap however small it is, so this many take 7% of it.
+   * The minimum is twice the number of empty entries between two flushes by default.
+   */
+  static final long MAX_ENTRY_COUNT = Math.max(1 << 18, Runtime.getRuntime().maxMemory() >> 12);
+
   private LogTruncation() {}
+
+  /** Returns how much of {@code budgetBytes} the log uses, by its size or its entry count. */
+  public static long measureUsedBytes(LogStatus status, long budgetBytes) {
+    long entryCount =
+        status.firstRetainedIndex() == 0
+            ? 0
+            : status.committedIndex() - status.firstRetainedIndex();
+    return measureUsedBytes(status.retainedBytes(), entryCount, budgetBytes);
+  }
+
+  static long measureUsedBytes(long retainedBytes, long entryCount, long budgetBytes) {
+    return Math.max(retainedBytes, (long) ((double) entryCount / MAX_ENTRY_COUNT * budgetBytes));
+  }
 
   /**
    * Returns the highest index to discard. A majority of every store's replicas must have flushed
@@ -44,10 +64,12 @@ public final class LogTruncation {
   }
 
   private static long findMajorityIndex(Placement placement, int storeId, Reports reports) {
+    // One of two suffices, or the log would grow without bound while the other is down.
+    int requiredCount = placement.replicas().size() == 2 ? 1 : placement.countMajority();
     return placement.replicas().stream()
         .map(nodeId -> reports.getStore(nodeId, storeId).getFlushedIndex())
         .sorted(Comparator.reverseOrder())
-        .skip(placement.countMajority() - 1)
+        .skip(requiredCount - 1)
         .findFirst()
         .orElse(0L);
   }

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -42,7 +43,15 @@ public final class Membership {
               Code.INVALID_REQUEST, "the id or address conflicts with member " + other);
         }
       }
-      return topology.withMember(new Member(address, State.ACTIVE));
+      Topology grown = topology.withMember(new Member(address, State.ACTIVE));
+      if (log.getStatus().voters().size() == 1
+          && topology.findMember(address.id()).isEmpty()
+          && grown.members().size() >= LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+        throw new LedgerException(
+            Code.INVALID_REQUEST,
+            "a cluster with one voter must restart to get a third node; use 'cireda cluster nodes add'");
+      }
+      return grown;
     });
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.config;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.TlsFiles;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -8,10 +9,15 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's configuration file. Optional fields take their values from {@code node-defaults.json}.
@@ -22,6 +28,8 @@ import java.util.Objects;
  *     changes are recorded in the log
  * @param initialVoters ids of the initial nodes that replicate the log
  * @param clusterId identical on all nodes; a cluster restored from a backup needs a new one
+ * @param historyId identical on all nodes; if absent, as in release 0.1.0, it is derived from
+ *     {@code clusterId} and {@code clusterSecret}
  * @param clusterSecret key for tokens and signing keys, identical on all nodes
  * @param partitionCount fixed at cluster creation
  * @param simulatedClock whether {@code POST /v1/admin/clock} may advance system time
@@ -40,6 +48,7 @@ public record NodeConfig(
     List<String> initialVoters,
     TlsFiles tls,
     String clusterId,
+    @Nullable String historyId,
     String clusterSecret,
     String adminToken,
     int partitionCount,
@@ -78,6 +87,9 @@ public record NodeConfig(
         memoryBudgetMiB >= MIN_MEMORY_BUDGET_MIB,
         "memoryBudgetMiB must be at least " + MIN_MEMORY_BUDGET_MIB + ": " + memoryBudgetMiB);
     checkSetting(clusterId != null && !clusterId.isBlank(), "clusterId must not be empty");
+    if (historyId != null) {
+      var _ = new HistoryId(historyId);
+    }
     checkSetting(bindHost != null && backupDir != null, "bindHost and backupDir must not be null");
     requirePositive("deadNodeTimeoutSeconds", deadNodeTimeoutSeconds);
     requirePositive("flushIntervalMiB", flushIntervalMiB);
@@ -131,6 +143,21 @@ public record NodeConfig(
   public NodeConfig withSetting(String name, Object value) {
     ObjectNode fields = MAPPER.valueToTree(this);
     return MAPPER.convertValue(fields.set(name, MAPPER.valueToTree(value)), NodeConfig.class);
+  }
+
+  public HistoryId resolveHistoryId() {
+    if (historyId != null) {
+      return new HistoryId(historyId);
+    }
+    try {
+      byte[] digest =
+          MessageDigest.getInstance("SHA-256")
+              .digest(
+                  ("history " + clusterId + " " + clusterSecret).getBytes(StandardCharsets.UTF_8));
+      return new HistoryId(UUID.nameUUIDFromBytes(digest).toString());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Returns the file's content, which includes the secrets. */

@@ -1,12 +1,7 @@
 package com.cireda.ledger.server.node;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
-import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.node.RatisLog;
-import com.cireda.ledger.server.backup.BackupManifest;
-import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.Gateway;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -52,7 +47,7 @@ public final class Node implements AutoCloseable {
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config.dataDir());
     loadNativeLibraries();
-    ReplicatedLog log = resources.add(RatisLog.open(createLogConfig(config, data)));
+    ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));
     NodeServices services = new NodeServices(config, data, log, resources);
     resources.add(Gateway.start(config, services));
     LOG.info("Node {} listens at {}", config.node().id(), config.node().toUrl());
@@ -73,24 +68,8 @@ public final class Node implements AutoCloseable {
   private static void loadNativeLibraries() throws IOException {
     DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
     Native.load();
-    var _ = AmazonCorrettoCryptoProvider.INSTANCE;
-  }
-
-  private static LogConfig createLogConfig(NodeConfig config, DataDirectory data)
-      throws IOException {
-    return new LogConfig(
-            config.clusterId(),
-            config.node().toLogPeer(),
-            config.initialNodes().stream()
-                .filter(node -> config.initialVoters().contains(node.id()))
-                .map(NodeAddress::toLogPeer)
-                .toList(),
-            data.getLogPath(),
-            config.tls(),
-            BackupManifest.find(config.dataDir())
-                .map(BackupManifest::logState)
-                .orElse(LogState.INITIAL))
-        .withBindHost(config.bindHost());
+    // The provider records a failure to load its library, and does not throw it.
+    AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
   }
 
   public void awaitTermination() throws InterruptedException {

@@ -111,6 +111,7 @@ final class NodeHealth {
         waitingFor,
         Controller.isSettled(topology, logStatus, reports),
         logStatus.leaderId(),
+        logStatus.voters().size(),
         applied.index(),
         applied.systemTime(),
         pendingRecomputeCount.getAsLong(),

@@ -201,12 +201,13 @@ final class NodeServices implements NodeRuntime {
 
   private void truncateLog() {
     if (replicas.isCaughtUp()) {
+      long budgetBytes = (long) config.logRetentionMiB() << 20;
       log.truncateThrough(
           LogTruncation.findTruncationIndex(
               replicas.getTopology(),
               reports,
-              log.getStatus().retainedBytes(),
-              (long) config.logRetentionMiB() << 20));
+              LogTruncation.measureUsedBytes(log.getStatus(), budgetBytes),
+              budgetBytes));
     }
   }
 

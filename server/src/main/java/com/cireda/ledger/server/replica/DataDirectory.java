@@ -50,6 +50,10 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("stores");
   }
 
+  public boolean hasCatalog() {
+    return Files.exists(getStoresPath().resolve(Replica.formatName(Replica.CATALOG_ID)));
+  }
+
   public StorageEngine openEngine(NodeConfig config) throws IOException {
     return new StorageEngine(
         (long) config.memoryBudgetMiB() << 20,

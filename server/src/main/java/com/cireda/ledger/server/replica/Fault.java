@@ -22,6 +22,8 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
     COPY,
     /** Never open the same files again. */
     DISCARD,
+    /** Like COPY, but keep the replaced files, which may hold writes that the log has lost. */
+    SET_ASIDE,
     /** Change nothing until the process is restarted. */
     HALT
   }
@@ -53,6 +55,7 @@ record Fault(String description, RecoveryAction recoveryAction, int count, long 
           switch (e.getReason()) {
             case DIVERGED -> RecoveryAction.DISCARD;
             case QUEUE_FULL -> RecoveryAction.REOPEN;
+            case FOREIGN_HISTORY -> RecoveryAction.SET_ASIDE;
             case INCOMPATIBLE -> RecoveryAction.HALT;
           };
       case IOException _, OutOfMemoryError _ -> RecoveryAction.REOPEN;

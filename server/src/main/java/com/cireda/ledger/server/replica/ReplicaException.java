@@ -9,6 +9,8 @@ public final class ReplicaException extends RuntimeException {
     DIVERGED,
     /** It waited for another partition's data until its queue was full. */
     QUEUE_FULL,
+    /** The store's last entry is not one of this log. */
+    FOREIGN_HISTORY,
     /** This release or configuration must not apply the log to this data. */
     INCOMPATIBLE
   }

@@ -44,7 +44,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.log = log;
     this.replicas = replicas;
     this.context = context;
-    recovery = new StoreRecovery(directory, checkpoints);
+    recovery = new StoreRecovery(log, directory, checkpoints);
   }
 
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.replica;
 
 import static com.cireda.ledger.log.format.DurableFiles.syncPath;
 
+import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import java.io.IOException;
@@ -24,7 +25,15 @@ public final class StoreDirectory {
   private final Path temporary;
   private final StorageEngine engine;
 
+  private final boolean keepsReplacedStores;
+
   public StoreDirectory(Path root, StorageEngine engine) throws IOException {
+    this(root, engine, false);
+  }
+
+  private StoreDirectory(Path root, StorageEngine engine, boolean keepsReplacedStores)
+      throws IOException {
+    this.keepsReplacedStores = keepsReplacedStores;
     this.root = root;
     this.engine = engine;
     temporary = Files.createDirectories(root.resolve(TEMPORARY_DIRECTORY));
@@ -33,6 +42,11 @@ public final class StoreDirectory {
   /** Deletes the temporary files that an earlier process left among the stores in {@code root}. */
   public static void deleteTemporaryFiles(Path root) throws IOException {
     deleteRecursively(root.resolve(TEMPORARY_DIRECTORY));
+  }
+
+  /** Returns a view in which {@link #installStore} moves the replaced store to {@code foreign}. */
+  StoreDirectory withReplacedStoresKept() throws IOException {
+    return new StoreDirectory(root, engine, true);
   }
 
   public boolean contains(int storeId) {
@@ -67,6 +81,11 @@ public final class StoreDirectory {
     syncPath(source);
     try (Store store = engine.openStore(source)) {
       store.verifyChecksums();
+    }
+    if (keepsReplacedStores && contains(storeId)) {
+      Files.move(
+          getPath(storeId),
+          DurableFiles.findUnusedPath(root.resolve("foreign"), Replica.formatName(storeId)));
     }
     deleteStore(storeId);
     Files.move(source, getPath(storeId), StandardCopyOption.ATOMIC_MOVE);

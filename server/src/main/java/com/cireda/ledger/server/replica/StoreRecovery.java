@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.replica.Fault.RecoveryAction;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
@@ -23,6 +26,7 @@ final class StoreRecovery implements AutoCloseable {
 
   private static final int PERSISTENT_FAULT_COUNT = 4;
 
+  private final ReplicatedLog log;
   private final StoreDirectory directory;
   private final CheckpointSource checkpoints;
   private final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
@@ -30,7 +34,8 @@ final class StoreRecovery implements AutoCloseable {
   private final ExecutorService copier =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("copier").daemon().factory());
 
-  StoreRecovery(StoreDirectory directory, CheckpointSource checkpoints) {
+  StoreRecovery(ReplicatedLog log, StoreDirectory directory, CheckpointSource checkpoints) {
+    this.log = log;
     this.directory = directory;
     this.checkpoints = checkpoints;
   }
@@ -76,18 +81,23 @@ final class StoreRecovery implements AutoCloseable {
     }
     boolean prefersCopy =
         recoveryAction == RecoveryAction.COPY
+            || recoveryAction == RecoveryAction.SET_ASIDE
             || (headIndex > MAX_REPLAY_ENTRY_COUNT && !directory.contains(storeId));
     if (prefersCopy && checkpoints.isAvailable(storeId)) {
       copying.add(storeId);
-      copier.execute(() -> copyStore(storeId));
+      StoreDirectory target =
+          recoveryAction == RecoveryAction.SET_ASIDE
+              ? directory.withReplacedStoresKept()
+              : directory;
+      copier.execute(() -> copyStore(storeId, target));
       return false;
     }
     return true;
   }
 
-  private void copyStore(int storeId) {
+  private void copyStore(int storeId, StoreDirectory target) {
     try {
-      checkpoints.copyCheckpoint(storeId, directory);
+      checkpoints.copyCheckpoint(storeId, target);
       setRecoveryAction(storeId, RecoveryAction.REOPEN);
     } catch (IOException | StoreException e) {
       // The next attempt opens the local files, so a peer's failure cannot block a usable store.
@@ -113,20 +123,25 @@ final class StoreRecovery implements AutoCloseable {
     Store store = null;
     try {
       store = directory.openOrCreate(storeId);
-      long storedIndex = store.getState().position().index();
-      if (storedIndex > headIndex) {
-        throw new ReplicaException(
-            ReplicaException.Reason.INCOMPATIBLE,
-            "it is at index %d and the log ends at %d; the log was lost or is another cluster's"
-                .formatted(storedIndex, headIndex));
-      }
+      requireEntryOfLog(store.getState().position(), headIndex);
       return factory.apply(store);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | LogTruncatedException | RuntimeException e) {
       if (store != null) {
         store.close();
       }
       recordFault(storeId, e);
       return null;
+    }
+  }
+
+  private void requireEntryOfLog(Position stored, long headIndex)
+      throws IOException, LogTruncatedException {
+    if (stored.index() > headIndex
+        || (stored.index() > 0 && log.readSystemTime(stored.index()) != stored.systemTime())) {
+      throw new ReplicaException(
+          ReplicaException.Reason.FOREIGN_HISTORY,
+          "its entry %d is not in the log; the log was lost or is another cluster's"
+              .formatted(stored.index()));
     }
   }
 
@@ -153,7 +168,11 @@ final class StoreRecovery implements AutoCloseable {
     if (fault == null) {
       return "replay of the log";
     }
-    return (fault.recoveryAction() == RecoveryAction.HALT ? "an operator: " : "recovery: ")
+    return switch (fault.recoveryAction()) {
+          case HALT -> "an operator: ";
+          case SET_ASIDE -> "another node's copy, or an operator: ";
+          case REOPEN, COPY, DISCARD -> "recovery: ";
+        }
         + fault.description();
   }
 

@@ -20,6 +20,7 @@ public record NodeStatus(
     List<String> waitingFor,
     boolean settled,
     @Nullable String leaderId,
+    int voterCount,
     long appliedIndex,
     long systemTimeMicros,
     long pendingRecomputeCount,

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.topology;
 
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.Topology.State;
 import java.util.ArrayList;
@@ -7,18 +8,25 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 
-/** Chooses the log's voters: five of five or more active nodes, three of three or four, or one. */
+/** Chooses the log's voters: five of five or more active nodes, and otherwise three. */
 public final class VoterPlanner {
   private VoterPlanner() {}
 
-  /** Prefers live nodes, then new zones, then current voters, then the leader. */
-  public static List<Member> planVoters(
+  /**
+   * Prefers live nodes, then new zones, then current voters, then the leader. Keeps a sole voter,
+   * which only a new history replaces, and any voters that would become fewer than three.
+   */
+  public static Set<String> planVoters(
       Topology topology, Set<String> voterIds, String leaderId, Liveness liveness) {
     var candidates = new ArrayList<>(topology.members());
     candidates.removeIf(member ->
         !voterIds.contains(member.id())
             && (member.state() != State.ACTIVE || !liveness.isReachable(member.id())));
+    if (voterIds.size() == 1 || candidates.size() < LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+      return voterIds;
+    }
     int voterCount = chooseVoterCount(candidates);
     var chosen = new ArrayList<Member>();
     Comparator<Member> preference =
@@ -33,15 +41,14 @@ public final class VoterPlanner {
       candidates.remove(best);
       chosen.add(best);
     }
-    return chosen;
+    return chosen.stream().map(Member::id).collect(Collectors.toSet());
   }
 
   /** A draining voter stays only if the alternative is fewer than three voters. */
   private static int chooseVoterCount(List<Member> candidates) {
-    if (candidates.stream().filter(member -> member.state() == State.ACTIVE).count() >= 5) {
-      return 5;
-    }
-    return candidates.size() >= 3 ? 3 : Math.min(candidates.size(), 1);
+    return candidates.stream().filter(member -> member.state() == State.ACTIVE).count() >= 5
+        ? 5
+        : 3;
   }
 
   private static long countInZone(List<Member> members, Member member) {

@@ -29,7 +29,11 @@ public final class PeerTransport implements AutoCloseable {
   public PeerTransport(NodeConfig config) throws IOException {
     this.config = config;
     transport =
-        new RpcTransport(config.clusterId(), config.node().id(), config.bindHost(), config.tls());
+        new RpcTransport(
+            config.resolveHistoryId().qualifyClusterId(config.clusterId()),
+            config.node().id(),
+            config.bindHost(),
+            config.tls());
     connections = new ConnectionPool(transport, TIMEOUT);
     bulkConnections = new ConnectionPool(transport, BULK_TIMEOUT);
   }

@@ -49,6 +49,13 @@ class ReportDecisionsTest {
 
     assertThat(findTruncationIndex(BUDGET_BYTES)).isEqualTo(100);
     assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isEqualTo(200);
+    long maxEntryCount = LogTruncation.MAX_ENTRY_COUNT;
+    assertThat(findTruncationIndex(LogTruncation.measureUsedBytes(1, maxEntryCount, BUDGET_BYTES)))
+        .isEqualTo(100);
+    assertThat(
+            findTruncationIndex(LogTruncation.measureUsedBytes(1, 2 * maxEntryCount, BUDGET_BYTES)))
+        .as("small entries that fill the heap")
+        .isEqualTo(200);
   }
 
   @Test

@@ -142,10 +142,18 @@ class PlannerTest {
     assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5")).hasSize(3).doesNotContain("n1");
   }
 
-  private List<String> planVoters(Topology topology, String... voterIds) {
-    return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes).stream()
-        .map(Member::id)
-        .toList();
+  @Test
+  void votersNeverPassThroughOneOrTwo() {
+    assertThat(planVoters(createTopology(5, 1), "n1")).containsExactly("n1");
+    nodes.deadIds.add("n3");
+    assertThat(planVoters(createTopology(3, 1), "n1", "n2")).containsExactlyInAnyOrder("n1", "n2");
+    assertThat(planVoters(createTopology(1, 1), "n1", "n2", "n3"))
+        .as("voters that are not members yet")
+        .hasSize(3);
+  }
+
+  private Set<String> planVoters(Topology topology, String... voterIds) {
+    return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes);
   }
 
   private static Topology createTopology(int nodeCount, int zoneCount) {

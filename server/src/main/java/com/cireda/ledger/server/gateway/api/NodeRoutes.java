@@ -45,6 +45,7 @@ public final class NodeRoutes {
       json.putStrings("warnings", status.listWarnings());
       json.put("settled", status.settled());
       json.put("leaderId", status.leaderId());
+      json.put("voterCount", status.voterCount());
       json.put("appliedIndex", status.appliedIndex());
       json.putSystemTime("systemTime", status.systemTimeMicros());
       json.put("pendingRecomputeCount", status.pendingRecomputeCount());
