@@ -7,14 +7,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a backup, and marks it as complete by being written last. A restored data directory
  * keeps a copy, from which its log starts.
  *
+ * @param historyId null in a backup of release 0.1.0
  * @param logState the log's state at the index that every store of the backup has
  */
-public record BackupManifest(String clusterId, int partitionCount, LogState logState) {
+public record BackupManifest(
+    String clusterId, @Nullable String historyId, int partitionCount, LogState logState) {
   private static final String FILE_NAME = "backup.json";
   private static final ObjectMapper MAPPER = new ObjectMapper();
 

@@ -151,7 +151,11 @@ public final class Backups implements AutoCloseable {
     }
     long index = writer.commitBarrier().index();
     var manifest =
-        new BackupManifest(config.clusterId(), config.partitionCount(), log.exportState(index));
+        new BackupManifest(
+            config.clusterId(),
+            config.resolveHistoryId().value(),
+            config.partitionCount(),
+            log.exportState(index));
     BackupReplay.replayThrough(index, stores, log, context);
     manifest.write(directory);
     return manifest;

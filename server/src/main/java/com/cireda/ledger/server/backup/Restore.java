@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.Replica;
@@ -37,6 +38,12 @@ public final class Restore {
       throw new IOException(
           "clusterId must differ from the backup's (%s), so that nodes of the old cluster cannot join"
               .formatted(manifest.clusterId()));
+    }
+    HistoryId history = config.resolveHistoryId();
+    String backupHistory = manifest.historyId();
+    if (history.isSuccessor()
+        || (backupHistory != null && history.equals(new HistoryId(backupHistory).getOriginal()))) {
+      throw new IOException("a restored cluster needs a new historyId, not " + history);
     }
     if (config.partitionCount() != manifest.partitionCount()) {
       throw new IOException("partitionCount must be the backup's: " + manifest.partitionCount());
