@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The writes of one log entry, for {@link Store#commit}. Dropping it discards them. */
-public final class WriteSet implements KeyValueWriter {
+public class WriteSet implements KeyValueWriter {
   private static final byte[] NO_VALUE = new byte[0];
 
   private final List<Write> writes = new ArrayList<>();

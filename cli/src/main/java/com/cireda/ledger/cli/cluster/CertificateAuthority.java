@@ -51,7 +51,7 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
   /** Generates the authority's key and self-signed certificate. */
   void createAuthority() throws IOException, GeneralSecurityException {
     KeyPair keyPair = generateKeyPair();
-    // Trust stores look issuers up by name, so each cluster needs its own.
+    // VerificationState stores look issuers up by name, so each cluster needs its own.
     X500Name name = new X500Name("CN=Cireda Ledger CA " + UUID.randomUUID());
     X509v3CertificateBuilder builder =
         createBuilder(name, name, keyPair.getPublic(), AUTHORITY_VALIDITY)

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaException;
-import com.cireda.ledger.server.replica.Trust;
+import com.cireda.ledger.server.replica.VerificationState;
 import com.cireda.ledger.server.scrub.Finding;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.topology.Topology;
@@ -58,11 +58,15 @@ public final class DigestAudit {
     boolean isCatalogConfirmed = false;
     // The catalog comes first: partitions read it, so they are no more reliable than it is.
     for (Replica replica : replicas.listReplicas().reversed()) {
-      Trust trust = auditReplica(replica, topology.getPlacement(replica.getStoreId()));
+      VerificationState verification =
+          auditReplica(replica, topology.getPlacement(replica.getStoreId()));
       if (replica.getStoreId() == Replica.CATALOG_ID) {
-        isCatalogConfirmed = trust == Trust.CONFIRMED;
+        isCatalogConfirmed = verification == VerificationState.CONFIRMED;
       }
-      replica.setTrust(trust == Trust.CONFIRMED && !isCatalogConfirmed ? Trust.UNCONFIRMED : trust);
+      replica.setVerification(
+          verification == VerificationState.CONFIRMED && !isCatalogConfirmed
+              ? VerificationState.UNCONFIRMED
+              : verification);
     }
   }
 
@@ -71,7 +75,7 @@ public final class DigestAudit {
     return divergenceCount;
   }
 
-  private Trust auditReplica(Replica replica, Topology.Placement placement) {
+  private VerificationState auditReplica(Replica replica, Topology.Placement placement) {
     int storeId = replica.getStoreId();
     Audit audit = audits.computeIfAbsent(replica, Audit::new);
     List<String> peerIds = placement.replicas().stream().filter(id -> !id.equals(nodeId)).toList();
@@ -92,16 +96,16 @@ public final class DigestAudit {
     audit.isDisputed = finding != Finding.NO_DIFFERENCE;
     if (audit.isDisputed) {
       divergenceCount += wasDisputed ? 0 : 1;
-      return Trust.DISPUTED;
+      return VerificationState.DISPUTED;
     }
     audit.isConfirmed =
         audit.isConfirmed || (replica.isCaughtUp() && canConfirm(replica, audit, peerIds));
     if (audit.isConfirmed) {
-      return Trust.CONFIRMED;
+      return VerificationState.CONFIRMED;
     }
     return peerIds.stream().anyMatch(id -> reports.isServing(id, storeId))
-        ? Trust.UNCONFIRMED
-        : Trust.REPLAY_ONLY;
+        ? VerificationState.UNCONFIRMED
+        : VerificationState.REPLAY_ONLY;
   }
 
   /** Agreement must cover the replay too, which is where a restarted replica can come to differ. */

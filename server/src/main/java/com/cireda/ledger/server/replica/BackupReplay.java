@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import java.io.IOException;
@@ -48,24 +47,13 @@ public final class BackupReplay {
       long index, CatalogReplica catalog, List<PartitionReplica> partitions, ReplicatedLog log)
       throws IOException, InterruptedException, LogTruncatedException {
     SliceRouter router = SliceRouter.createFor(partitions.size(), partitions);
-    long nextIndex = Math.min(router.getPosition().index(), catalog.getProgress().index()) + 1;
     var numbers = partitions.stream().map(Replica::getStoreId).collect(Collectors.toSet());
-    long deadlineNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
-    try (var cursor = new TailCursor(log.openTail(nextIndex, numbers))) {
-      while (nextIndex <= index) {
-        CommittedEntry entry = cursor.pollEntry();
-        if (entry != null) {
-          catalog.applyEntry(entry);
-          if (entry.index() > router.getPosition().index()) {
-            router.routeEntry(entry);
-          }
-          nextIndex++;
-          deadlineNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
-        } else if (System.nanoTime() - deadlineNanos > 0) {
-          throw new IOException("the log did not deliver index " + nextIndex);
-        }
+    try (var follower = new LogFollower(log, numbers, catalog, router)) {
+      if (!follower.routeThrough(index, STALL_TIMEOUT)) {
+        throw new IOException("the log did not deliver index " + (follower.getIndex() + 1));
       }
     }
+    long deadlineNanos = System.nanoTime() + STALL_TIMEOUT.toNanos();
     if (!PartitionReplica.awaitAll(partitions, index, deadlineNanos)) {
       throw new IOException("a copied partition could not be replayed through index " + index);
     }

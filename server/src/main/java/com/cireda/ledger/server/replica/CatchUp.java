@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.Position;
-import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +19,7 @@ final class CatchUp implements Runnable {
 
   private static final Duration MAX_HAND_OVER_LAG = Duration.ofMillis(50);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   private final ReplicatedLog log;
   private final Dispatcher dispatcher;
@@ -36,12 +37,12 @@ final class CatchUp implements Runnable {
   @Override
   public void run() {
     var partitions = replicas.stream().map(Replica::getStoreId).collect(Collectors.toSet());
-    try (var cursor = new TailCursor(log.openTail(router.getPosition().index() + 1, partitions))) {
+    try (var follower = new LogFollower(log, partitions, null, router)) {
       while (!replicas.isEmpty()) {
         // Partitions read the catalog as of their entry, so they must not pass the dispatcher.
-        routeThrough(cursor, getHead().index());
+        follower.routeThrough(getHead().index(), POLL_TIMEOUT);
         if (isNearHead() && replicas.stream().anyMatch(CatchUp::isDrained)) {
-          handOver(cursor);
+          handOver(follower);
         }
         replicas.removeIf(Replica::isStopped);
         if (isNearHead()) {
@@ -61,24 +62,13 @@ final class CatchUp implements Runnable {
     }
   }
 
-  /** Returns early if the log has no entry to deliver right now. */
-  private void routeThrough(TailCursor cursor, long index)
-      throws InterruptedException, LogTruncatedException {
-    while (router.getPosition().index() < index) {
-      CommittedEntry entry = cursor.pollEntry();
-      if (entry == null) {
-        return;
-      }
-      router.routeEntry(entry);
-    }
-  }
-
-  private void handOver(TailCursor cursor) throws InterruptedException, LogTruncatedException {
+  private void handOver(LogFollower follower)
+      throws IOException, InterruptedException, LogTruncatedException {
     dispatcher.getLock().lockInterruptibly();
     try {
       long headIndex = getHead().index();
       if (isNearHead()) {
-        routeThrough(cursor, headIndex);
+        follower.routeThrough(headIndex, POLL_TIMEOUT);
       }
       // The router starts after the head if every store does; the replicas ignore what they have.
       if (router.getPosition().index() < headIndex) {

@@ -1,13 +1,10 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.log.CommittedEntry;
-import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.Topology;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,7 +30,6 @@ final class Dispatcher {
   private final Lock lock = new ReentrantLock(true);
 
   private Set<Integer> subscribedPartitions = Set.of();
-  private volatile long lastEntryNanos = System.nanoTime();
 
   /** The catalog counts as caught up once it has reached {@code catchUpIndex}. */
   Dispatcher(ReplicatedLog log, String nodeId, CatalogReplica catalog, long catchUpIndex) {
@@ -76,7 +72,7 @@ final class Dispatcher {
   }
 
   long getLastEntryNanos() {
-    return lastEntryNanos;
+    return router.getLastEntryNanos();
   }
 
   private void run() {
@@ -95,9 +91,9 @@ final class Dispatcher {
     Topology topology = catalog.getTopology();
     Set<Integer> partitions = topology.findPartitions(nodeId);
     subscribeToPartitions(partitions);
-    try (LogTail tail = log.openTail(router.getPosition().index() + 1, partitions)) {
+    try (var follower = new LogFollower(log, partitions, catalog, router)) {
       while (!catalog.isStopped()) {
-        dispatchEntries(tail.poll(POLL_TIMEOUT));
+        applyRound(follower);
         if (catalog.getTopology().version() != topology.version()) {
           topology = catalog.getTopology();
           if (!topology.findPartitions(nodeId).equals(partitions)) {
@@ -119,17 +115,15 @@ final class Dispatcher {
     }
   }
 
-  private void dispatchEntries(List<CommittedEntry> entries)
-      throws InterruptedException, InvalidProtocolBufferException {
-    lock.lockInterruptibly();
-    try {
-      for (CommittedEntry entry : entries) {
-        catalog.applyEntry(entry);
-        router.routeEntry(entry);
-        lastEntryNanos = System.nanoTime();
+  private void applyRound(LogFollower follower)
+      throws InterruptedException, LogTruncatedException, InvalidProtocolBufferException {
+    if (follower.awaitEntries(POLL_TIMEOUT)) {
+      lock.lockInterruptibly();
+      try {
+        follower.routeEntries(Long.MAX_VALUE);
+      } finally {
+        lock.unlock();
       }
-    } finally {
-      lock.unlock();
     }
     if (router.getPosition().index() >= catchUpIndex) {
       catalog.markCaughtUp();

@@ -22,10 +22,7 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
   private final int storeId;
   private final Store store;
   private final DigestHistory digests;
-  private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
-  private volatile boolean stopped;
-  private volatile boolean caughtUp;
-  private volatile Trust trust = Trust.UNCONFIRMED;
+  private final AtomicReference<ReplicaState> state = new AtomicReference<>(ReplicaState.OPENED);
 
   Replica(int storeId, Store store) {
     this.storeId = storeId;
@@ -51,25 +48,25 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
 
   /** Whether the replica has caught up with the log and still follows it. */
   public boolean isCaughtUp() {
-    return caughtUp && !stopped;
+    return state.get().phase() == ReplicaState.Phase.FOLLOWING;
   }
 
   /** Whether it has caught up, and its digest is confirmed. */
   public boolean isServing() {
-    return isCaughtUp() && trust == Trust.CONFIRMED;
+    return state.get().isServing();
   }
 
   /** Whether it may answer a read of an index that it has reached. */
   boolean isReadable() {
-    return trust == Trust.CONFIRMED || (trust == Trust.REPLAY_ONLY && !caughtUp);
+    return state.get().isReadable();
   }
 
   boolean isDisputed() {
-    return trust == Trust.DISPUTED;
+    return state.get().verification() == VerificationState.DISPUTED;
   }
 
-  public void setTrust(Trust trust) {
-    this.trust = trust;
+  public void setVerification(VerificationState verification) {
+    state.updateAndGet(current -> current.withVerification(verification));
   }
 
   /** Returns the position through which every entry is applied, as far as that is known. */
@@ -81,28 +78,26 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
   }
 
   public void fail(Throwable cause) {
-    if (!stopped) {
-      failure.compareAndSet(null, cause);
-      stop();
-    }
+    state.updateAndGet(current -> current.toStopped(cause));
+    stop();
   }
 
   /** Returns why the replica failed, including a failed read on any thread, or null. */
   @Nullable Throwable getFailure() {
     StoreException storeFailure = store.getFailure();
-    return storeFailure != null ? storeFailure : failure.get();
+    return storeFailure != null ? storeFailure : state.get().failure();
   }
 
   boolean isStopped() {
-    return stopped;
+    return state.get().phase() == ReplicaState.Phase.STOPPED;
   }
 
   void stop() {
-    stopped = true;
+    state.updateAndGet(current -> current.toStopped(null));
   }
 
   void markCaughtUp() {
-    caughtUp = true;
+    state.updateAndGet(ReplicaState::toFollowing);
   }
 
   void commitWrites(Position position, WriteSet writes) {

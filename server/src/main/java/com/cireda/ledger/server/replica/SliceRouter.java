@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.apply.SliceTask;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
@@ -23,6 +24,7 @@ final class SliceRouter {
   private final IndexWaiters waiters = new IndexWaiters();
   private final AtomicLong logOffset = new AtomicLong();
   private volatile Position position;
+  private volatile long lastEntryNanos = System.nanoTime();
 
   SliceRouter(int partitionCount, Position position) {
     replicas = new AtomicReferenceArray<>(partitionCount);
@@ -51,6 +53,10 @@ final class SliceRouter {
     return logOffset.get();
   }
 
+  long getLastEntryNanos() {
+    return lastEntryNanos;
+  }
+
   /** Adds a replica that has queued or stored every slice through {@link #getPosition}. */
   void addReplica(PartitionReplica replica) {
     replicas.set(replica.getStoreId(), replica);
@@ -74,11 +80,11 @@ final class SliceRouter {
     var entryPosition = new Position(entry.index(), entry.systemTimeMicros());
     long offset = logOffset.addAndGet(measureBytes(entry));
     long nowNanos = System.nanoTime();
+    lastEntryNanos = nowNanos;
     for (Slice slice : entry.slices()) {
       PartitionReplica replica = replicas.get(slice.partition());
       if (replica != null) {
-        replica.enqueueTask(
-            new PartitionReplica.Task(entryPosition, slice.data(), offset, nowNanos));
+        replica.enqueueTask(new SliceTask(entryPosition, slice.data(), offset, nowNanos));
       }
     }
     synchronized (this) {

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.replica;
 
 /** What the comparison of digests with the other replicas allows a replica to do. */
-public enum Trust {
+public enum VerificationState {
   /** No other replica has confirmed its content since it was opened, so it answers nothing. */
   UNCONFIRMED,
   /**

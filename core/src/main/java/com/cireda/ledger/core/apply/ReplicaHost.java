@@ -1,0 +1,30 @@
+package com.cireda.ledger.core.apply;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/** The threads, storage and transport of one {@link SliceQueue}. Thread-safe. */
+public interface ReplicaHost {
+  /** The writes of one slice. Dropping it discards them. */
+  interface Transaction extends KeyValueWriter {
+    void commit(Position position);
+  }
+
+  Transaction beginTransaction();
+
+  /** Runs {@code work} later, on a thread that may wait for the disk. */
+  void runOnWorker(Runnable work);
+
+  /** Reads other partitions as of {@code index}, however long they take to reach it. */
+  CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads);
+
+  /** Called after a queued slice was committed. */
+  void reportProgress();
+
+  /** Called if a slice cannot be applied. The queue never skips it, and applies nothing more. */
+  void reportFailure(Throwable cause);
+}

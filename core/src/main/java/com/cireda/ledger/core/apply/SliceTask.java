@@ -1,0 +1,12 @@
+package com.cireda.ledger.core.apply;
+
+import com.cireda.ledger.core.Position;
+import java.nio.ByteBuffer;
+
+/**
+ * A committed entry's slice for one partition.
+ *
+ * @param logOffset the bytes that its reader had taken from the log at that entry
+ * @param receivedNanos when it was read, on the host's monotonic clock
+ */
+public record SliceTask(Position position, ByteBuffer data, long logOffset, long receivedNanos) {}

@@ -1,0 +1,72 @@
+package com.cireda.ledger.server.replica;
+
+import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.LogTail;
+import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Passes the entries of one tail to a catalog, if there is one, and then to a router. */
+final class LogFollower implements AutoCloseable {
+  private final LogTail tail;
+  private final @Nullable CatalogReplica catalog;
+  private final SliceRouter router;
+  private final ArrayDeque<CommittedEntry> received = new ArrayDeque<>();
+  private long index;
+
+  LogFollower(
+      ReplicatedLog log,
+      Set<Integer> partitions,
+      @Nullable CatalogReplica catalog,
+      SliceRouter router) {
+    this.catalog = catalog;
+    this.router = router;
+    index =
+        Math.min(
+            router.getPosition().index(),
+            catalog == null ? Long.MAX_VALUE : catalog.getProgress().index());
+    tail = log.openTail(index + 1, partitions);
+  }
+
+  /** Returns the index of the last entry that was passed on. */
+  long getIndex() {
+    return index;
+  }
+
+  /** Returns whether there is an entry to pass on, waiting for one up to {@code timeout}. */
+  boolean awaitEntries(Duration timeout) throws InterruptedException, LogTruncatedException {
+    return !received.isEmpty() || received.addAll(tail.poll(timeout));
+  }
+
+  /** Passes on the entries that were received, up to {@code lastIndex}. */
+  void routeEntries(long lastIndex) throws InterruptedException, InvalidProtocolBufferException {
+    while (index < lastIndex && !received.isEmpty()) {
+      CommittedEntry entry = received.remove();
+      if (catalog != null) {
+        catalog.applyEntry(entry);
+      }
+      if (entry.index() > router.getPosition().index()) {
+        router.routeEntry(entry);
+      }
+      index = entry.index();
+    }
+  }
+
+  /** Returns false if the log delivers nothing for {@code timeout} before {@code lastIndex}. */
+  boolean routeThrough(long lastIndex, Duration timeout)
+      throws InterruptedException, LogTruncatedException, InvalidProtocolBufferException {
+    while (index < lastIndex && awaitEntries(timeout)) {
+      routeEntries(lastIndex);
+    }
+    return index >= lastIndex;
+  }
+
+  @Override
+  public void close() {
+    tail.close();
+  }
+}
