@@ -78,6 +78,10 @@ final class ChartStore {
                 evaluation, environment, freshness, chart.loadChart(), Long.MAX_VALUE));
   }
 
+  long findLastChangeTime(String memberId) {
+    return ChartHandle.open(reader, memberId).findLastChangeTime();
+  }
+
   Timeline getTimeline(String memberId) {
     ChartHandle chart = ChartHandle.open(reader, memberId);
     return ChartMemory.EVALUATIONS.runTask(

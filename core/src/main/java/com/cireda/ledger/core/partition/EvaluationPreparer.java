@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates members outside apply, on one replica, so that every replica can write the result
- * without reading. A result is only a memo: a replica that cannot prove it current evaluates the
- * member itself, and writes the same bytes whenever the result was current. Thread-safe.
+ * without reading. A result is only a memo: if the member has changed since, every replica
+ * evaluates it itself. Thread-safe.
  */
 public final class EvaluationPreparer {
   /** Keeps log entries small; replicas evaluate a member with more evidence themselves. */

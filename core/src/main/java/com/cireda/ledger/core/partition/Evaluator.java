@@ -71,10 +71,17 @@ final class Evaluator {
   }
 
   private boolean isCurrent(String memberId, Recomputation memo, ApplyContext context) {
-    return changeTimes.isUnchangedSince(memberId, memo.getPreparedAt())
-        && context.systemTime() < memo.getValidUntil()
+    return context.systemTime() < memo.getValidUntil()
         && context.environment().rulesActivatedAt() == memo.getRulesActivatedAt()
-        && computeFreshness(memo, context).behindKindBits() == memo.getBehindKinds();
+        && computeFreshness(memo, context).behindKindBits() == memo.getBehindKinds()
+        && isUnchangedSince(memberId, memo.getPreparedAt());
+  }
+
+  /** The answer follows from stored rows, so all replicas agree; changeTimes only saves reads. */
+  private boolean isUnchangedSince(String memberId, long systemTime) {
+    return changeTimes.isUnchangedSince(memberId, systemTime)
+        || (store.getLatestEvent(memberId).getSystemTime() <= systemTime
+            && charts.findLastChangeTime(memberId) <= systemTime);
   }
 
   /** Returns the member's new state, or null if its last evaluation still holds. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.ChartIndex;
+import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.ChartTail;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
@@ -61,6 +62,22 @@ public record ChartHandle(
     }
     segments.addAll(unsealedSegments);
     return new StoredChart(segments);
+  }
+
+  /** Returns the system time of the last block, or zero. */
+  public long findLastChangeTime() {
+    for (byte[] segment : unsealedSegments.reversed()) {
+      List<ChartOutline.Block> blocks = StoredChart.listBlocks(segment);
+      if (!blocks.isEmpty()) {
+        return blocks.getLast().getSystemTime();
+      }
+    }
+    int sealedCount = index.getSegmentFactCountsCount();
+    return sealedCount == 0
+        ? 0
+        : StoredChart.listBlocks(readSegment(reader, holder, sealedCount - 1))
+            .getLast()
+            .getSystemTime();
   }
 
   static byte[] readTail(KeyValueReader reader, byte[] key) {

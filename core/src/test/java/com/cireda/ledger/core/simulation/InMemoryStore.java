@@ -1,11 +1,9 @@
 package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.storage.KeyValueReader;
-import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -16,9 +14,9 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** A store whose writes become visible at {@link #commit}, as the storage contract requires. */
-final class InMemoryStore implements KeyValueReader, KeyValueWriter {
+final class InMemoryStore extends InMemoryWrites implements KeyValueReader {
   private final Map<Table, NavigableMap<byte[], byte[]>> tables = new EnumMap<>(Table.class);
-  private final List<Runnable> uncommittedWrites = new ArrayList<>();
+
   private long readCount;
 
   long getReadCount() {
@@ -50,28 +48,14 @@ final class InMemoryStore implements KeyValueReader, KeyValueWriter {
     return rows;
   }
 
-  @Override
-  public void put(Table table, byte[] key, byte[] value) {
-    uncommittedWrites.add(() -> getRows(table).put(key, value));
-  }
-
-  @Override
-  public void append(Table table, byte[] key, byte[] suffix) {
-    uncommittedWrites.add(() -> getRows(table).merge(key, suffix, Bytes::concat));
-  }
-
-  @Override
-  public void delete(Table table, byte[] key) {
-    uncommittedWrites.add(() -> getRows(table).remove(key));
-  }
-
   void commit() {
-    uncommittedWrites.forEach(Runnable::run);
-    uncommittedWrites.clear();
+    moveTo(this);
   }
 
-  void discardUncommitted() {
-    uncommittedWrites.clear();
+  InMemoryStore copyCommitted() {
+    var copy = new InMemoryStore();
+    tables.forEach((table, rows) -> copy.getRows(table).putAll(rows));
+    return copy;
   }
 
   /** Returns every row as text, for comparing replicas. */
@@ -84,7 +68,7 @@ final class InMemoryStore implements KeyValueReader, KeyValueWriter {
     return lines;
   }
 
-  private NavigableMap<byte[], byte[]> getRows(Table table) {
+  NavigableMap<byte[], byte[]> getRows(Table table) {
     return tables.computeIfAbsent(table, _ -> new TreeMap<>(Arrays::compareUnsigned));
   }
 }

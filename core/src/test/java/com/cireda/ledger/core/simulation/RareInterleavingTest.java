@@ -360,6 +360,29 @@ class RareInterleavingTest {
   }
 
   @Test
+  void restartedReplicaAcceptsTheSameMemoAsARunningOne() {
+    int partition = Keys.getPartition("a", SimulatedNode.PARTITION_COUNT);
+    ingestFacts(
+        OptionalLong.empty(), ORDER.toBuilder().setRevision(2).setDisplay("corrected").build());
+    SimulatedNode running = cluster.getNodes().get(1);
+    SimulatedNode restarted = cluster.getNodes().get(2);
+    assertThat(restarted.dumpRows()).isEqualTo(running.dumpRows());
+    var wrongMemo =
+        running
+            .getReplica(partition)
+            .prepareRecomputation("a", cluster.getLastPosition().index())
+            .toBuilder();
+    wrongMemo.getResultBuilder().getVersionsBuilder(0).setSummary("planted");
+
+    restarted.restart();
+    var proposal = new Proposal();
+    proposal.editSlice(partition).addRecomputations(wrongMemo);
+    cluster.connectGateway(_ -> {}).submitProposal(proposal);
+
+    assertThat(restarted.dumpRows()).isEqualTo(running.dumpRows());
+  }
+
+  @Test
   void findsNextVisitWhetherStoredBeforeOrAfterRestart() {
     SimulatedNode node = cluster.pickNode();
     node.advanceCatalog(cluster.getLastPosition().index());

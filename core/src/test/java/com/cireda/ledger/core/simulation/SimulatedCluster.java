@@ -84,17 +84,24 @@ final class SimulatedCluster {
   /** Applies entries on one node, restarts part of it, or commits a delayed entry. */
   void runBackgroundStep() {
     SimulatedNode node = pickNode();
-    SimulatedNode.Replica replica = node.getReplica(random.nextInt(SimulatedNode.PARTITION_COUNT));
+    int partition = random.nextInt(SimulatedNode.PARTITION_COUNT);
+    SimulatedReplica replica = node.getReplica(partition);
     long index = log.getLastPosition().index() - random.nextInt(4);
     int choice = random.nextInt(100);
     if (choice < 1) {
       node.restart();
     } else if (choice < 4) {
       replica.crash();
-    } else if (choice < 10 && !delayedCommits.isEmpty()) {
+    } else if (choice < 6) {
+      replica.installCopyOf(pickNode().getReplica(partition));
+    } else if (choice < 14) {
+      replica.flush();
+    } else if (choice < 20 && !delayedCommits.isEmpty()) {
       delayedCommits.remove(random.nextInt(delayedCommits.size())).run();
     } else if (choice < 40) {
       node.advanceCatalog(index);
+    } else if (choice < 70) {
+      replica.routeTo(index);
     } else {
       replica.advanceTo(index);
     }
@@ -159,7 +166,7 @@ final class SimulatedCluster {
 
     @Override
     public Recomputation prepareSyncMemo(String memberId) {
-      SimulatedNode.Replica replica = node.getReplica(getCatalog().getPartition(memberId));
+      SimulatedReplica replica = node.getReplica(getCatalog().getPartition(memberId));
       if (random.nextBoolean()) {
         replica.advanceTo(log.getLastPosition().index());
       }

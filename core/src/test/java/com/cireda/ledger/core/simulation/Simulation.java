@@ -111,7 +111,7 @@ final class Simulation {
   /** One pass over any replica's own list of outdated members must leave none pending. */
   private void checkRecomputedState() {
     for (int partition = 0; partition < SimulatedNode.PARTITION_COUNT; partition++) {
-      SimulatedNode.Replica replica = cluster.pickNode().getReplica(partition);
+      SimulatedReplica replica = cluster.pickNode().getReplica(partition);
       replica.advanceTo(cluster.getLastPosition().index());
       submitRecompute(partition, replica);
     }
@@ -142,7 +142,7 @@ final class Simulation {
     }
   }
 
-  private void submitRecompute(int partition, SimulatedNode.Replica replica) {
+  private void submitRecompute(int partition, SimulatedReplica replica) {
     Set<String> memberIds = replica.findOutdatedMembers();
     long index =
         Math.max(0, replica.getAppliedIndex() - (random.nextInt(4) == 0 ? random.nextInt(4) : 0));

@@ -1,0 +1,180 @@
+package com.cireda.ledger.core.simulation;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.apply.ReplicaHost;
+import com.cireda.ledger.core.apply.SliceQueue;
+import com.cireda.ledger.core.apply.SliceTask;
+import com.cireda.ledger.core.model.MemberSync;
+import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.DueMemberScanner;
+import com.cireda.ledger.core.partition.Partition;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+
+/** One partition on the production {@link SliceQueue}. Its worker runs only when it is called. */
+final class SimulatedReplica implements ReplicaHost {
+  private record Checkpoint(InMemoryStore store, long index) {}
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final int number;
+  private final boolean ignoresMemos;
+  private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private Checkpoint flushed = new Checkpoint(new InMemoryStore(), 0);
+  private InMemoryStore store;
+  private Partition partition;
+  private SliceQueue queue;
+  private long routedIndex;
+
+  /** With {@code ignoresMemos}, it evaluates every recomputed member itself. */
+  SimulatedReplica(SimulatedCluster cluster, SimulatedNode node, int number, boolean ignoresMemos) {
+    this.cluster = cluster;
+    this.node = node;
+    this.number = number;
+    this.ignoresMemos = ignoresMemos;
+    crash();
+  }
+
+  /** Queues the slices up to {@code index}, as the apply loop does while the worker is slow. */
+  void routeTo(long index) {
+    while (routedIndex < index) {
+      SimulatedLog.Entry entry = cluster.getLog().getEntry(++routedIndex);
+      node.advanceCatalog(routedIndex);
+      Slice slice = entry.slices().get(number);
+      if (slice != null) {
+        byte[] data = (ignoresMemos ? removeMemos(slice) : slice).toByteArray();
+        queue.addSlice(new SliceTask(entry.position(), ByteBuffer.wrap(data), 0, 0));
+      }
+    }
+  }
+
+  void advanceTo(long index) {
+    routeTo(index);
+    while (getAppliedIndex() < index) {
+      work.remove().run();
+    }
+  }
+
+  long getAppliedIndex() {
+    return queue.getOldest() == null ? routedIndex : queue.getOldest().position().index() - 1;
+  }
+
+  InMemoryStore getStore() {
+    return store;
+  }
+
+  void flush() {
+    flushed = new Checkpoint(store.copyCommitted(), getAppliedIndex());
+  }
+
+  /** Loses every cache, queued slice and commit since the last flush. */
+  void crash() {
+    work.clear();
+    store = flushed.store().copyCommitted();
+    routedIndex = flushed.index();
+    node.advanceCatalog(routedIndex);
+    partition = new Partition(number, 16 << 10, store);
+    queue = new SliceQueue(partition, node.getCatalog(), this);
+  }
+
+  void installCopyOf(SimulatedReplica peer) {
+    peer.flush();
+    flushed = peer.flushed;
+    crash();
+  }
+
+  List<Row> readRows(long index, Read read) {
+    advanceTo(index);
+    return read.execute(store);
+  }
+
+  /** Returns the members that background recomputation would propose. */
+  SortedSet<String> findOutdatedMembers() {
+    var memberIds = new TreeSet<>(partition.getPendingMembers().listMemberIds());
+    long appliedTime = getSystemTime(getAppliedIndex());
+    DueMemberScanner scanner = partition.getDueMemberScanner();
+    if (scanner.mayHaveDueMembers(node.getCatalog(), appliedTime)) {
+      memberIds.addAll(scanner.findDueMembers(node.getCatalog(), appliedTime));
+    }
+    return memberIds;
+  }
+
+  /** Evaluates at {@code index}, at or before this replica's, as when apply runs concurrently. */
+  Recomputation prepareRecomputation(String memberId, long index) {
+    return partition
+        .getEvaluationPreparer()
+        .prepareRecomputation(node.getCatalog(), getSystemTime(index), memberId);
+  }
+
+  Recomputation prepareSyncMemo(String memberId, long index) {
+    return partition
+        .getEvaluationPreparer()
+        .prepareSyncMemo(node.getCatalog(), getSystemTime(index), memberId);
+  }
+
+  @Override
+  public Transaction beginTransaction() {
+    return new StoreTransaction();
+  }
+
+  @Override
+  public void runOnWorker(Runnable step) {
+    work.add(step);
+  }
+
+  @Override
+  public CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads) {
+    return CompletableFuture.supplyAsync(() -> cluster.readReplicas(index, reads), work::add);
+  }
+
+  @Override
+  public void reportProgress() {}
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    work.addFirst(() -> {
+      throw new AssertionError("partition " + number + " failed", cause);
+    });
+  }
+
+  private long getSystemTime(long index) {
+    return cluster.getLog().getEntry(index).position().systemTime();
+  }
+
+  private static Slice removeMemos(Slice slice) {
+    var stripped = slice.toBuilder().clearRecomputations();
+    for (Recomputation recomputation : slice.getRecomputationsList()) {
+      stripped.addRecomputationsBuilder().setMemberId(recomputation.getMemberId());
+    }
+    stripped.getMemberSyncsBuilderList().forEach(MemberSync.Builder::clearMemo);
+    return stripped.build();
+  }
+
+  private final class StoreTransaction extends InMemoryWrites implements Transaction {
+    private final long initialReadCount = store.getReadCount();
+
+    @Override
+    public void commit(Position position) {
+      Slice slice = cluster.getLog().getEntry(position.index()).slices().get(number);
+      if (!ignoresMemos
+          && slice.getRecomputationsList().stream().anyMatch(Recomputation::hasResult)) {
+        cluster
+            .getCoverage()
+            .recordSituation(
+                store.getReadCount() == initialReadCount ? "memo applied" : "memo rejected");
+      }
+      if (slice.getMemberSyncsList().stream().anyMatch(sync -> sync.getMemo().hasResult())) {
+        cluster.getCoverage().recordSituation("sync with a memo");
+      }
+      moveTo(store);
+    }
+  }
+}
