@@ -153,6 +153,78 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/patients:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    post:
+      operationId: registerPatients
+      summary: Resolve patient ids, check demographics against the members' and apply corrections
+      security: [token: [admin, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PatientBatch"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PatientOutcomes"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/identity-events:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    post:
+      operationId: applyIdentityEvent
+      summary: Apply a source's merge, link, unlink or change of its own patient ids
+      description: An unlinked id is first enrolled in an entry of its own. 409 means that a steward must decide.
+      security: [token: [admin, steward, source]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/IdentityEvent"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/IdentityEventReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/patients/{patientId}/merged-ids:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+      - $ref: "#/components/parameters/patientId"
+    get:
+      operationId: listMergedIds
+      summary: The ids that the source has merged with this one
+      security: [token: [admin, steward, source]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PatientIdList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/token:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: getSourceToken
+      summary: The source's current token; 404 while it is revoked
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/identity/duplicates:
+    get:
+      operationId: listDuplicates
+      summary: Members that share a Medicare or Social Security number
+      security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DuplicatePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/patients/{patientId}/facts:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -885,6 +957,90 @@ components:
         timeZone: {type: [string, "null"]}
         mayEnroll: {const: true}
         quarantinedCount: {type: integer}
+    SourcePatientId:
+      type: object
+      required: [patientId]
+      properties:
+        patientId: {$ref: "#/components/schemas/Id"}
+        authority: {type: string, description: "The number's assigning authority. The first to use a number keeps it; another's becomes `NUMBER^AUTHORITY`."}
+    PatientStatement:
+      type: object
+      allOf: [{$ref: "#/components/schemas/SourcePatientId"}]
+      properties:
+        otherIds: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/SourcePatientId"}}
+        purpose:
+          enum: [lookup, reference, update]
+          description: A lookup saves nothing. A reference, the default, identifies the subject of a record. An update may correct the member.
+        name: {type: string}
+        birthDate: {type: string}
+        sex: {type: string}
+        vitalStatus: {enum: [alive, deceased, unknown], description: "Unchanged if absent. Unknown withdraws only this source's own report of a death."}
+        deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
+        statedAt: {$ref: "#/components/schemas/TimeOrDate", description: "Orders a patient's statements; by default their arrival does."}
+        medicareNumber: {type: string}
+        socialSecurityNumber: {type: string}
+    PatientBatch:
+      type: object
+      required: [patients]
+      properties:
+        patients: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/PatientStatement"}}
+        enroll: {type: boolean, description: "Creates a member for each unlinked patient. A source's token needs `mayEnroll`."}
+        confirm: {type: boolean, description: Accepts statements that contradict the member. Not for a source's token.}
+    PatientOutcomes:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      required: [patients]
+      properties:
+        patients:
+          type: array
+          description: One per statement. Send the patient's observations under `patientId`, unless the status is contradicted.
+          items:
+            type: object
+            required: [patientId, status]
+            properties:
+              patientId: {$ref: "#/components/schemas/Id"}
+              status: {enum: [linked, enrolled, unlinked, deathDisputed, contradicted]}
+              cause: {type: string, description: Why the record belongs in quarantine.}
+    IdentityEvent:
+      type: object
+      required: [kind, patientId, otherPatientId, occurredAt]
+      properties:
+        kind: {enum: [merge, rename, link, unlink], description: Merge and rename retire otherPatientId. Unlink undoes only a link.}
+        patientId: {$ref: "#/components/schemas/Id"}
+        otherPatientId: {$ref: "#/components/schemas/Id"}
+        occurredAt: {$ref: "#/components/schemas/Time"}
+        enroll: {type: boolean}
+    IdentityEventReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      required: [changed]
+      properties:
+        changed: {type: boolean}
+    PatientIdList:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [patientIds]
+      properties:
+        patientIds: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    TokenReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [token]
+      properties:
+        token: {type: string}
+    DuplicatePage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [duplicates]
+      properties:
+        duplicates:
+          type: array
+          items:
+            type: object
+            required: [sharedIdentifier, members]
+            properties:
+              sharedIdentifier: {enum: [medicareNumber, socialSecurityNumber]}
+              members: {type: array, items: {$ref: "#/components/schemas/Member"}}
     SourceReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/Source"}]

@@ -21,12 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
   private final Members members;
   private final Links links;
+  private final SourcePatients sourcePatients;
   private final VersionedTable<IdentityChange> changes;
   private volatile long linksChangedAt;
 
   Directory(KeyValueReader reader) {
     members = new Members(reader);
     links = new Links(reader);
+    sourcePatients = new SourcePatients(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
   }
 
@@ -52,6 +54,10 @@ public final class Directory {
 
   public @Nullable String getLinkedMemberId(Identifier identifier, long asOf) {
     return links.getMemberId(identifier.getSourceId(), identifier.getPatientId(), asOf);
+  }
+
+  public SourcePatients getSourcePatients() {
+    return sourcePatients;
   }
 
   /** Speeds up routing on a node that has just started. Any thread may call it. */
@@ -107,6 +113,14 @@ public final class Directory {
     for (Link link : change.getLinksList()) {
       links.put(link, systemTime, writer);
       linksChangedAt = systemTime;
+    }
+    if (change.getSourcePatientsCount() > 0) {
+      // A replica may or may not see this entry's own links before they are committed.
+      sourcePatients.applyChange(
+          change,
+          systemTime,
+          id -> getHolder(id.getSourceId(), id.getPatientId(), systemTime - 1),
+          writer);
     }
     if (change.hasIdentityChange()) {
       var stamped = change.getIdentityChange().toBuilder().setSystemTime(systemTime).build();

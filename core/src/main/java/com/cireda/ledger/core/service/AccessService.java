@@ -5,7 +5,9 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.view.AsOf;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Sources, devices, users and signing keys. */
@@ -47,6 +49,27 @@ public final class AccessService {
           proposal.editCatalog().setSource(source);
           return proposal;
         });
+  }
+
+  /**
+   * Returns the source's current principal. Unlike registering it again, this never ends a
+   * revocation.
+   */
+  public AsOf<Principal> getSourcePrincipal(Principal admin, String sourceId) {
+    Snapshot snapshot = transactions.beginRead(admin, OptionalLong.empty());
+    snapshot.getSource(sourceId);
+    Credential credential =
+        snapshot.catalog().getCredentials().get(Credential.Kind.SOURCE, sourceId, snapshot.asOf());
+    if (credential == null || credential.getRevoked()) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "the token of source '"
+              + sourceId
+              + "' is revoked; PUT /v1/sources/"
+              + sourceId
+              + " issues a new one");
+    }
+    return new AsOf<>(snapshot.asOf(), Principal.of(credential));
   }
 
   public Registration putDevice(Principal admin, String deviceId, String clinicianId) {

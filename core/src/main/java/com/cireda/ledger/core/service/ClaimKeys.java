@@ -16,7 +16,7 @@ final class ClaimKeys {
     return addText('m', memberId);
   }
 
-  /** Claimed by the enrolment that first links the identifier. */
+  /** Exclusive for first linking the identifier, and for changing what its source says about it. */
   static long hashIdentifier(Identifier identifier) {
     return addText(addText('i', identifier.getSourceId()), identifier.getPatientId());
   }

@@ -13,6 +13,7 @@ public final class Ledger {
   private final SetupService setup;
   private final AccessService access;
   private final IdentityService identity;
+  private final PatientService patients;
   private final ReadService reads;
   private final ExplanationService explanations;
   private final ReviewService reviews;
@@ -26,6 +27,7 @@ public final class Ledger {
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions);
+    patients = new PatientService(transactions);
     reads = new ReadService(transactions);
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
@@ -36,7 +38,8 @@ public final class Ledger {
    * The services whose writes overwrite earlier values. An attempt that was delayed would undo
    * later writes, unless its request has an id.
    */
-  public record RequestServices(SetupService setup, AccessService access, RuleService rules) {}
+  public record RequestServices(
+      SetupService setup, AccessService access, RuleService rules, PatientService patients) {}
 
   /**
    * Returns services for one write, which is applied at most once if {@code requestId} is given.
@@ -46,7 +49,8 @@ public final class Ledger {
     return new RequestServices(
         new SetupService(transactions),
         new AccessService(transactions),
-        new RuleService(transactions));
+        new RuleService(transactions),
+        new PatientService(transactions));
   }
 
   public SyncService getSync() {
@@ -63,6 +67,10 @@ public final class Ledger {
 
   public AccessService getAccess() {
     return access;
+  }
+
+  public PatientService getPatients() {
+    return patients;
   }
 
   public IdentityService getIdentity() {

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Identifier;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * Order-preserving key encodings. Ids contain no control character, so a zero byte ends each one.
@@ -82,6 +85,16 @@ public final class Keys {
 
   public static String formatHolder(String sourceId, String patientId) {
     return sourceId + '\0' + patientId;
+  }
+
+  /** Returns the first 96 bits of the text's SHA-256, in hex. */
+  public static String computeDigest(String text) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)), 0, 12);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError(e);
+    }
   }
 
   public static boolean isMember(String holder) {

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
 import com.cireda.ledger.server.gateway.api.OperationsRoutes;
+import com.cireda.ledger.server.gateway.api.PatientRoutes;
 import com.cireda.ledger.server.gateway.api.ReviewRoutes;
 import com.cireda.ledger.server.gateway.api.RuleRoutes;
 import com.cireda.ledger.server.gateway.api.SetupRoutes;
@@ -46,6 +47,7 @@ final class RoutingTable {
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
             new IdentityRoutes(ledger).getRoutes(),
+            new PatientRoutes(ledger, tokens).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),
             new RuleRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),

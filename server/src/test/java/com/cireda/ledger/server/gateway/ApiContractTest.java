@@ -66,6 +66,7 @@ class ApiContractTest {
     checkReviews();
     checkIdentity(payload);
     checkQuarantine();
+    checkPatients();
     checkRules();
     checkAdministration();
 
@@ -224,6 +225,33 @@ class ApiContractTest {
         .isEmpty();
     node.post(source + "/quarantine/q1/resolution", ADMIN, "{'reason': 'A test row'}");
     assertThat(node.get(source, patient.labToken).getText("/quarantinedCount")).isEqualTo("0");
+  }
+
+  private void checkPatients() {
+    String source = "/v1/sources/contract-lab";
+    assertThat(node.get(source + "/token", ADMIN).getText("/token")).isEqualTo(patient.labToken);
+    String statements =
+        "{'enroll': true, 'patients': [{'patientId': 'contract', 'medicareNumber': '1EG4-TE5-MK73'}, {'patientId': 'duplicate', 'medicareNumber': '1eg4te5mk73'}, {'patientId': 'contract', 'birthDate': '1990'}]}";
+    node.tryPost(source + "/patients", patient.labToken, statements)
+        .assertProblem(403, "forbidden");
+    node.tryPost(source + "/patients", patient.labToken, statements.replace("enroll", "confirm"))
+        .assertProblem(403, "forbidden");
+    assertThat(node.post(source + "/patients", ADMIN, statements).listTexts("/patients", "status"))
+        .containsExactly("linked", "enrolled", "contradicted");
+    assertThat(
+            node.get("/v1/identity/duplicates", ADMIN)
+                .listTexts("/duplicates/0/members", "memberId"))
+        .containsExactly("contract", "duplicate");
+
+    node.post(
+        source + "/identity-events",
+        patient.labToken,
+        "{'kind': 'merge', 'patientId': 'contract', 'otherPatientId': 'duplicate', 'occurredAt': '2026-03-05T00:00:00Z'}");
+    assertThat(
+            node.get(source + "/patients/contract/merged-ids", patient.labToken)
+                .getText("/patientIds/0"))
+        .isEqualTo("duplicate");
+    assertThat(node.get("/v1/identity/duplicates", ADMIN).json().get("duplicates")).isEmpty();
   }
 
   private void checkRules() {

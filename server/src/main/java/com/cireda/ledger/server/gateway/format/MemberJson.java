@@ -83,14 +83,14 @@ public final class MemberJson {
   }
 
   /** An empty birth date is unknown, as it often is in an admission message. */
-  private static String checkBirthDate(String text) {
+  static String checkBirthDate(String text) {
     if (!text.isEmpty()) {
       Times.parseDate(text);
     }
     return text;
   }
 
-  private static long parseTimeOrDate(String text) {
+  static long parseTimeOrDate(String text) {
     return Times.isDate(text)
         ? Times.parseDate(text).getStartMicros(ZoneOffset.UTC)
         : Times.parseTime(text);

@@ -1,0 +1,97 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.KeyValueWriter;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** What each source has said about its patients, indexed by their strong identifiers. */
+public final class SourcePatients {
+  /** Bounds the row of a number that many patients were given as a placeholder. */
+  private static final int MAX_HOLDER_COUNT = 48;
+
+  private final KeyValueReader reader;
+  private final VersionedTable<StrongIdHolders> strongIds;
+  private final VersionedTable<StrongIdHolders> sharedStrongIds;
+
+  SourcePatients(KeyValueReader reader) {
+    this.reader = reader;
+    strongIds = VersionedTable.of(reader, Table.STRONG_IDS, StrongIdHolders.parser());
+    sharedStrongIds = VersionedTable.of(reader, Table.SHARED_STRONG_IDS, StrongIdHolders.parser());
+  }
+
+  /** Returns the latest state, which may be newer than a snapshot, or the default instance. */
+  public SourcePatient get(String sourceId, String patientId) {
+    byte[] stored = reader.get(Table.SOURCE_PATIENTS, Keys.encode(sourceId, patientId));
+    return stored == null
+        ? SourcePatient.getDefaultInstance()
+        : Messages.parse(SourcePatient.parser(), stored);
+  }
+
+  /** Lists the strong identifiers that have had several holders and pass {@code filter}. */
+  public List<StrongIdHolders> listShared(
+      String afterId, long asOf, int limit, Predicate<StrongIdHolders> filter) {
+    return sharedStrongIds.listValues(
+        Keys.getSuccessor(Keys.encode(afterId)), Keys.LAST, asOf, limit, filter);
+  }
+
+  void applyChange(
+      CatalogChange change,
+      long systemTime,
+      Function<Identifier, String> getHolder,
+      KeyValueWriter writer) {
+    var changed = new TreeMap<String, List<Identifier>>();
+    Function<String, List<Identifier>> editHolders =
+        strongId ->
+            changed.computeIfAbsent(
+                strongId,
+                _ -> {
+                  StrongIdHolders stored = strongIds.get(Keys.encode(strongId), systemTime);
+                  return new ArrayList<>(stored == null ? List.of() : stored.getIdentifiersList());
+                });
+    for (SourcePatient patient : change.getSourcePatientsList()) {
+      Identifier identifier = patient.getIdentifier();
+      List<String> before =
+          get(identifier.getSourceId(), identifier.getPatientId()).getStrongIdsList();
+      List<String> after = patient.getStrongIdsList();
+      before.stream()
+          .filter(id -> !after.contains(id))
+          .map(editHolders)
+          .forEach(holders -> holders.remove(identifier));
+      after.stream()
+          .filter(id -> !before.contains(id))
+          .map(editHolders)
+          .forEach(holders -> holders.add(identifier));
+      writer.put(
+          Table.SOURCE_PATIENTS,
+          Keys.encode(identifier.getSourceId(), identifier.getPatientId()),
+          patient.toByteArray());
+    }
+    changed.values().removeIf(holders -> holders.size() > MAX_HOLDER_COUNT);
+    changed.forEach((strongId, holders) -> {
+      byte[] key = Keys.encode(strongId);
+      ByteString value =
+          StrongIdHolders.newBuilder()
+              .setStrongId(strongId)
+              .addAllIdentifiers(holders)
+              .build()
+              .toByteString();
+      strongIds.put(writer, key, systemTime, value);
+      if (holders.stream().map(getHolder).distinct().count() > 1
+          || sharedStrongIds.get(key, systemTime) != null) {
+        sharedStrongIds.put(writer, key, systemTime, value);
+      }
+    });
+  }
+}

@@ -1,0 +1,68 @@
+package com.cireda.ledger.core.patient;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * What one record of a source says about its patient.
+ *
+ * @param identifiers at least one; the first is preferred for a new patient
+ * @param demographics with an empty string for each field that is not stated
+ * @param statedAt the source's own time of the statement; without it, arrival orders statements
+ * @param strongIds identifiers that are the same in every source, as {@link #formatStrongId} writes
+ *     them
+ */
+public record PatientStatement(
+    List<Id> identifiers,
+    Purpose purpose,
+    Demographics demographics,
+    VitalStatus vitalStatus,
+    OptionalLong statedAt,
+    List<String> strongIds) {
+  /** A patient number with its assigning authority, which may be empty. */
+  public record Id(String value, String authority) {
+    /** Returns the patient id that it takes when another authority has the plain number. */
+    public String formatQualified() {
+      return value + '^' + authority;
+    }
+
+    public static boolean isQualified(String patientId) {
+      return patientId.contains("^");
+    }
+  }
+
+  /** Why the record describes the patient. */
+  public enum Purpose {
+    /** Only the patient id is needed. Nothing is saved. */
+    LOOKUP,
+    /** The demographics identify the subject of other content, such as a result. */
+    REFERENCE,
+    /** The demographics are the content, and may correct the member's. */
+    UPDATE
+  }
+
+  /** {@code UNKNOWN} withdraws the source's own report of a death, but disputes no other. */
+  public enum VitalStatus {
+    UNCHANGED,
+    UNKNOWN,
+    ALIVE,
+    DECEASED
+  }
+
+  /** Returns empty for a placeholder such as 999-99-9999. The value itself is never stored. */
+  public static Optional<String> formatStrongId(String type, String value) {
+    String normalized = value.replaceAll("[^\\p{Alnum}]", "").toUpperCase(Locale.ROOT);
+    if (normalized.length() < 9 || normalized.chars().distinct().count() == 1) {
+      return Optional.empty();
+    }
+    return Optional.of(type + ':' + Keys.computeDigest(normalized));
+  }
+
+  public static String getStrongIdType(String strongId) {
+    return strongId.substring(0, strongId.indexOf(':'));
+  }
+}

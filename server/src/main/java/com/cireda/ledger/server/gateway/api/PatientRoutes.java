@@ -1,0 +1,133 @@
+package com.cireda.ledger.server.gateway.api;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.PatientService;
+import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.auth.Access;
+import com.cireda.ledger.server.gateway.auth.Role;
+import com.cireda.ledger.server.gateway.auth.Tokens;
+import com.cireda.ledger.server.gateway.format.MemberJson;
+import com.cireda.ledger.server.gateway.format.PatientJson;
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.http.Request;
+import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.JsonFields;
+import com.cireda.ledger.server.gateway.problem.Problem;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** What a feed needs to find the right patient, and the patients that need a steward. */
+public final class PatientRoutes {
+  private final Ledger ledger;
+  private final Tokens tokens;
+
+  public PatientRoutes(Ledger ledger, Tokens tokens) {
+    this.ledger = ledger;
+    this.tokens = tokens;
+  }
+
+  public List<Route> getRoutes() {
+    String source = "/v1/sources/{sourceId}";
+    Access access = Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE);
+    return List.of(
+        Route.postBatch(source + "/patients", access, this::registerPatients),
+        Route.post(source + "/identity-events", access, this::applyEvent).withLane(Lane.IDENTITY),
+        Route.get(source + "/patients/{patientId}/merged-ids", access, this::listMergedIds),
+        Route.get(source + "/token", Access.ADMIN, this::getToken),
+        Route.get("/v1/identity/duplicates", Access.ADMIN_OR_STEWARD, this::listDuplicates));
+  }
+
+  private Reply registerPatients(Request request) {
+    record Body(List<PatientStatement> statements, PatientService.Options options) {}
+    Body body =
+        request.decodeBody(fields ->
+            new Body(
+                fields.getObjects(
+                    "patients", PatientJson.MAX_STATEMENT_COUNT, PatientJson::readStatement),
+                new PatientService.Options(
+                    readEnroll(request, fields), fields.getFlag("confirm"))));
+    if (body.options().confirm() && isSource(request)) {
+      throw Problem.FORBIDDEN.toException("confirm requires a steward's or an admin's token");
+    }
+    var result =
+        ledger
+            .getRequestServices(request.computeRequestId())
+            .patients()
+            .registerPatients(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                body.statements(),
+                body.options());
+    return Replies.ofCommit(
+        result.systemTime(),
+        json -> json.putObjects("patients", result.value(), PatientJson::writeOutcome));
+  }
+
+  private Reply applyEvent(Request request) {
+    record Body(IdentityEvent event, boolean enroll) {}
+    Body body =
+        request.decodeBody(
+            fields -> new Body(PatientJson.readEvent(fields), readEnroll(request, fields)));
+    var result =
+        ledger
+            .getPatients()
+            .applyEvent(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                body.event(),
+                body.enroll());
+    return Replies.ofCommit(result.systemTime(), json -> json.put("changed", result.value()));
+  }
+
+  private Reply listMergedIds(Request request) {
+    return Replies.ofRead(
+        ledger
+            .getPatients()
+            .listMergedIds(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                request.getPathIdentifier("patientId")),
+        (json, ids) -> json.putStrings("patientIds", ids));
+  }
+
+  private Reply getToken(Request request) {
+    return Replies.ofRead(
+        ledger
+            .getAccess()
+            .getSourcePrincipal(request.getCaller(), request.getPathIdentifier("sourceId")),
+        (json, principal) -> json.put("token", tokens.issueToken(principal)));
+  }
+
+  private Reply listDuplicates(Request request) {
+    return Replies.ofPage(
+        request,
+        "duplicates",
+        ledger.getPatients().listDuplicates(request.getCaller(), Queries.getPage(request)),
+        (json, duplicates) -> {
+          json.put("sharedIdentifier", duplicates.type());
+          json.putObjects("members", duplicates.members(), MemberJson::writeMember);
+        });
+  }
+
+  /** Enrolment can link a source to an existing member, so a source needs the permission. */
+  private boolean readEnroll(Request request, JsonFields fields) {
+    boolean enroll = fields.getFlag("enroll");
+    if (enroll
+        && isSource(request)
+        && ledger.getReads().listSources(request.getCaller(), OptionalLong.empty()).value().stream()
+            .noneMatch(source ->
+                source.getSourceId().equals(request.getCaller().id()) && source.getMayEnroll())) {
+      throw Problem.FORBIDDEN.toException(
+          "This source may not enroll; an admin can set mayEnroll with PUT /v1/sources/"
+              + request.getCaller().id());
+    }
+    return enroll;
+  }
+
+  private static boolean isSource(Request request) {
+    return request.getCaller().kind() == Credential.Kind.SOURCE;
+  }
+}
