@@ -199,6 +199,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PatientIdList"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/unlinked-patients:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: listUnlinkedPatients
+      summary: Patients that have facts but no member; a page may be short
+      security: [token: [admin, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/UnlinkedPatientPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/token:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1022,6 +1038,17 @@ components:
       required: [patientIds]
       properties:
         patientIds: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    UnlinkedPatientPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [patients]
+      properties:
+        patients:
+          type: array
+          items:
+            type: object
+            required: [patientId, factCount]
+            properties: {patientId: {$ref: "#/components/schemas/Id"}, factCount: {type: integer}}
     TokenReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}]

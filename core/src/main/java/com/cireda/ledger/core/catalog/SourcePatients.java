@@ -8,6 +8,7 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class SourcePatients {
   public List<StrongIdHolders> listShared(
       String afterId, long asOf, int limit, Predicate<StrongIdHolders> filter) {
     return sharedStrongIds.listValues(
-        Keys.getSuccessor(Keys.encode(afterId)), Keys.LAST, asOf, limit, filter);
+        Keys.getSuccessor(Keys.encode(afterId)), Keys.LAST, asOf, ScanLimit.ofPage(limit), filter);
   }
 
   void applyChange(

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.UnlinkedPatient;
 import com.cireda.ledger.core.service.IdentityEvents.Step;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Keys;
@@ -116,6 +117,14 @@ public final class PatientService {
         snapshot.asOf(), new IdentityEvents(snapshot, sourceId).listMergedIds(patientId));
   }
 
+  public Page<UnlinkedPatient> listUnlinkedPatients(
+      Principal principal, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(principal, page.asOf(), "listUnlinkedPatients", "", sourceId);
+    snapshot.getSource(sourceId);
+    return UnlinkedPatients.readPage(snapshot, sourceId, page);
+  }
+
   /** Lists the members that share a strong identifier, and so may be one person. */
   public Page<Duplicates> listDuplicates(Principal user, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "listDuplicates", "", "");
@@ -137,7 +146,8 @@ public final class PatientService {
                     PatientStatement.getStrongIdType(holders.getStrongId()),
                     listMembers(snapshot, holders)))
             .toList(),
-        shared.size() == page.limit() ? shared.getLast().getStrongId() : null);
+        Page.ofIds(snapshot.asOf(), shared, page.limit(), StrongIdHolders::getStrongId)
+            .nextCursor());
   }
 
   /**

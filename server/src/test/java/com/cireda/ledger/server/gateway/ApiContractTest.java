@@ -230,6 +230,14 @@ class ApiContractTest {
   private void checkPatients() {
     String source = "/v1/sources/contract-lab";
     assertThat(node.get(source + "/token", ADMIN).getText("/token")).isEqualTo(patient.labToken);
+    node.post(
+        source + "/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'duplicate', 'recordId': 'waiting', 'revision': 1, 'type': 'lab', 'system': 'http://loinc.org', 'code': '2951-2', 'validFrom': '2026'}]}");
+    assertThat(
+            node.get(source + "/unlinked-patients", patient.labToken)
+                .listTexts("/patients", "patientId"))
+        .containsExactly("duplicate");
     String statements =
         "{'enroll': true, 'patients': [{'patientId': 'contract', 'medicareNumber': '1EG4-TE5-MK73'}, {'patientId': 'duplicate', 'medicareNumber': '1eg4te5mk73'}, {'patientId': 'contract', 'birthDate': '1990'}]}";
     node.tryPost(source + "/patients", patient.labToken, statements)
@@ -243,6 +251,7 @@ class ApiContractTest {
                 .listTexts("/duplicates/0/members", "memberId"))
         .containsExactly("contract", "duplicate");
 
+    assertThat(node.get(source + "/unlinked-patients", ADMIN).json().get("patients")).isEmpty();
     node.post(
         source + "/identity-events",
         patient.labToken,

@@ -36,6 +36,7 @@ public final class PatientRoutes {
         Route.postBatch(source + "/patients", access, this::registerPatients),
         Route.post(source + "/identity-events", access, this::applyEvent).withLane(Lane.IDENTITY),
         Route.get(source + "/patients/{patientId}/merged-ids", access, this::listMergedIds),
+        Route.get(source + "/unlinked-patients", access, this::listUnlinkedPatients),
         Route.get(source + "/token", Access.ADMIN, this::getToken),
         Route.get("/v1/identity/duplicates", Access.ADMIN_OR_STEWARD, this::listDuplicates));
   }
@@ -91,6 +92,22 @@ public final class PatientRoutes {
                 request.getPathIdentifier("sourceId"),
                 request.getPathIdentifier("patientId")),
         (json, ids) -> json.putStrings("patientIds", ids));
+  }
+
+  private Reply listUnlinkedPatients(Request request) {
+    return Replies.ofPage(
+        request,
+        "patients",
+        ledger
+            .getPatients()
+            .listUnlinkedPatients(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                Queries.getPage(request)),
+        (json, patient) -> {
+          json.put("patientId", patient.patientId());
+          json.put("factCount", patient.factCount());
+        });
   }
 
   private Reply getToken(Request request) {
