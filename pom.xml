@@ -12,6 +12,7 @@
   <modules>
     <module>testing</module>
     <module>core</module>
+    <module>io</module>
     <module>log</module>
     <module>store</module>
     <module>server</module>
@@ -60,6 +61,9 @@
     <vertx.version>5.2.3</vertx.version>
     <!-- Later versions look their functions up by name, and can get those of the zstd inside RocksDB. -->
     <zstd.version>1.5.7-9</zstd.version>
+    <!-- Classifier parts of the native TLS, epoll and signing libraries. -->
+    <native.os>linux</native.os>
+    <native.arch>x86_64</native.arch>
   </properties>
 
   <dependencyManagement>
@@ -206,6 +210,28 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>native-aarch64</id>
+      <activation>
+        <os>
+          <arch>aarch64</arch>
+        </os>
+      </activation>
+      <properties>
+        <native.arch>aarch_64</native.arch>
+      </properties>
+    </profile>
+    <profile>
+      <id>native-macos</id>
+      <activation>
+        <os>
+          <family>mac</family>
+        </os>
+      </activation>
+      <properties>
+        <native.os>osx</native.os>
+      </properties>
+    </profile>
     <!-- -Dquick only compiles and packages: no tests, no format check, no static analysis. -->
     <profile>
       <id>quick</id>

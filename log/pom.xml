@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-io</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
       <version>${zstd.version}</version>
@@ -21,11 +26,6 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
-      <version>${ratis.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-grpc</artifactId>
       <version>${ratis.version}</version>
     </dependency>
     <dependency>

@@ -12,12 +12,6 @@
   <artifactId>cireda-server</artifactId>
   <description>Node runtime and HTTP gateway</description>
 
-  <properties>
-    <!-- Classifier parts of the native TLS, epoll and signing libraries. -->
-    <native.os>linux</native.os>
-    <native.arch>x86_64</native.arch>
-  </properties>
-
   <dependencyManagement>
     <dependencies>
       <dependency>
@@ -129,29 +123,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <id>native-aarch64</id>
-      <activation>
-        <os>
-          <arch>aarch64</arch>
-        </os>
-      </activation>
-      <properties>
-        <native.arch>aarch_64</native.arch>
-      </properties>
-    </profile>
-    <profile>
-      <id>native-macos</id>
-      <activation>
-        <os>
-          <family>mac</family>
-        </os>
-      </activation>
-      <properties>
-        <native.os>osx</native.os>
-      </properties>
-    </profile>
-  </profiles>
 </project>

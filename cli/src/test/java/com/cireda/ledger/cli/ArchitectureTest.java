@@ -30,20 +30,24 @@ class ArchitectureTest {
   void modulesDependInOneDirection() {
     var architecture = layeredArchitecture().consideringOnlyDependenciesInLayers();
     for (String module :
-        new String[] {"core", "log", "store", "server", "client", "feeds", "simulator", "cli"}) {
+        new String[] {
+          "core", "io", "log", "store", "server", "client", "feeds", "simulator", "cli"
+        }) {
       architecture = architecture.layer(module).definedBy(ROOT + "." + module + "..");
     }
     architecture
         .whereLayer("core")
         .mayNotAccessAnyLayer()
-        .whereLayer("log")
+        .whereLayer("io")
         .mayNotAccessAnyLayer()
+        .whereLayer("log")
+        .mayOnlyAccessLayers("io")
         .whereLayer("client")
         .mayNotAccessAnyLayer()
         .whereLayer("store")
         .mayOnlyAccessLayers("core")
         .whereLayer("server")
-        .mayOnlyAccessLayers("core", "log", "store")
+        .mayOnlyAccessLayers("core", "io", "log", "store")
         .whereLayer("feeds")
         .mayOnlyAccessLayers("client")
         .whereLayer("simulator")

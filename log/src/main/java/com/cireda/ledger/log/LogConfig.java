@@ -1,5 +1,7 @@
 package com.cireda.ledger.log;
 
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.TlsFiles;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;

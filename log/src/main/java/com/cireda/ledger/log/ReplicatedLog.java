@@ -1,5 +1,6 @@
 package com.cireda.ledger.log;
 
+import com.cireda.ledger.io.rpc.Peer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;

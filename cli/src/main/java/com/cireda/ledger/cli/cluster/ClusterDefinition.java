@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
-import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import java.io.IOException;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogEntry;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.node.RatisLog;
 import com.cireda.ledger.server.config.NodeConfig;

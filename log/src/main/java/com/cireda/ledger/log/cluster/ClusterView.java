@@ -1,14 +1,14 @@
 package com.cireda.ledger.log.cluster;
 
+import com.cireda.ledger.io.rpc.ConnectionPool;
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
-import com.cireda.ledger.log.rpc.ConnectionPool;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -122,7 +122,7 @@ public final class ClusterView {
     var _ =
         connections
             .getConnection(peer)
-            .call(RpcMethod.STATUS, NodeStatus::parseFrom, knownVoters.getVoterSet().toByteArray())
+            .call(LogMethod.STATUS, NodeStatus::parseFrom, knownVoters.getVoterSet().toByteArray())
             .whenComplete((status, failure) -> {
               if (failure == null) {
                 failures.remove(peer.nodeId());

@@ -1,8 +1,8 @@
 package com.cireda.ledger.log.cluster;
 
+import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.Peer;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.google.protobuf.InvalidProtocolBufferException;

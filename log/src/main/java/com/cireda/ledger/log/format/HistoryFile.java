@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.format;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.log.format;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.PeerAddress;

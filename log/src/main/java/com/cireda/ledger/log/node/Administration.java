@@ -1,19 +1,19 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.SetVotersReply;
 import com.cireda.ledger.log.format.proto.VoterSet;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -83,7 +83,7 @@ final class Administration {
       if (leader != null) {
         try (RpcConnection connection = transport.connect(leader.peer(), CATCH_UP_TIMEOUT)) {
           if (Futures.awaitResult(
-                  connection.call(RpcMethod.SET_VOTERS, SetVotersReply::parseFrom, request))
+                  connection.call(LogMethod.SET_VOTERS, SetVotersReply::parseFrom, request))
               .getCommitted()) {
             return;
           }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogEntry;
@@ -7,7 +9,6 @@ import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;
@@ -17,7 +18,6 @@ import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.raft.RaftSession;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import com.cireda.ledger.log.voter.LogDirectory;
 import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;

@@ -1,16 +1,16 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.ConnectionPool;
+import com.cireda.ledger.io.rpc.HedgeDelay;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTruncatedException;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ReadRequest;
-import com.cireda.ledger.log.rpc.ConnectionPool;
-import com.cireda.ledger.log.rpc.HedgeDelay;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,7 +117,7 @@ final class RemoteReader implements AutoCloseable {
     var _ =
         connections
             .getConnection(peer)
-            .call(RpcMethod.READ, Protos::decodeEntries, body)
+            .call(LogMethod.READ, Protos::decodeEntries, body)
             .whenComplete((entries, _) -> replies.add(new Reply(peer, firstIndex, entries)));
   }
 

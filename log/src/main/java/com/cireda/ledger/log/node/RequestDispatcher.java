@@ -1,7 +1,10 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.RpcHandler;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.ExportRequest;
@@ -11,9 +14,6 @@ import com.cireda.ledger.log.format.proto.SubmitReply;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.Sequencer;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcHandler;
-import com.cireda.ledger.log.rpc.RpcMethod;
 import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -44,8 +44,8 @@ final class RequestDispatcher implements RpcHandler {
   }
 
   @Override
-  public CompletableFuture<byte[]> handleCall(RpcMethod method, byte[] body) throws IOException {
-    return switch (method) {
+  public CompletableFuture<byte[]> handleCall(int methodCode, byte[] body) throws IOException {
+    return switch (LogMethod.fromCode(methodCode)) {
       case APPEND_ENTRIES -> voter.acceptReplication().getInbox().appendEntries(body);
       case SUBMIT -> handleSubmit(ByteBuffer.wrap(body));
       case STATUS -> Futures.runBlocking(() -> exchangeStatus(VoterSet.parseFrom(body)));
@@ -60,7 +60,6 @@ final class RequestDispatcher implements RpcHandler {
           Futures.runBlocking(() -> voter.requireSession().getInbox().requestVote(body));
       case START_ELECTION ->
           Futures.runBlocking(() -> voter.requireSession().getInbox().startElection(body));
-      case HELLO, APPLICATION -> throw new IOException(method + " is not a request to the log");
     };
   }
 

@@ -1,21 +1,22 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.ConnectionPool;
+import com.cireda.ledger.io.rpc.FrameBody;
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.NotSentException;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogEntry;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.EntryFormat;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
-import com.cireda.ledger.log.rpc.ConnectionPool;
-import com.cireda.ledger.log.rpc.FrameBody;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.NotSentException;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import com.cireda.ledger.log.voter.Voter;
+import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -28,7 +29,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
 
 /**
  * Sends each submission to the leader, and again after any failure or change of leader. Only a
@@ -201,7 +201,7 @@ final class Submitter {
     return connections
         .getConnection(leader)
         .call(
-            RpcMethod.SUBMIT,
+            LogMethod.SUBMIT,
             SubmitReply::parseFrom,
             new FrameBody(request.countBytes(), request::writeTo));
   }

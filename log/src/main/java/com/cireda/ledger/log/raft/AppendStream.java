@@ -1,8 +1,10 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.log.rpc.FrameBody;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
+import com.cireda.ledger.io.rpc.FrameBody;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.log.format.LogMethod;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -19,8 +21,6 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
-import org.apache.ratis.thirdparty.io.netty.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,7 +209,7 @@ final class AppendStream {
     var _ =
         connection
             .call(
-                RpcMethod.APPEND_ENTRIES,
+                LogMethod.APPEND_ENTRIES,
                 AppendEntriesReplyProto::parseFrom,
                 new FrameBody(request.getSerializedSize(), buffer -> writeTo(request, buffer)))
             .whenComplete((reply, failure) -> {

@@ -1,11 +1,13 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.cluster.ClusterView;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
+import com.cireda.ledger.log.format.LogMethod;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -26,8 +28,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoopGroup;
 import org.apache.ratis.util.ProtoUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -159,7 +159,7 @@ final class FollowerAppender extends LogAppenderBase {
           var _ =
               view.getControlConnection(peer)
                   .call(
-                      RpcMethod.APPEND_ENTRIES,
+                      LogMethod.APPEND_ENTRIES,
                       AppendEntriesReplyProto::parseFrom,
                       createRequest().build().toByteArray())
                   .thenAccept(reply -> {
@@ -187,7 +187,7 @@ final class FollowerAppender extends LogAppenderBase {
       InstallSnapshotReplyProto reply =
           Futures.awaitResult(
               connection.call(
-                  RpcMethod.INSTALL_SNAPSHOT,
+                  LogMethod.INSTALL_SNAPSHOT,
                   InstallSnapshotReplyProto::parseFrom,
                   backdateConfiguration(request, snapshot.getIndex()).toByteArray()));
       getFollower().updateLastRpcResponseTime();

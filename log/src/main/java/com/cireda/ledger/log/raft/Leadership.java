@@ -1,11 +1,11 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.proto.NodeStatus;
-import com.cireda.ledger.log.rpc.Futures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
-import com.cireda.ledger.log.rpc.Futures;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

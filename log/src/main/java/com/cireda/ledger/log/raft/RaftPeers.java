@@ -1,6 +1,6 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.PeerAddress;
 import java.util.Collection;

@@ -1,12 +1,12 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
+import com.cireda.ledger.log.format.LogMethod;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
@@ -86,7 +86,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
         Futures.awaitResult(
             getConnection(request.getServerRequest())
                 .call(
-                    RpcMethod.REQUEST_VOTE,
+                    LogMethod.REQUEST_VOTE,
                     RequestVoteReplyProto::parseFrom,
                     request.toByteArray()));
     if (!request.getPreVote()
@@ -103,7 +103,7 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
     return Futures.awaitResult(
         getConnection(request.getServerRequest())
             .call(
-                RpcMethod.START_ELECTION,
+                LogMethod.START_ELECTION,
                 StartLeaderElectionReplyProto::parseFrom,
                 request.toByteArray()));
   }

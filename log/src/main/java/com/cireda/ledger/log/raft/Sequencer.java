@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.Receipt;
@@ -7,7 +8,6 @@ import com.cireda.ledger.log.cluster.ClusterClock;
 import com.cireda.ledger.log.format.EntryFormat;
 import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
-import com.cireda.ledger.log.rpc.Futures;
 import com.cireda.ledger.log.state.FencedMessage;
 import com.cireda.ledger.log.state.RecentSubmissions;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Peer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.log.state;
 
-import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.io.file.DurableFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.log.state;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.StateSnapshot;
 import java.io.File;

@@ -1,17 +1,16 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.io.file.DirectoryLock;
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.log.state.Segment;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Locale;
 import org.slf4j.Logger;
@@ -36,16 +35,12 @@ public final class LogDirectory implements AutoCloseable {
 
   private final Path root;
   private final CommitMark commitMark;
-  private final FileChannel lockChannel;
+  private final DirectoryLock lock;
 
   public LogDirectory(LogConfig config) throws IOException {
     root = Files.createDirectories(config.directory().toAbsolutePath());
-    lockChannel =
-        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock = new DirectoryLock(root);
     try {
-      if (lockChannel.tryLock() == null) {
-        throw new IOException(root + " is in use by another process");
-      }
       checkIdentity(
           "format "
               + FORMAT_VERSION
@@ -56,7 +51,7 @@ public final class LogDirectory implements AutoCloseable {
       adoptHistory(config.historyId());
       commitMark = new CommitMark(root.resolve("committed"));
     } catch (IOException | RuntimeException e) {
-      lockChannel.close();
+      lock.close();
       throw e;
     }
   }
@@ -73,7 +68,7 @@ public final class LogDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (lockChannel) {
+    try (lock) {
       commitMark.close();
     }
   }

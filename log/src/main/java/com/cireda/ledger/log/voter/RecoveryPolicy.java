@@ -1,7 +1,7 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;

@@ -1,11 +1,15 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.LogPosition;
@@ -15,10 +19,6 @@ import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.RecoveryTerms;
 import com.cireda.ledger.log.raft.VoteGate;
-import com.cireda.ledger.log.rpc.Futures;
-import com.cireda.ledger.log.rpc.RpcConnection;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
@@ -152,7 +152,7 @@ public final class Voter implements AutoCloseable {
     try (RpcConnection connection = transport.connect(peer, EXPORT_TIMEOUT)) {
       return Protos.toState(
           Futures.awaitResult(
-              connection.call(RpcMethod.EXPORT, StateSnapshot::parseFrom, request.toByteArray())));
+              connection.call(LogMethod.EXPORT, StateSnapshot::parseFrom, request.toByteArray())));
     }
   }
 

@@ -3,9 +3,9 @@ package com.cireda.ledger.log.node;
 import static com.cireda.ledger.log.node.Entries.createIncrement;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.rpc.Futures;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;

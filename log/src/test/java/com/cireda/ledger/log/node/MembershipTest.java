@@ -5,12 +5,12 @@ import static com.cireda.ledger.log.node.Entries.readTexts;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.SubmitException;
-import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.testing.TestCertificate;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import static com.cireda.ledger.log.node.Entries.readTexts;
 import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.testing.LossyProxy;
 import java.io.IOException;

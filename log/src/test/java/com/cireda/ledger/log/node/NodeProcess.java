@@ -2,10 +2,10 @@ package com.cireda.ledger.log.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.BufferedReader;

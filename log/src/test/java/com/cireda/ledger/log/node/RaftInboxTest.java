@@ -3,6 +3,7 @@ package com.cireda.ledger.log.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.cluster.ClusterView;
@@ -12,7 +13,6 @@ import com.cireda.ledger.log.raft.RaftInbox;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.RecoveryTerms;
 import com.cireda.ledger.log.raft.VoteGate;
-import com.cireda.ledger.log.rpc.RpcTransport;
 import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.Map;

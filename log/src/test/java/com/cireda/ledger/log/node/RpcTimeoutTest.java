@@ -3,10 +3,10 @@ package com.cireda.ledger.log.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.log.Peer;
-import com.cireda.ledger.log.TlsFiles;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcTransport;
+import com.cireda.ledger.io.rpc.TlsFiles;
+import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
@@ -39,6 +39,6 @@ class RpcTimeoutTest {
       RpcTransport transport, Peer peer, Duration timeout, int byteCount) {
     return transport
         .connect(peer, timeout)
-        .call(RpcMethod.APPLICATION, bytes -> bytes, new byte[byteCount]);
+        .call(LogMethod.STATUS, bytes -> bytes, new byte[byteCount]);
   }
 }

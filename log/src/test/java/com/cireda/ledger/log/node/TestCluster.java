@@ -1,12 +1,12 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;

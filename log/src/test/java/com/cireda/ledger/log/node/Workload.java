@@ -1,8 +1,8 @@
 package com.cireda.ledger.log.node;
 
+import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.rpc.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

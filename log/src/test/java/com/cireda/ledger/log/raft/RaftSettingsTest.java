@@ -2,11 +2,11 @@ package com.cireda.ledger.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.Peer;
-import com.cireda.ledger.log.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

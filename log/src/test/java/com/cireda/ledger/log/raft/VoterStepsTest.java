@@ -2,7 +2,7 @@ package com.cireda.ledger.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Peer;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

@@ -2,8 +2,8 @@ package com.cireda.ledger.log.voter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
@@ -94,7 +94,8 @@ class RecoveryPolicyTest {
   private static NodeStatus.Builder createEmpty(int node) {
     return NodeStatus.newBuilder()
         .setNodeId("n" + node)
-        .setAvailable(true).setInitialStateHash(0)
+        .setAvailable(true)
+        .setInitialStateHash(0)
         .setLastEntry(Protos.EMPTY_LOG);
   }
 

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;

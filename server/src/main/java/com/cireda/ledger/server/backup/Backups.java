@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.backup;
 
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.ApplyContext;

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.io.file.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

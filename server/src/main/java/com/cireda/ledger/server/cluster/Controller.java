@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogStatus;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
-import com.cireda.ledger.log.rpc.HedgeDelay;
+import com.cireda.ledger.io.rpc.HedgeDelay;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

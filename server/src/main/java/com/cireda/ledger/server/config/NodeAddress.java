@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.config;
 
-import com.cireda.ledger.log.Peer;
+import com.cireda.ledger.io.rpc.Peer;
 import java.util.regex.Pattern;
 
 /**

@@ -1,13 +1,13 @@
 package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
-import com.cireda.ledger.log.Peer;
 import com.cireda.ledger.log.ReplicatedLog;
-import com.cireda.ledger.log.format.DurableFiles;
 import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.log.node.RatisLog;
 import com.cireda.ledger.server.backup.BackupManifest;

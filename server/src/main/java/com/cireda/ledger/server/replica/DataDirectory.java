@@ -1,27 +1,26 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.io.file.DirectoryLock;
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** The layout of a node's data directory, and the lock that gives it to one process. */
 public final class DataDirectory implements AutoCloseable {
-  private static final String LOCK_FILE = "lock";
+
   private static final String RESTORE_MARKER_FILE = "restore-incomplete";
 
   private final Path root;
-  private final FileChannel lockFile;
+  private final DirectoryLock lock;
 
-  private DataDirectory(Path root, FileChannel lockFile) {
+  private DataDirectory(Path root, DirectoryLock lock) {
     this.root = root;
-    this.lockFile = lockFile;
+    this.lock = lock;
   }
 
   /** Creates {@code root}, readable only by its owner, if it is missing, and locks it. */
@@ -32,14 +31,7 @@ public final class DataDirectory implements AutoCloseable {
     if (Files.exists(root.resolve(RESTORE_MARKER_FILE))) {
       throw new IOException(root + " holds an incomplete restore; delete it and restore again");
     }
-    var lockFile =
-        FileChannel.open(
-            root.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lockFile.tryLock() == null) {
-      lockFile.close();
-      throw new IOException(root + " is in use by another process");
-    }
-    return new DataDirectory(root, lockFile);
+    return new DataDirectory(root, new DirectoryLock(root));
   }
 
   public Path getLogPath() {
@@ -77,6 +69,6 @@ public final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockFile.close();
+    lock.close();
   }
 }

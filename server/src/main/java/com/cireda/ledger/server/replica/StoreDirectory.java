@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.replica;
 
-import static com.cireda.ledger.log.format.DurableFiles.syncPath;
+import static com.cireda.ledger.io.file.DurableFiles.syncPath;
 
-import com.cireda.ledger.log.format.DurableFiles;
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
 import java.io.IOException;

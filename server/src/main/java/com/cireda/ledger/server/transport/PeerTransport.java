@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.transport;
 
-import com.cireda.ledger.log.Peer;
-import com.cireda.ledger.log.rpc.ConnectionPool;
-import com.cireda.ledger.log.rpc.RpcConnection.Decoder;
-import com.cireda.ledger.log.rpc.RpcMethod;
-import com.cireda.ledger.log.rpc.RpcTransport;
+import com.cireda.ledger.io.rpc.ConnectionPool;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection.Decoder;
+import com.cireda.ledger.io.rpc.RpcMethod;
+import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
@@ -20,6 +20,8 @@ public final class PeerTransport implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final RpcMethod PEER_REQUEST = () -> 1;
 
   private final NodeConfig config;
   private final RpcTransport transport;
@@ -63,7 +65,7 @@ public final class PeerTransport implements AutoCloseable {
   private static <T> CompletableFuture<T> sendRequest(
       ConnectionPool pool, NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder) {
     return pool.getConnection(new Peer(node.id(), node.host(), node.peerPort()))
-        .call(RpcMethod.APPLICATION, decoder, request.build().toByteArray());
+        .call(PEER_REQUEST, decoder, request.build().toByteArray());
   }
 
   @Override

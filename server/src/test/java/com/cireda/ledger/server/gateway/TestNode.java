@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.log.TlsFiles;
+import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;

@@ -1,14 +1,14 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufUtil;
-import org.apache.ratis.thirdparty.io.netty.channel.Channel;
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
-import org.apache.ratis.thirdparty.io.netty.channel.SimpleChannelInboundHandler;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,17 +29,17 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    RpcMethod method = RpcMethod.fromCode(frame.readByte());
+    int methodCode = frame.readByte();
     int callId = frame.readInt();
     byte[] body = ByteBufUtil.getBytes(frame);
-    if (method == RpcMethod.HELLO) {
+    if (methodCode == Frames.HELLO) {
       hello = new String(body, StandardCharsets.UTF_8);
       helloListener.accept(hello);
       return;
     }
     Channel channel = context.channel();
     var _ =
-        dispatchCall(method, body)
+        dispatchCall(methodCode, body)
             .whenComplete((reply, failure) -> {
               if (channel.isActive()) {
                 var _ =
@@ -63,12 +63,12 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     var _ = context.close();
   }
 
-  private CompletableFuture<byte[]> dispatchCall(RpcMethod method, byte[] body) {
+  private CompletableFuture<byte[]> dispatchCall(int methodCode, byte[] body) {
     try {
       if (!hello.equals(expectedHello)) {
         throw new IOException("caller expected " + hello + " but reached " + expectedHello);
       }
-      return handler.handleCall(method, body);
+      return handler.handleCall(methodCode, body);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }

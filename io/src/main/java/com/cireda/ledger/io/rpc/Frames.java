@@ -1,15 +1,18 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
-import org.apache.ratis.thirdparty.io.netty.channel.Channel;
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandler;
-import org.apache.ratis.thirdparty.io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 
 /**
  * The wire format: {@code length:4 code:1 callId:4 body}. A request's code is its method, and a
  * reply's is {@link #SUCCESS} or {@link #FAILURE} with a message as its body.
  */
 final class Frames {
+  /** The first frame of a connection, naming the protocol, cluster and node. It has no reply. */
+  static final int HELLO = 0;
+
   static final int SUCCESS = 0;
   static final int FAILURE = 1;
 

@@ -1,10 +1,8 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.cireda.ledger.log.Peer;
-import com.cireda.ledger.log.TlsFiles;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
@@ -45,6 +43,6 @@ class RpcTransportTest {
       RpcTransport transport, String host, ReservedPort port) {
     return transport
         .connect(new Peer("n0", host, port.getNumber()), TIMEOUT)
-        .call(RpcMethod.APPLICATION, reply -> reply, new byte[1]);
+        .call(() -> 1, reply -> reply, new byte[1]);
   }
 }

@@ -1,4 +1,4 @@
-package com.cireda.ledger.log;
+package com.cireda.ledger.io.rpc;
 
 import java.nio.file.Path;
 

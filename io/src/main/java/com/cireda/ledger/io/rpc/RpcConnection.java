@@ -1,6 +1,16 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
-import com.cireda.ledger.log.Peer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -14,17 +24,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBuf;
-import org.apache.ratis.thirdparty.io.netty.buffer.ByteBufUtil;
-import org.apache.ratis.thirdparty.io.netty.channel.Channel;
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
-import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter;
-import org.apache.ratis.thirdparty.io.netty.channel.EventLoop;
-import org.apache.ratis.thirdparty.io.netty.channel.SimpleChannelInboundHandler;
-import org.apache.ratis.thirdparty.io.netty.handler.flush.FlushConsolidationHandler;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslHandler;
-import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import org.apache.ratis.thirdparty.io.netty.util.concurrent.ScheduledFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,7 +69,7 @@ public final class RpcConnection implements AutoCloseable {
   public <T> CompletableFuture<T> call(RpcMethod method, Decoder<T> decoder, FrameBody body) {
     Call call = new Call(method, body, new CompletableFuture<>());
     if (!runInEventLoop(() -> sendCall(call))) {
-      call.reply().completeExceptionally(new NotSentException("the log is closed"));
+      call.reply().completeExceptionally(new NotSentException("the transport is closed"));
     }
     return call.reply()
         .thenApply(bytes -> {
@@ -152,7 +151,7 @@ public final class RpcConnection implements AutoCloseable {
         lastProgressNanos = System.nanoTime();
       }
       sentCalls.put(++lastCallId, call);
-      writeFrame(call.method(), call.body());
+      writeFrame(call.method().getCode(), call.body());
     }
   }
 
@@ -162,9 +161,9 @@ public final class RpcConnection implements AutoCloseable {
     }
   }
 
-  private void writeFrame(RpcMethod method, FrameBody body) {
+  private void writeFrame(int code, FrameBody body) {
     Channel target = Objects.requireNonNull(channel);
-    var _ = target.writeAndFlush(Frames.encodeFrame(target, method.code, lastCallId, body));
+    var _ = target.writeAndFlush(Frames.encodeFrame(target, code, lastCallId, body));
   }
 
   private void checkTimeout() {
@@ -197,7 +196,7 @@ public final class RpcConnection implements AutoCloseable {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
           established = true;
-          writeFrame(RpcMethod.HELLO, FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
+          writeFrame(Frames.HELLO, FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
           sendQueuedCalls();
         } else {
           failConnection("TLS handshake failed: " + Futures.describeFailure(handshake.cause()));

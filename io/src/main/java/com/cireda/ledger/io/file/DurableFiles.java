@@ -1,4 +1,4 @@
-package com.cireda.ledger.log.format;
+package com.cireda.ledger.io.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;

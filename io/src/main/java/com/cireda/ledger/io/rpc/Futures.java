@@ -1,4 +1,4 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -12,7 +12,7 @@ import java.util.concurrent.Executors;
 /** Operations on futures of remote calls. */
 public final class Futures {
   private static final ExecutorService BLOCKING_THREADS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("log-task-", 1).daemon().factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("rpc-task-", 1).daemon().factory());
 
   private Futures() {}
 

@@ -1,4 +1,4 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
 import java.time.Duration;
 

@@ -1,6 +1,5 @@
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
-import com.cireda.ledger.log.Peer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;

@@ -1,5 +1,5 @@
 /** Pipelined requests and replies between nodes, over mutual TLS. */
 @NullMarked
-package com.cireda.ledger.log.rpc;
+package com.cireda.ledger.io.rpc;
 
 import org.jspecify.annotations.NullMarked;
