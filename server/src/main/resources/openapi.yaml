@@ -58,7 +58,7 @@ paths:
     get:
       operationId: listSources
       summary: Sources and their freshness
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
       responses:
@@ -71,7 +71,7 @@ paths:
       - $ref: "#/components/parameters/sourceId"
     put:
       operationId: putSource
-      summary: Register or reconfigure a source
+      summary: Register or reconfigure a source; omitted fields keep their values
       security: [token: [admin]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
@@ -113,7 +113,7 @@ paths:
     get:
       operationId: listQuarantined
       summary: Open quarantine items, which hold the source's watermark
-      security: [token: [admin, steward, source]]
+      security: [token: [admin, auditor, steward, source]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -248,7 +248,7 @@ paths:
     get:
       operationId: listPatientFacts
       summary: Facts of one source patient, linked to a member or not
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -264,7 +264,7 @@ paths:
     post:
       operationId: enrolMembers
       summary: Create or update members; identifiers are added, never removed
-      security: [token: [admin]]
+      security: [token: [admin, steward]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
@@ -307,7 +307,7 @@ paths:
     get:
       operationId: listFacts
       summary: A member's effective revisions, or all of them
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -325,7 +325,7 @@ paths:
     get:
       operationId: getRecommendations
       summary: Standing recommendations and stale flags, as in a package
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
       responses:
@@ -339,7 +339,7 @@ paths:
     get:
       operationId: listActions
       summary: Actions with their verdicts, oldest first
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -356,7 +356,7 @@ paths:
     get:
       operationId: listVersions
       summary: Every version of a recommendation, with all evidence and its causes
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -366,14 +366,44 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/VersionList"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{memberId}/versions:
+    parameters:
+      - $ref: "#/components/parameters/memberId"
+    get:
+      operationId: listLatestVersions
+      summary: The latest version of each rule that has ever fired for the member
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/VersionList"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{memberId}/packages:
+    parameters:
+      - $ref: "#/components/parameters/memberId"
+    get:
+      operationId: listPackages
+      summary: The packages that devices received, oldest first
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/PackagePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/members/{memberId}/packages/{packageId}:
     parameters:
       - $ref: "#/components/parameters/memberId"
       - $ref: "#/components/parameters/packageId"
     get:
       operationId: getPackage
-      summary: The payload that a device was shown
-      security: [token: [admin, auditor]]
+      summary: A package as its device received it; signed with the oldest published key if its own is unpublished
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
       responses:
@@ -387,7 +417,7 @@ paths:
     get:
       operationId: getChanges
       summary: What changed after `from`, up to `asOf`
-      security: [token: [admin, auditor]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/from"
         - $ref: "#/components/parameters/asOf"
@@ -412,6 +442,20 @@ paths:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices:
+    get:
+      operationId: listDevices
+      summary: Devices in id order, with their assignments
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/prefix"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DevicePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: putDevice
       summary: Register a device, or assign it to another clinician
@@ -506,13 +550,13 @@ paths:
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/Trace"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SplitPreview"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/identity/lookups:
     post:
       operationId: lookUpIdentifiers
       summary: The member that each identifier is linked to
-      security: [token: [admin, steward]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
       requestBody:
@@ -527,7 +571,7 @@ paths:
     get:
       operationId: listIdentityChanges
       summary: Merges and splits in id order
-      security: [token: [admin, steward]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/asOf"
@@ -544,7 +588,7 @@ paths:
     get:
       operationId: traceIdentityChange
       summary: Everything that a merge or split affects
-      security: [token: [admin, steward]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -557,7 +601,7 @@ paths:
   /v1/reviews:
     get:
       operationId: listReviews
-      summary: Conflicts and undermined actions, oldest first
+      summary: Conflicts, undermined actions and unusual access, oldest first; at most 200 a page
       security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
@@ -570,12 +614,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ReviewPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/reviews/count:
+    get:
+      operationId: countReviews
+      summary: The current number of open items
+      security: [token: [admin, auditor, steward]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReviewCount"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/reviews/{reviewId}/resolution:
     parameters:
       - $ref: "#/components/parameters/reviewId"
     post:
       operationId: resolveReview
-      summary: Resolve a review item; the first resolution stands
+      summary: Resolve a review item; 409 alreadyResolved if it has another resolution
       security: [token: [admin, steward]]
       requestBody:
         required: true
@@ -1083,6 +1137,26 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         clinicianId: {$ref: "#/components/schemas/Id"}
+    Assignment:
+      type: object
+      required: [clinicianId, revoked, systemTime]
+      properties:
+        clinicianId: {$ref: "#/components/schemas/Id"}
+        revoked: {type: boolean}
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
+    Device:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Assignment"}]
+      required: [deviceId, assignments]
+      properties:
+        deviceId: {$ref: "#/components/schemas/Id"}
+        assignments: {type: array, items: {$ref: "#/components/schemas/Assignment"}, description: "Oldest first; the last is the current one."}
+    DevicePage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [devices]
+      properties:
+        devices: {type: array, items: {$ref: "#/components/schemas/Device"}}
     UserRequest:
       type: object
       required: [userId, role]
@@ -1153,10 +1227,15 @@ components:
         sex: {type: string}
         deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
     Enrolment:
+      description: A new member requires name, birthDate and sex. For an existing one, an omitted or empty field keeps its value.
       type: object
-      allOf: [{$ref: "#/components/schemas/Demographics"}]
-      required: [memberId, identifiers]
+      required: [memberId]
       properties:
+        name: {type: string}
+        birthDate: {type: string}
+        sex: {type: string}
+        deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
+        alive: {type: boolean, description: "True removes a recorded death."}
         memberId: {$ref: "#/components/schemas/Id"}
         identifiers: {type: array, items: {$ref: "#/components/schemas/Identifier"}, description: "At most 1,000 in a request."}
     MemberBatch:
@@ -1166,9 +1245,11 @@ components:
         members: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Enrolment"}}
     Member:
       type: object
-      allOf: [{$ref: "#/components/schemas/Enrolment"}]
-      required: [identityVersion, mergedInto]
+      allOf: [{$ref: "#/components/schemas/Demographics"}]
+      required: [memberId, identifiers, identityVersion, mergedInto]
       properties:
+        memberId: {$ref: "#/components/schemas/Id"}
+        identifiers: {type: array, items: {$ref: "#/components/schemas/Identifier"}}
         identityVersion: {type: integer}
         mergedInto: {type: [string, "null"]}
     MemberReply:
@@ -1452,10 +1533,21 @@ components:
         visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
     PackageReply:
       type: object
-      allOf: [{$ref: "#/components/schemas/Read"}]
-      required: [payload]
+      allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/SignedPackage"}]
+    IssuedPackage:
+      type: object
+      required: [packageId, systemTime, deviceId, clinicianId]
       properties:
-        payload: {$ref: "#/components/schemas/PayloadText"}
+        packageId: {type: string}
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
+        deviceId: {$ref: "#/components/schemas/Id"}
+        clinicianId: {$ref: "#/components/schemas/Id"}
+    PackagePage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [packages]
+      properties:
+        packages: {type: array, items: {$ref: "#/components/schemas/IssuedPackage"}}
     Staleness:
       type: object
       required: [stale, staleAt, staleReasons]
@@ -1581,7 +1673,7 @@ components:
         identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}}
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
-        member: {$ref: "#/components/schemas/Demographics", description: "For a new target. Defaults to a copy."}
+        member: {$ref: "#/components/schemas/Demographics", description: "Defaults to a copy for a new target. An existing target must match, or the reply is 409 memberExists."}
     IdentityChange:
       type: object
       allOf: [{$ref: "#/components/schemas/MergeRequest"}]
@@ -1608,6 +1700,13 @@ components:
         packages: {type: array, items: {$ref: "#/components/schemas/TracedPackage"}}
         actions: {type: array, items: {$ref: "#/components/schemas/DecidedAction"}}
         uncorrectedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    SplitPreview:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Trace"}]
+      required: [target, targetExists]
+      properties:
+        target: {$ref: "#/components/schemas/Member"}
+        targetExists: {type: boolean}
     TracedPackage:
       type: object
       allOf: [{$ref: "#/components/schemas/HeldPackage"}]
@@ -1633,17 +1732,41 @@ components:
       required: [links]
       properties:
         links: {type: array, items: {$ref: "#/components/schemas/Link"}}
+    ActionReview:
+      description: The severity and summary are those of the version that was decided.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Review"}, {$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
+      required: [cause, action]
+      properties:
+        cause: {enum: [conflict, split, retraction, restore]}
+        action: {$ref: "#/components/schemas/DecidedAction"}
+        omittedCount: {type: integer, description: "Earlier undermined actions that have no item of their own."}
+    AccessReview:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Review"}]
+      required: [cause, access]
+      properties:
+        cause: {enum: [unusualAccess]}
+        access: {$ref: "#/components/schemas/UnusualAccess"}
+    UnusualAccess:
+      type: object
+      allOf: [{$ref: "#/components/schemas/DeviceRequest"}, {$ref: "#/components/schemas/ReasonRequest"}]
+      required: [accessCount]
+      properties:
+        accessCount: {type: integer, description: "The members that the device opened without a visit in 24 hours."}
+    ReviewCount:
+      type: object
+      required: [openCount]
+      properties:
+        openCount: {type: integer}
     Review:
       type: object
-      allOf: [{$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
-      required: [reviewId, memberId, memberName, cause, systemTime, action, resolution]
+      required: [reviewId, memberId, memberName, systemTime, resolution]
       properties:
         reviewId: {type: string}
-        memberName: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}
-        cause: {enum: [conflict, split, retraction, restore]}
+        memberName: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
-        action: {$ref: "#/components/schemas/DecidedAction"}
         resolution: {oneOf: [{$ref: "#/components/schemas/Resolution"}, {type: "null"}]}
     Resolution:
       type: object
@@ -1657,7 +1780,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Page"}]
       required: [items]
       properties:
-        items: {type: array, items: {$ref: "#/components/schemas/Review"}}
+        items: {type: array, items: {oneOf: [{$ref: "#/components/schemas/ActionReview"}, {$ref: "#/components/schemas/AccessReview"}]}}
     AuditRecord:
       type: object
       required: [systemTime, actor, operation]

@@ -2,7 +2,7 @@ import { Panel, Time } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { loadJoined, Pages, Query } from "./queries";
+import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { TraceView } from "./TraceView";
 import { MemberLink, Table } from "./tables";
@@ -65,13 +65,9 @@ export function IdentityPage() {
       <h1>Identity</h1>
       <p class="muted">To split a member, open the member and choose “Split this member”.</p>
       <Panel title="Merges and splits">
-        <Query<Schemas["IdentityChangePage"]> path="/v1/identity/changes?limit=100">
-          {(first) => (
-            <Pages first={first}>
-              {(pages) => <ChangeTable changes={pages.flatMap((page) => page.changes)} />}
-            </Pages>
-          )}
-        </Query>
+        <PagedQuery<Schemas["IdentityChangePage"]> path="/v1/identity/changes?limit=100">
+          {(pages) => <ChangeTable changes={pages.flatMap((page) => page.changes)} />}
+        </PagedQuery>
       </Panel>
     </>
   );

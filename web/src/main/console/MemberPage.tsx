@@ -9,7 +9,7 @@ import {
   sortBySeverity,
 } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
-import { loadJoined, Pages, Query } from "./queries";
+import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { TimeControls } from "./TimeControls";
 import { Timeline } from "./Timeline";
@@ -109,13 +109,11 @@ function Recommendations(snapshot: Snapshot) {
 
 function Actions({ memberId, asOf }: Snapshot) {
   return (
-    <Query<Schemas["ActionPage"]> path={encodePath`/v1/members/${memberId}/actions?asOf=${asOf}`}>
-      {(first) => (
-        <Pages first={first}>
-          {(pages) => <ActionTable actions={pages.flatMap((page) => page.actions)} />}
-        </Pages>
-      )}
-    </Query>
+    <PagedQuery<Schemas["ActionPage"]>
+      path={encodePath`/v1/members/${memberId}/actions?asOf=${asOf}`}
+    >
+      {(pages) => <ActionTable actions={pages.flatMap((page) => page.actions)} />}
+    </PagedQuery>
   );
 }
 

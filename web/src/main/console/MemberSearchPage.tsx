@@ -1,7 +1,7 @@
 import { Badge, Field, Form, type FormValues, Panel } from "../shared/components";
 import { appendQuery } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { Pages, Query } from "./queries";
+import { PagedQuery } from "./queries";
 import { navigateTo } from "./routes";
 import { callApi } from "./session";
 import { MemberLink, Table } from "./tables";
@@ -56,13 +56,11 @@ export function MemberSearchPage({ prefix }: { prefix: string }) {
         </Form>
       </div>
       <Panel title="Results">
-        <Query<Schemas["MemberPage"]> path={appendQuery("/v1/members", { prefix, limit: "25" })}>
-          {(first) => (
-            <Pages first={first}>
-              {(pages) => <MemberTable members={pages.flatMap((page) => page.members)} />}
-            </Pages>
-          )}
-        </Query>
+        <PagedQuery<Schemas["MemberPage"]>
+          path={appendQuery("/v1/members", { prefix, limit: "25" })}
+        >
+          {(pages) => <MemberTable members={pages.flatMap((page) => page.members)} />}
+        </PagedQuery>
       </Panel>
     </>
   );

@@ -5,8 +5,6 @@ import { Query } from "./queries";
 import { formatRoute } from "./routes";
 import { Table } from "./tables";
 
-const REFRESH_MS = 5000;
-
 function NodeTable({ status }: { status: Schemas["Status"] }) {
   return (
     <>
@@ -71,12 +69,12 @@ export function OverviewPage() {
     <>
       <h1>Overview</h1>
       <Panel title="Cluster">
-        <Query<Schemas["Status"]> path="/v1/status" refreshMs={REFRESH_MS}>
+        <Query<Schemas["Status"]> path="/v1/status" isLive>
           {(status) => <NodeTable status={status} />}
         </Query>
       </Panel>
       <Panel title="Feed freshness">
-        <Query<Schemas["SourceList"]> path="/v1/sources" refreshMs={REFRESH_MS}>
+        <Query<Schemas["SourceList"]> path="/v1/sources" isLive>
           {(list) => <SourceTable {...list} />}
         </Query>
       </Panel>

@@ -1,7 +1,7 @@
 import { Field, Form, Panel } from "../shared/components";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { Pages, Query } from "./queries";
+import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { navigateTo } from "./routes";
 import { Table } from "./tables";
@@ -31,19 +31,15 @@ function SourceQuarantine({ sourceId }: { sourceId: string }) {
   };
   return (
     <Panel title={sourceId}>
-      <Query<Schemas["QuarantinePage"]> path={`${path}?limit=25`}>
-        {(first) => (
-          <Pages first={first}>
-            {(pages) => (
-              <Table
-                rows={pages.flatMap((page) => page.items)}
-                getKey={(item) => item.quarantineId}
-                columns={columns}
-              />
-            )}
-          </Pages>
+      <PagedQuery<Schemas["QuarantinePage"]> path={`${path}?limit=25`}>
+        {(pages) => (
+          <Table
+            rows={pages.flatMap((page) => page.items)}
+            getKey={(item) => item.quarantineId}
+            columns={columns}
+          />
         )}
-      </Query>
+      </PagedQuery>
     </Panel>
   );
 }

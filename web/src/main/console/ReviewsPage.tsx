@@ -1,28 +1,64 @@
 import { Badge, Field, Form, Time, VerdictText } from "../shared/components";
+import { FactChanges } from "../shared/FactChanges";
+import { formatCount } from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { Pages, Query } from "./queries";
+import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { navigateTo } from "./routes";
-import { ActionSummary, MemberLink, Table } from "./tables";
+import { ActionSummary, FindingText, MemberLink, Table } from "./tables";
+
+type Review = Schemas["ReviewPage"]["items"][number];
 
 const CAUSES = {
-  split: "The action was applied, but a later split moved its evidence to another member.",
-  restore: "The action was rejected, because its package was lost in a restore from a backup.",
-  retraction: "The action was applied, but its evidence was later retracted or corrected.",
+  split: "The decision was applied, but the member was later split.",
+  retraction: "The decision was applied, but its evidence was later retracted or corrected.",
+  restore: "The decision was rejected, because its package was lost in a restore from a backup.",
 };
 
-function ReviewTable({ reviews }: { reviews: Schemas["Review"][] }) {
+function ReviewSubject({ review }: { review: Review }) {
+  return review.cause === "unusualAccess" ? (
+    <>
+      <strong>Opened without a visit</strong>
+      <small>
+        {review.access.clinicianId} on {review.access.deviceId} · <Time value={review.systemTime} />
+      </small>
+      <p class="note">Reason: {review.access.reason}</p>
+    </>
+  ) : (
+    <>
+      <p>
+        <FindingText finding={review} />
+      </p>
+      <ActionSummary action={review.action} />
+    </>
+  );
+}
+
+function ReviewCause({ review }: { review: Review }) {
+  return review.cause === "unusualAccess" ? (
+    <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
+  ) : (
+    <>
+      {review.cause === "conflict" ? <VerdictText verdict={review.action} /> : CAUSES[review.cause]}
+      <FactChanges {...review} />
+      {review.omittedCount && (
+        <p>So were {formatCount(review.omittedCount, "earlier decision")}, which are not listed.</p>
+      )}
+    </>
+  );
+}
+
+function ReviewTable({ reviews }: { reviews: Review[] }) {
   return (
     <Table
       rows={reviews}
       getKey={(review) => review.reviewId}
-      emptyText="No reviews."
+      emptyText="No reviews on this page."
       columns={{
-        Member: (review) => <MemberLink memberId={review.memberId} />,
-        Action: (review) => <ActionSummary action={review.action} />,
-        Cause: ({ cause, action }) =>
-          cause === "conflict" ? <VerdictText verdict={action} /> : CAUSES[cause],
+        Member: (review) => <MemberLink memberId={review.memberId} name={review.memberName} />,
+        Subject: (review) => <ReviewSubject review={review} />,
+        Cause: (review) => <ReviewCause review={review} />,
         Resolution: ({ reviewId, resolution }) =>
           resolution ? (
             <>
@@ -46,7 +82,14 @@ export function ReviewsPage({ memberId, status }: { memberId: string; status: st
   return (
     <>
       <h1>Reviews</h1>
-      <p class="muted">Conflicts, and applied actions that lost their evidence. Oldest first.</p>
+      <Query<Schemas["ReviewCount"]> path="/v1/reviews/count" isLive>
+        {({ openCount }) => (
+          <p class="muted">
+            {formatCount(openCount, "open item")} in total: conflicts, applied decisions that lost
+            their evidence, and unusual access. Oldest first.
+          </p>
+        )}
+      </Query>
       <div class="panel">
         <Form
           onSubmit={({ getText }) =>
@@ -60,15 +103,11 @@ export function ReviewsPage({ memberId, status }: { memberId: string; status: st
           </label>
           <button type="submit">Filter</button>
         </Form>
-        <Query<Schemas["ReviewPage"]>
+        <PagedQuery<Schemas["ReviewPage"]>
           path={appendQuery("/v1/reviews", { memberId, status, limit: "25" })}
         >
-          {(first) => (
-            <Pages first={first}>
-              {(pages) => <ReviewTable reviews={pages.flatMap((page) => page.items)} />}
-            </Pages>
-          )}
-        </Query>
+          {(pages) => <ReviewTable reviews={pages.flatMap((page) => page.items)} />}
+        </PagedQuery>
       </div>
     </>
   );

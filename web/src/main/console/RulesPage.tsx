@@ -1,20 +1,10 @@
 import { useState } from "preact/hooks";
-import { Badge, Form, type FormValues, Notice, Panel, Time } from "../shared/components";
-import { formatCount, formatLabel } from "../shared/format";
+import { Form, type FormValues, Notice, Panel, Time } from "../shared/components";
+import { formatCount } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { Pages, Query } from "./queries";
 import { callApi } from "./session";
-import { MemberLink, Table } from "./tables";
-
-function FindingText({ finding }: { finding: Schemas["Finding"] | null }) {
-  return finding ? (
-    <>
-      <Badge tone={finding.severity}>{formatLabel(finding.severity)}</Badge> {finding.summary}
-    </>
-  ) : (
-    <span class="muted">No recommendation</span>
-  );
-}
+import { FindingText, MemberLink, Table } from "./tables";
 
 function RuleChangeTable({ pages }: { pages: Schemas["RuleChangePage"][] }) {
   return (

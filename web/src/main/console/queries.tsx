@@ -1,27 +1,35 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
 import { Form, Notice } from "../shared/components";
-import { ApiError } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { callApi } from "./session";
+
+const REFRESH_INTERVAL_MS = 2000;
+const REFRESH_TIMEOUT_MS = 3000;
 
 interface QueryProps<Reply> {
   path: string;
   /** Replaces the default loader, a GET of `path`. */
   load?(path: string): Promise<Reply>;
-  refreshMs?: number;
+  /** Reloads periodically, and replaces the reply by a warning once the node stops answering. */
+  isLive?: boolean;
   children(reply: Reply, reload: () => void): ComponentChildren;
 }
 
 /** Loads `path` and renders the reply, a progress message or the error. */
-export function Query<Reply>({ path, load = callApi, refreshMs, children }: QueryProps<Reply>) {
+export function Query<Reply>({ path, load = callApi, isLive, children }: QueryProps<Reply>) {
   const [outcome, setOutcome] = useState<{ path: string; reply?: Reply; error?: Error }>();
   const [loadCount, setLoadCount] = useState(0);
   const reload = () => setLoadCount((count) => count + 1);
 
   useEffect(() => {
     let isCurrent = true;
-    let timer: number | undefined;
+    const reportTimeout = () =>
+      setOutcome({
+        path,
+        error: new Error(`${location.host} is not answering, so the current state is unknown.`),
+      });
+    let timer = isLive ? window.setTimeout(reportTimeout, REFRESH_TIMEOUT_MS) : undefined;
     void load(path)
       .then(
         (reply) => ({ path, reply }),
@@ -30,7 +38,8 @@ export function Query<Reply>({ path, load = callApi, refreshMs, children }: Quer
       .then((loaded) => {
         if (isCurrent) {
           setOutcome(loaded);
-          timer = refreshMs && window.setTimeout(reload, refreshMs);
+          clearTimeout(timer);
+          timer = isLive ? window.setTimeout(reload, REFRESH_INTERVAL_MS) : undefined;
         }
       });
     return () => {
@@ -43,9 +52,7 @@ export function Query<Reply>({ path, load = callApi, refreshMs, children }: Quer
   if (outcome?.path !== path) {
     return <p class="muted">Loading…</p>;
   }
-  if (outcome.error instanceof ApiError && outcome.error.status === 403) {
-    return <Notice tone="neutral">Your role may not read this. {outcome.error.message}</Notice>;
-  }
+
   if (outcome.error) {
     return (
       <Notice tone="critical">
@@ -114,4 +121,12 @@ export function Pages<Page extends Schemas["Page"]>({ first, body, children }: P
       )}
     </>
   );
+}
+
+/** Loads the first page of `path`, and further ones on request. */
+export function PagedQuery<Page extends Schemas["Page"]>({
+  path,
+  children,
+}: { path: string } & Pick<PagesProps<Page>, "children">) {
+  return <Query<Page> path={path}>{(first) => <Pages first={first}>{children}</Pages>}</Query>;
 }

@@ -52,8 +52,18 @@ export function Table<Row>({ rows, columns, getKey, emptyText = "None." }: Table
   );
 }
 
-export function MemberLink({ memberId }: { memberId: string }) {
-  return <a href={formatRoute("members", memberId)}>{memberId}</a>;
+export function MemberLink({ memberId, name }: { memberId: string; name?: string }) {
+  return <a href={formatRoute("members", memberId)}>{name || memberId}</a>;
+}
+
+export function FindingText({ finding }: { finding: Schemas["Finding"] | null }) {
+  return finding ? (
+    <>
+      <Badge tone={finding.severity}>{formatLabel(finding.severity)}</Badge> {finding.summary}
+    </>
+  ) : (
+    <span class="muted">No recommendation</span>
+  );
 }
 
 export function FactTable(props: {
@@ -103,12 +113,24 @@ export function FactTable(props: {
 export function ActionSummary({ action }: { action: Schemas["DecidedAction"] }) {
   return (
     <>
-      <strong>{formatLabel(action.kind ?? "unknown")}</strong> {action.recommendationId}, version{" "}
+      <strong>{formatLabel(action.kind ?? "unknown")}</strong> ·{" "}
+      {formatLabel(action.recommendationId?.split(":").at(-1) ?? "")}, version{" "}
       {action.recommendationVersion}
       <small>
-        {action.deviceId} #{action.sequence} · <Time value={action.systemTime} />
+        {action.clinicianId} on {action.deviceId} #{action.sequence} ·{" "}
+        {action.occurredAt && (
+          <>
+            decided <Time value={action.occurredAt} /> ·{" "}
+          </>
+        )}
+        synced <Time value={action.systemTime} />
       </small>
       <ActionNotes action={action} />
+      {Object.entries(action.extraFields ?? {}).map(([name, value]) => (
+        <p key={name} class="note">
+          Unknown field “{name}”: {value}
+        </p>
+      ))}
     </>
   );
 }

@@ -6,13 +6,11 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A conflict or an undermined action is queued once, and its first resolution stands. */
+/** A conflict or an undermined action is queued once, and has exactly one resolution. */
 record ReviewWorkload(Feed lab) implements Workload {
   @Override
   public void runRound(Round round) {
@@ -63,15 +61,14 @@ record ReviewWorkload(Feed lab) implements Workload {
             notes.stream()
                 .map(note -> client.createAdminPost(resolutionPath, Map.of("note", note)))
                 .toList());
-    Outcome earliest = Collections.min(outcomes, Comparator.comparing(Outcome::requireSystemTime));
+    assertThat(outcomes).extracting(Outcome::status).containsExactlyInAnyOrder(200, 409);
+    int winnerIndex = outcomes.getFirst().status() == 200 ? 0 : 1;
+
     List<JsonNode> resolvedItems = client.readList(path + "&status=all", "items");
     JsonNode resolution = resolvedItems.getFirst().required("resolution");
     assertThat(Outcome.parseTime(resolution, "systemTime"))
-        .as("time of the standing resolution")
-        .isBeforeOrEqualTo(earliest.requireSystemTime());
-    if (outcomes.stream().noneMatch(Outcome::hasUnknownAttempt)) {
-      assertThat(resolution.path("note").asText()).isEqualTo(notes.get(outcomes.indexOf(earliest)));
-    }
+        .isEqualTo(outcomes.get(winnerIndex).requireSystemTime());
+    assertThat(resolution.path("note").asText()).isEqualTo(notes.get(winnerIndex));
     round.checkNowAndFinally(() -> {
       assertThat(client.readList(path, "items")).containsExactly(items.getLast());
       assertThat(client.readList(path + "&status=all", "items")).isEqualTo(resolvedItems);

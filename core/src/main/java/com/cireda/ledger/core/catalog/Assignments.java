@@ -8,6 +8,10 @@ public record Assignments(List<Assignment> history) {
   /** A credential that is in force from {@code systemTime} until the next one. */
   public record Assignment(long systemTime, Credential credential) {}
 
+  public Credential getCurrent() {
+    return history.getLast().credential();
+  }
+
   /** Returns the clinician at {@code systemTime}; empty text before the device's registration. */
   public String getClinicianId(long systemTime) {
     for (Assignment assignment : history.reversed()) {

@@ -32,7 +32,7 @@ public final class Catalog {
   private final Directory directory;
   private final Schedule schedule;
   private final Credentials credentials;
-  private final Notices notices;
+  private final ReviewIndex reviewIndex;
   private final Quarantine quarantine;
   private final Environments environments;
   private final AppliedRequests appliedRequests;
@@ -52,7 +52,7 @@ public final class Catalog {
     lostIntervals = new LostIntervals(reader);
     directory = new Directory(reader);
     schedule = new Schedule(reader, directory);
-    notices = new Notices(reader);
+    reviewIndex = new ReviewIndex(reader);
     credentials = new Credentials(reader);
     quarantine = new Quarantine(reader);
     appliedRequests = new AppliedRequests(reader);
@@ -67,7 +67,7 @@ public final class Catalog {
             : new HistoryArchiver(reader, writer, systemTime);
     directory.applyChange(change, systemTime, historyWriter);
     schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
-    notices.applyChange(change, systemTime, writer);
+    reviewIndex.applyChange(change, systemTime, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);
@@ -127,8 +127,8 @@ public final class Catalog {
     return schedule;
   }
 
-  public Notices getNotices() {
-    return notices;
+  public ReviewIndex getReviewIndex() {
+    return reviewIndex;
   }
 
   public Credentials getCredentials() {

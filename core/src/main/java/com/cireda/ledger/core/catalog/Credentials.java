@@ -3,12 +3,15 @@ package com.cireda.ledger.core.catalog;
 import com.cireda.ledger.core.catalog.VersionedTable.Versions;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class Credentials {
   private static final byte[] SIGNING_KEYS_KEY = Keys.encode("signingKeys");
 
+  private final KeyValueReader reader;
   private final VersionedTable<Credential> credentials;
   private final VersionedTable<SigningKeys> signingKeys;
   private volatile Versions<SigningKeys> signingKeyVersions;
 
   Credentials(KeyValueReader reader) {
+    this.reader = reader;
     credentials = VersionedTable.of(reader, Table.CREDENTIALS, Credential.parser());
     signingKeys = VersionedTable.of(reader, Table.SETTINGS, SigningKeys.parser());
     signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
@@ -28,6 +33,18 @@ public final class Credentials {
 
   public @Nullable Credential get(Credential.Kind kind, String id, long asOf) {
     return credentials.get(encodeKey(kind, id), asOf);
+  }
+
+  /** Lists the devices whose id starts with {@code prefix}, in id order after {@code afterId}. */
+  public List<Credential> listDevices(String prefix, String afterId, long asOf, int limit) {
+    // A key continues with the kind, so the scan starts at the credentials of afterId itself.
+    return credentials.listByPrefix(
+        prefix,
+        afterId,
+        asOf,
+        limit,
+        credential ->
+            credential.getKind() == Credential.Kind.DEVICE && !credential.getId().equals(afterId));
   }
 
   /** Leaves out the registrations that changed nothing. */
@@ -44,12 +61,25 @@ public final class Credentials {
     return new Assignments(history);
   }
 
+  /** Returns the latest value, which has no history; the audit trail has that. */
+  public List<RecentAccesses.Access> listRecentAccesses(String deviceId) {
+    byte[] stored = reader.get(Table.RECENT_ACCESSES, Keys.encode(deviceId));
+    return stored == null
+        ? List.of()
+        : Messages.parse(RecentAccesses.parser(), stored).getAccessesList();
+  }
+
   public SigningKeys getSigningKeys(long asOf) {
     SigningKeys keys = signingKeyVersions.getAsOf(asOf);
     return keys == null ? SigningKeys.getDefaultInstance() : keys;
   }
 
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+    if (change.hasRecentAccesses()) {
+      RecentAccesses accesses = change.getRecentAccesses();
+      writer.put(
+          Table.RECENT_ACCESSES, Keys.encode(accesses.getDeviceId()), accesses.toByteArray());
+    }
     if (change.hasCredential()) {
       Credential credential = change.getCredential();
       byte[] key = encodeKey(credential.getKind(), credential.getId());

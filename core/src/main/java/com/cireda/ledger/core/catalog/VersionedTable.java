@@ -108,11 +108,15 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
    * afterId}.
    */
   List<V> listByPrefix(String prefix, String afterId, long asOf, int limit) {
+    return listByPrefix(prefix, afterId, asOf, limit, _ -> true);
+  }
+
+  List<V> listByPrefix(String prefix, String afterId, long asOf, int limit, Predicate<V> filter) {
     byte[] terminated = Keys.encode(prefix);
     byte[] start = Arrays.copyOf(terminated, terminated.length - 1);
     byte[] after = Keys.getSuccessor(Keys.encode(afterId));
     byte[] from = Arrays.compareUnsigned(start, after) > 0 ? start : after;
-    return listValues(from, Keys.getPrefixEnd(start), asOf, ScanLimit.ofPage(limit), value -> true);
+    return listValues(from, Keys.getPrefixEnd(start), asOf, ScanLimit.ofPage(limit), filter);
   }
 
   /** Adds a version; a null {@code value} removes the key from {@code systemTime} on. */

@@ -93,6 +93,9 @@ public final class Partition {
     if (slice.hasReviewResolution()) {
       resolveReview(slice.getReviewResolution(), context);
     }
+    if (slice.hasAccessReview()) {
+      context.reviews().addItems(slice.getAccessReview());
+    }
     if (slice.hasAudit()) {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());

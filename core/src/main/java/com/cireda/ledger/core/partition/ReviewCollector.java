@@ -161,6 +161,13 @@ final class ReviewCollector {
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
   }
 
+  /** Adds items that a gateway raised. */
+  void addItems(ReviewItems raised) {
+    itemsByMember
+        .computeIfAbsent(raised.getMemberId(), _ -> new LinkedHashSet<>())
+        .addAll(raised.getItemsList());
+  }
+
   boolean hasUndermined(String memberId) {
     return itemsByMember.getOrDefault(memberId, Set.of()).stream()
         .anyMatch(item -> item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);

@@ -1,11 +1,14 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Page;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -33,6 +36,11 @@ public final class AccessService {
   }
 
   public Registration putSource(Principal admin, Source source) {
+    return putSource(admin, new SourcePatch(source, List.of()));
+  }
+
+  public Registration putSource(Principal admin, SourcePatch patch) {
+    Source source = patch.source();
     var credential =
         Credential.newBuilder().setKind(Credential.Kind.SOURCE).setId(source.getSourceId());
     return registerCredential(
@@ -46,7 +54,7 @@ public final class AccessService {
                 "source '" + source.getSourceId() + "' has kind " + existing.getKind());
           }
           var proposal = new Proposal();
-          proposal.editCatalog().setSource(source);
+          proposal.editCatalog().setSource(existing == null ? source : patch.mergeWith(existing));
           return proposal;
         });
   }
@@ -76,6 +84,20 @@ public final class AccessService {
     var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
     return registerCredential(
         admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
+  }
+
+  /** Lists in id order the devices whose id starts with {@code prefix}. */
+  public Page<Assignments> listDevices(Principal user, String prefix, PageRequest page) {
+    Snapshot snapshot = transactions.beginRead(user, page.asOf());
+    List<Credential> credentials =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .listDevices(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    return new Page<>(
+        snapshot.asOf(),
+        credentials.stream().map(device -> snapshot.getAssignments(device.getId())).toList(),
+        Page.ofIds(snapshot.asOf(), credentials, page.limit(), Credential::getId).nextCursor());
   }
 
   /** Changing a user's role ends the previous token. */
@@ -153,10 +175,28 @@ public final class AccessService {
                   proposal.markChanged(Registers.EPOCH);
                 }
               }
+              if (!credential.build().equals(existing)) {
+                Transactions.addAudit(
+                    proposal,
+                    snapshot,
+                    admin,
+                    "register",
+                    "",
+                    describeCredential(credential.build()));
+              }
               proposal.editCatalog().setCredential(credential);
               return proposal;
             });
     return readRegistration(credential.getKind(), credential.getId(), position);
+  }
+
+  private static String describeCredential(Credential credential) {
+    String actor = Principal.of(credential).formatActor();
+    return switch (credential.getKind()) {
+      case DEVICE -> actor + " for clinician " + credential.getClinicianId();
+      case USER -> actor + " as " + credential.getRole();
+      case SOURCE, UNRECOGNIZED -> actor;
+    };
   }
 
   /** Reads back, because another attempt of the request may have chosen the generation. */

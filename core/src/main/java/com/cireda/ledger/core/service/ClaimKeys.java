@@ -34,6 +34,15 @@ final class ClaimKeys {
     return addText('v', visitId);
   }
 
+  /** Claimed by the resolution of a review item or a quarantine item. */
+  static long hashResolution(String itemId) {
+    return addText('z', itemId);
+  }
+
+  static long hashRecentAccesses(String deviceId) {
+    return addText('a', deviceId);
+  }
+
   static long hashChange(String changeId) {
     return addText('c', changeId);
   }

@@ -29,10 +29,10 @@ final class EnrolmentPlan {
   /** A member as it will be, and the identifiers that it gains. */
   private record Enrolment(Member member, List<Identifier> added) {}
 
-  private final List<Member> members;
+  private final List<MemberPatch> members;
   private int attemptCount;
 
-  EnrolmentPlan(List<Member> members) {
+  EnrolmentPlan(List<MemberPatch> members) {
     this.members = members;
   }
 
@@ -91,7 +91,8 @@ final class EnrolmentPlan {
   private List<Enrolment> listEnrolments(Snapshot snapshot, Proposal proposal) {
     var enrolments = new ArrayList<Enrolment>(members.size());
     Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
-    for (Member requested : members) {
+    for (MemberPatch patch : members) {
+      Member requested = patch.member();
       proposal.claimExclusive(ClaimKeys.hashMember(requested.getMemberId()));
       List<Identifier> added = listNewIdentifiers(snapshot, requested, owners);
       Member existing = snapshot.findMember(requested.getMemberId());
@@ -101,7 +102,7 @@ final class EnrolmentPlan {
       Member member =
           (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
               .setMemberId(requested.getMemberId())
-              .setDemographics(requested.getDemographics())
+              .setDemographics(patch.mergeDemographics(existing))
               .addAllIdentifiers(added)
               .build();
       if (!member.equals(existing)) {

@@ -188,9 +188,11 @@ final class Explainer {
     Snapshot then = snapshot.rewindTo(asOf);
     RuleBundle rules = then.getEnvironment().rules();
     Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
-    return then.readTimeline(then.catalog().getDirectory().resolveMerges(memberId, asOf))
-        .listEffective(fact ->
-            citedKeys.contains(RecordKey.of(fact))
-                || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
+    return then.readTimeline(
+        then.catalog().getDirectory().resolveMerges(memberId, asOf),
+        timeline ->
+            timeline.listEffective(fact ->
+                citedKeys.contains(RecordKey.of(fact))
+                    || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact))));
   }
 }

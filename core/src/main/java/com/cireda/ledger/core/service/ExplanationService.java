@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.Credentials;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
@@ -20,7 +21,10 @@ import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Changes;
+import com.cireda.ledger.core.view.IssuedPackage;
 import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.StoredPackage;
 import com.cireda.ledger.core.view.VersionView;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
@@ -39,7 +43,25 @@ public final class ExplanationService {
     this.transactions = transactions;
   }
 
-  public AsOf<PackageView> getPackage(
+  /** Lists the packages that devices received for the member, oldest first. */
+  public Page<IssuedPackage> listPackages(Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "listPackages", memberId);
+    return Pager.readEventPage(
+        snapshot,
+        memberId,
+        page,
+        event ->
+            event.hasIssuedPackage()
+                ? List.of(
+                    new IssuedPackage(
+                        event.getIssuedPackage().getPackageId(),
+                        event.getSystemTime(),
+                        event.getDeviceId(),
+                        getClinicianId(snapshot, event)))
+                : List.of());
+  }
+
+  public AsOf<StoredPackage> getPackage(
       Principal user, String memberId, String packageId, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
     long issuedAt = PackageIds.parseSystemTime(packageId);
@@ -55,9 +77,35 @@ public final class ExplanationService {
     var versions =
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
     var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));
-    String clinicianId = snapshot.getAssignments(event.getDeviceId()).getClinicianId(issuedAt);
+    PackageView view =
+        assembler.assemblePackage(memberId, event, getClinicianId(snapshot, event), versions);
+    Credentials credentials = snapshot.catalog().getCredentials();
+    int generation =
+        Math.max(
+            credentials.getSigningKeys(issuedAt).getGeneration(),
+            credentials.getSigningKeys(snapshot.asOf()).getRevokeBefore());
+    return new AsOf<>(snapshot.asOf(), new StoredPackage(view, generation));
+  }
+
+  private static String getClinicianId(Snapshot snapshot, MemberEvent event) {
+    return snapshot.getAssignments(event.getDeviceId()).getClinicianId(event.getSystemTime());
+  }
+
+  /** Lists the latest version of each rule that has ever fired for the member. */
+  public AsOf<List<VersionView>> listLatestVersions(
+      Principal user, String memberId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readVersions", memberId);
+    List<RecommendationState> states = snapshot.readState(memberId).getRecommendationsList();
+    var versions =
+        snapshot.readVersions(states.stream().map(state -> VersionId.of(memberId, state)).toList());
     return new AsOf<>(
-        snapshot.asOf(), assembler.assemblePackage(memberId, event, clinicianId, versions));
+        snapshot.asOf(),
+        states.stream()
+            .map(state ->
+                new VersionView(
+                    Objects.requireNonNull(versions.get(VersionId.of(memberId, state))),
+                    state.hasWithdrawal() ? state.getWithdrawal() : null))
+            .toList());
   }
 
   public AsOf<List<VersionView>> listVersions(

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
@@ -151,6 +152,9 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
       }
     }
     Member existing = snapshot.findMember(requested.getIntoMemberId());
+    if (existing != null && requested.hasDemographics()) {
+      requireSamePerson(existing, requested.getDemographics());
+    }
     Member.Builder into =
         existing == null
             ? Member.newBuilder()
@@ -167,6 +171,27 @@ record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Membe
         raiseVersion(
             removeMergedFrom(from, into.getMemberId()).clearIdentifiers().addAllIdentifiers(kept)),
         raiseVersion(into.addAllIdentifiers(requested.getIdentifiersList())));
+  }
+
+  /** A mistyped target id must not move the facts to a stranger. */
+  private static void requireSamePerson(Member target, Demographics stated) {
+    Demographics stored = target.getDemographics();
+    if (!stored.toBuilder()
+        .clearDeceasedAt()
+        .build()
+        .equals(stated.toBuilder().clearDeceasedAt().build())) {
+      throw new LedgerException(
+          Code.MEMBER_EXISTS,
+          "intoMemberId '"
+              + target.getMemberId()
+              + "' already belongs to "
+              + stored.getName()
+              + " ("
+              + stored.getSex()
+              + ", born "
+              + stored.getBirthDate()
+              + "), which differs from the stated demographics");
+    }
   }
 
   private static Member.Builder removeMergedFrom(Member member, String mergedId) {

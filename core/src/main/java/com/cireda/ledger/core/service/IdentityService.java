@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.ChangePreview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
@@ -56,13 +57,19 @@ public final class IdentityService {
   }
 
   /** Returns the trace that {@code requested} would have if it were applied now. */
-  public AsOf<Trace> previewChange(Principal user, IdentityChange requested, PageRequest page) {
+  public AsOf<ChangePreview> previewChange(
+      Principal user, IdentityChange requested, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(
             user, page.asOf(), "previewChange", requested.getFromMemberId(), "");
-    IdentityChange planned = IdentityPlan.of(snapshot, requested).change();
-    IdentityChange next = planned.toBuilder().setSystemTime(snapshot.asOf() + 1).build();
-    return new Tracer(snapshot, next, page).computeTrace();
+    IdentityPlan plan = IdentityPlan.of(snapshot, requested);
+    IdentityChange next = plan.change().toBuilder().setSystemTime(snapshot.asOf() + 1).build();
+    boolean targetExists = snapshot.findMember(requested.getIntoMemberId()) != null;
+    AsOf<Trace> trace = new Tracer(snapshot, next, page).computeTrace();
+    return new AsOf<>(
+        trace.asOf(),
+        new ChangePreview(trace.value(), plan.into(), targetExists),
+        trace.nextCursor());
   }
 
   /** Returns a link per identifier, with an empty member id where it is unlinked. */

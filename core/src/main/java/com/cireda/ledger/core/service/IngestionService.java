@@ -63,19 +63,26 @@ public final class IngestionService {
       Principal principal, String sourceId, String quarantineId, String reason) {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
-          if (snapshot.catalog().getQuarantine().get(sourceId, quarantineId, snapshot.asOf())
-              == null) {
+          QuarantineItem item =
+              snapshot.catalog().getQuarantine().get(sourceId, quarantineId, snapshot.asOf());
+          if (item == null) {
             throw new LedgerException(
                 Code.NOT_FOUND,
                 "source '" + sourceId + "' has no quarantine item '" + quarantineId + "'");
           }
+          String resolution = principal.formatActor() + ": " + reason;
+          if (!item.getResolution().isEmpty() && !item.getResolution().equals(resolution)) {
+            throw new LedgerException(
+                Code.ALREADY_RESOLVED, "the item was already resolved: " + item.getResolution());
+          }
           var proposal = new Proposal();
+          proposal.claimExclusive(ClaimKeys.hashResolution(sourceId + '/' + quarantineId));
           proposal
               .editCatalog()
               .getProgressBuilder()
               .setSourceId(sourceId)
               .addResolvedIds(quarantineId)
-              .setResolution(principal.formatActor() + ": " + reason);
+              .setResolution(resolution);
           String detail = sourceId + '/' + quarantineId + ": " + reason;
           return Transactions.addAudit(
               proposal, snapshot, principal, "resolveQuarantine", "", detail);

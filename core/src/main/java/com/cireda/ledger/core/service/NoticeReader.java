@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * Finds a device's actions that were undermined after {@code afterTime}. The members of a sync say
- * so at once; {@link NoticeRelay} reports every member a moment later, so a notice can repeat.
+ * so at once; {@link ReviewIndexer} reports every member a moment later, so a notice can repeat.
  */
 final class NoticeReader {
   private static final int MAX_NOTICE_COUNT = 500;
@@ -36,7 +36,7 @@ final class NoticeReader {
         new LinkedHashSet<>(
             snapshot
                 .catalog()
-                .getNotices()
+                .getReviewIndex()
                 .listReferences(deviceId, afterTime, snapshot.asOf(), MAX_NOTICE_COUNT));
   }
 
@@ -57,10 +57,10 @@ final class NoticeReader {
 
   /** Returns the device's last action on each undermined version. Without any, reads nothing. */
   List<ReviewView> readNotices() {
-    List<Read> reads =
+    List<Read.Get> reads =
         references.stream()
             .map(reference ->
-                ReviewService.planRowRead(
+                StoredReview.planRowRead(
                     snapshot, reference.getMemberId(), reference.getSystemTime()))
             .toList();
     var notices = new ArrayList<ReviewView>();

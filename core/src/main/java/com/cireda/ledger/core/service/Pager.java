@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
@@ -42,6 +44,20 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   static Pager ofAllPartitions(Snapshot snapshot, Table table, byte[] prefix) {
     List<Integer> all = IntStream.range(0, snapshot.catalog().getPartitionCount()).boxed().toList();
     return new Pager(snapshot, all, table, prefix, Keys.append(prefix, snapshot.asOf() + 1));
+  }
+
+  /** Pages through the items that {@code expand} finds in a member's events, oldest first. */
+  static <T> Page<T> readEventPage(
+      Snapshot snapshot,
+      String memberId,
+      PageRequest request,
+      Function<MemberEvent, List<T>> expand) {
+    byte[] to = Keys.encode(memberId, snapshot.asOf() + 1);
+    return new Pager(snapshot, List.of(), Table.EVENTS, Keys.encode(memberId), to)
+        .restrictTo(memberId)
+        .readPage(
+            request,
+            rows -> Messages.parseAll(MemberEvent.parser(), rows).stream().map(expand).toList());
   }
 
   /** Narrows the scan to the partition of {@code id}. */

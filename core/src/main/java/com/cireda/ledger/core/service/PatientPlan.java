@@ -97,7 +97,7 @@ final class PatientPlan {
 
   Proposal createProposal() {
     Proposal proposal =
-        new EnrolmentPlan(List.copyOf(changedMembers.values())).createProposal(snapshot);
+        new EnrolmentPlan(MemberPatch.ofMembers(changedMembers.values())).createProposal(snapshot);
     readMemberIds.forEach(memberId -> proposal.claimShared(ClaimKeys.hashMember(memberId)));
     storedPatients
         .keySet()

@@ -85,7 +85,7 @@ public final class PatientService {
               switch (next) {
                 case Step.None() -> new Proposal();
                 case Step.Enrol(List<Member> members) ->
-                    new EnrolmentPlan(members).createProposal(snapshot);
+                    new EnrolmentPlan(MemberPatch.ofMembers(members)).createProposal(snapshot);
                 case Step.Change(IdentityChange change) ->
                     IdentityPlan.of(
                             snapshot, change.toBuilder().setUserId(principal.formatActor()).build())

@@ -6,7 +6,6 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
@@ -135,15 +134,8 @@ public final class ReadService {
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {
     Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readActions", memberId);
-    byte[] to = Keys.encode(memberId, snapshot.asOf() + 1);
-    return new Pager(snapshot, List.of(), Table.EVENTS, Keys.encode(memberId), to)
-        .restrictTo(memberId)
-        .readPage(
-            page,
-            rows ->
-                Messages.parseAll(MemberEvent.parser(), rows).stream()
-                    .map(event -> snapshot.listActions(memberId, event))
-                    .toList());
+    return Pager.readEventPage(
+        snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
   }
 
   /** Lists audit records oldest first; those of one member unless {@code memberId} is empty. */

@@ -8,7 +8,7 @@ final class Registers {
   static final String EPOCH = "epoch";
 
   static final String RULES = "rules";
-  static final String NOTICES = "notices";
+  static final String REVIEW_INDEX = "reviewIndex";
 
   private Registers() {}
 

@@ -1,30 +1,31 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.NoticeBatch;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.AccessReview;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.ReviewView;
-import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Base64;
+import com.google.protobuf.ByteString;
+import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** The queue of conflicts and undermined actions. A resolution is a further event. */
+/**
+ * The queue of conflicts, undermined actions and unusual access. A resolution is a further event.
+ */
 public final class ReviewService {
-  /** See {@link ReviewView#formatId}. */
-  private static final Pattern REVIEW_ID =
-      Pattern.compile("([0-9a-f]{1,15})\\.([0-9]{1,9})\\.((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
-
   /** An explanation may read a chart. */
   private static final int MAX_PAGE_SIZE = 200;
 
@@ -35,95 +36,105 @@ public final class ReviewService {
   }
 
   /** Lists items oldest first; those of one member unless {@code memberId} is empty. */
-  public Page<ExplainedReview> listReviews(
+  public Page<QueueItem> listReviews(
       Principal user, String memberId, boolean openOnly, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listReviews", memberId, "");
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.REVIEWS);
-    Predicate<ReviewView> filter =
-        view ->
-            (!openOnly || view.resolution() == null)
-                && (memberId.isEmpty() || view.action().eventMemberId().equals(memberId));
-    var bounded =
-        new PageRequest(page.asOf(), page.cursor(), Math.min(page.limit(), MAX_PAGE_SIZE));
-    Page<ReviewView> views =
+    Predicate<StoredReview> filter =
+        review ->
+            (!openOnly || review.isOpen())
+                && (memberId.isEmpty() || review.row().getMemberId().equals(memberId));
+    Page<StoredReview> stored =
         (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
             .readPage(
-                bounded,
+                new PageRequest(page.asOf(), page.cursor(), Math.min(page.limit(), MAX_PAGE_SIZE)),
                 rows ->
-                    expandRows(snapshot, Messages.parseAll(ReviewItems.parser(), rows), filter));
-    List<ReviewView> attributed =
-        views.items().stream()
+                    StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows))
+                        .stream()
+                        .map(reviews -> reviews.stream().filter(filter).toList())
+                        .toList());
+    return new Page<>(stored.asOf(), explainItems(snapshot, stored.items()), stored.nextCursor());
+  }
+
+  /** Counts the open items of all members. */
+  public long countOpenReviews(Principal user) {
+    Snapshot snapshot = transactions.beginRead(user, OptionalLong.empty());
+    ReviewProgress indexed = snapshot.catalog().getReviewIndex().getProgress();
+    NoticeBatch recent = ReviewIndexer.readBatch(snapshot, indexed);
+    return indexed.getOpenCount() + (recent == null ? 0 : recent.getProgress().getOpenCount());
+  }
+
+  /** Resolves an open item. Returns the resolution's system time, also on a resend. */
+  public long resolveReview(Principal user, String reviewId, String note) {
+    var requested =
+        ReviewResolution.newBuilder()
+            .setReviewId(reviewId)
+            .setUserId(user.formatActor())
+            .setNote(note)
+            .build();
+    var originalTime = new AtomicLong();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          StoredReview review = StoredReview.readById(snapshot, reviewId);
+          ReviewResolution saved = review.resolution();
+          if (saved == null) {
+            return planResolution(snapshot, review.row(), requested);
+          }
+          if (!saved.toBuilder().clearSystemTime().build().equals(requested)) {
+            throw new LedgerException(
+                LedgerException.Code.ALREADY_RESOLVED,
+                "the item was already resolved by " + saved.getUserId() + ": " + saved.getNote());
+          }
+          originalTime.set(saved.getSystemTime());
+          return new Proposal();
+        };
+    Position position = transactions.commitPlan(user, planner);
+    return originalTime.get() == 0 ? position.systemTime() : originalTime.get();
+  }
+
+  private static Proposal planResolution(
+      Snapshot snapshot, ReviewItems row, ReviewResolution resolution) {
+    Read.Get location = StoredReview.planRowRead(snapshot, row.getMemberId(), row.getSystemTime());
+    var proposal = new Proposal();
+    proposal.claimExclusive(ClaimKeys.hashResolution(resolution.getReviewId()));
+    proposal.editSlice(location.partition()).setReviewResolution(resolution);
+    proposal.editCatalog().setResolvedReviewKey(ByteString.copyFrom(location.key()));
+    if (!snapshot.catalog().getReviewIndex().isIndexed(location.key())) {
+      // A batch in flight may count the item as open.
+      proposal.markChanged(Registers.REVIEW_INDEX);
+    }
+    return proposal;
+  }
+
+  private static List<QueueItem> explainItems(Snapshot snapshot, List<StoredReview> reviews) {
+    List<ReviewView> actionReviews =
+        reviews.stream()
+            .filter(review -> review.getItem().hasAction())
+            .map(review -> ReviewView.of(review.row(), review.index(), review.resolution()))
             .map(view ->
                 view.withAction(
                     view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))))
             .toList();
-    return new Page<>(
-        views.asOf(), new Explainer(snapshot).explainReviews(attributed), views.nextCursor());
+    Iterator<ExplainedReview> explained =
+        new Explainer(snapshot).explainReviews(actionReviews).iterator();
+    return reviews.stream()
+        .<QueueItem>map(review ->
+            review.getItem().hasAction() ? explained.next() : explainAccess(snapshot, review))
+        .toList();
   }
 
-  /** Returns the system time of the request. The first resolution of an item stands. */
-  public long resolveReview(Principal user, String reviewId, String note) {
-    Function<Snapshot, Proposal> planner =
-        snapshot -> {
-          var proposal = new Proposal();
-          proposal
-              .editSlice(snapshot.catalog().getPartition(findMemberId(snapshot, reviewId)))
-              .setReviewResolution(
-                  ReviewResolution.newBuilder()
-                      .setReviewId(reviewId)
-                      .setUserId(user.formatActor())
-                      .setNote(note));
-          return proposal;
-        };
-    return transactions.commitPlan(user, planner).systemTime();
-  }
-
-  static Read planRowRead(Snapshot snapshot, String memberId, long systemTime) {
-    byte[] key = Keys.append(Keys.encode(systemTime), memberId);
-    return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
-  }
-
-  private static String findMemberId(Snapshot snapshot, String reviewId) {
-    Matcher id = REVIEW_ID.matcher(reviewId);
-    if (id.matches()) {
-      String memberId =
-          new String(Base64.getUrlDecoder().decode(id.group(3)), StandardCharsets.UTF_8);
-      Read read = planRowRead(snapshot, memberId, Long.parseLong(id.group(1), 16));
-      ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
-      int index = Integer.parseInt(id.group(2));
-      if (row != null
-          && index < row.getItemsCount()
-          && ReviewView.formatId(row, index).equals(reviewId)) {
-        return memberId;
-      }
-    }
-    throw new LedgerException(Code.NOT_FOUND, "reviewId '" + reviewId + "' is unknown");
-  }
-
-  private static List<List<ReviewView>> expandRows(
-      Snapshot snapshot, List<ReviewItems> rows, Predicate<ReviewView> filter) {
-    var reads = new ArrayList<Read>();
-    for (ReviewItems row : rows) {
-      int partition = snapshot.catalog().getPartition(row.getMemberId());
-      for (int i = 0; i < row.getItemsCount(); i++) {
-        reads.add(
-            new Read.Get(
-                partition, Table.REVIEW_RESOLUTIONS, Keys.encode(ReviewView.formatId(row, i))));
-      }
-    }
-    var resolutions = snapshot.readRows(reads).iterator();
-    var expanded = new ArrayList<List<ReviewView>>();
-    for (ReviewItems row : rows) {
-      var views = new ArrayList<ReviewView>();
-      for (int i = 0; i < row.getItemsCount(); i++) {
-
-        var resolution = Messages.parseFirst(ReviewResolution.parser(), resolutions.next());
-        boolean resolved = resolution != null && resolution.getSystemTime() <= snapshot.asOf();
-        views.add(ReviewView.of(row, i, resolved ? resolution : null));
-      }
-      expanded.add(views.stream().filter(filter).toList());
-    }
-    return expanded;
+  private static AccessReview explainAccess(Snapshot snapshot, StoredReview review) {
+    ReviewItem item = review.getItem();
+    long systemTime = review.row().getSystemTime();
+    return new AccessReview(
+        ReviewView.formatId(review.row(), review.index()),
+        systemTime,
+        snapshot.rewindTo(systemTime).getMember(review.row().getMemberId()),
+        item.getDeviceId(),
+        snapshot.getAssignments(item.getDeviceId()).getClinicianId(systemTime),
+        item.getAccessReason(),
+        item.getAccessCount(),
+        review.resolution());
   }
 }

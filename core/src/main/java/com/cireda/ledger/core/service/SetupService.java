@@ -16,10 +16,15 @@ public final class SetupService {
     this.transactions = transactions;
   }
 
-  /** Creates or updates members. It adds identifiers and never removes one. */
+  /** As {@link #applyEnrolments}, for members whose demographics are all stated. */
   public long enrollMembers(Principal admin, List<Member> members) {
-    requireDistinct("memberId", members, Member::getMemberId);
-    return commitChange(admin, new EnrolmentPlan(members)::createProposal);
+    return applyEnrolments(admin, MemberPatch.ofMembers(members));
+  }
+
+  /** Creates or updates members. It adds identifiers and never removes one. */
+  public long applyEnrolments(Principal admin, List<MemberPatch> patches) {
+    requireDistinct("memberId", patches, patch -> patch.member().getMemberId());
+    return commitChange(admin, new EnrolmentPlan(patches)::createProposal);
   }
 
   public long putVisits(Principal admin, List<Visit> visits) {
@@ -29,20 +34,12 @@ public final class SetupService {
 
   /** Gives a device's clinician an audited visit that starts now, and so the member's package. */
   public long grantUnscheduledAccess(Principal device, String memberId, String reason) {
+    var access = new UnscheduledAccess(device, memberId, reason);
     return commitChange(
         device,
-        snapshot -> {
-          Visit visit =
-              Visit.newBuilder()
-                  .setVisitId("unscheduled:" + device.id() + ':' + memberId)
-                  .setClinicianId(snapshot.authenticatePrincipal(device).getClinicianId())
-                  .setMemberId(memberId)
-                  .setStart(snapshot.asOf())
-                  .build();
-          Proposal proposal = planVisits(snapshot, List.of(visit));
-          return Transactions.addAudit(
-              proposal, snapshot, device, "unscheduledAccess", memberId, reason);
-        });
+        snapshot ->
+            access.addRecords(
+                snapshot, planVisits(snapshot, List.of(access.createVisit(snapshot)))));
   }
 
   /** The caller checks that the cluster runs on a simulated clock. */

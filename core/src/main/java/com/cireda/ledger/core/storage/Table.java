@@ -73,6 +73,10 @@ public enum Table {
   NOTICES(50),
   /** Catalog: device to the system time of its latest row in {@code NOTICES}. */
   NOTICE_TIMES(51),
+  /** Catalog: one row of {@code ReviewProgress}. */
+  REVIEW_PROGRESS(52),
+  /** Catalog: device to its current {@code RecentAccesses}. */
+  RECENT_ACCESSES(53),
   /** Catalog: change id to a history of {@code IdentityChange}. */
   IDENTITY_CHANGES(41),
   /** Catalog: source and quarantine id to a history of {@code QuarantineItem}. */

@@ -6,12 +6,17 @@ import com.cireda.ledger.core.model.ReviewResolution;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
 
-/** An action that needs a person's attention: the clinician did act on a real patient. */
+/**
+ * An action that needs a person's attention: the clinician did act on a real patient.
+ *
+ * @param omittedCount earlier undermined actions that have no item of their own
+ */
 public record ReviewView(
     String reviewId,
     ReviewItem.Cause cause,
     long systemTime,
     ActionView action,
+    long omittedCount,
     @Nullable ReviewResolution resolution) {
   public static ReviewView of(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
     ReviewItem item = row.getItems(index);
@@ -24,7 +29,12 @@ public record ReviewView(
             item.getAction().getAction(),
             item.getAction().getVerdict());
     return new ReviewView(
-        formatId(row, index), item.getCause(), row.getSystemTime(), action, resolution);
+        formatId(row, index),
+        item.getCause(),
+        row.getSystemTime(),
+        action,
+        item.getOmittedCount(),
+        resolution);
   }
 
   /** Joins the system time in hex, the index within the row, and the member id in base64url. */
@@ -38,6 +48,6 @@ public record ReviewView(
   }
 
   public ReviewView withAction(ActionView replacement) {
-    return new ReviewView(reviewId, cause, systemTime, replacement, resolution);
+    return new ReviewView(reviewId, cause, systemTime, replacement, omittedCount, resolution);
   }
 }

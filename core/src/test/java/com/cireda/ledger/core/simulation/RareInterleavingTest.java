@@ -247,7 +247,7 @@ class RareInterleavingTest {
         .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), "", 10))
         .items()
         .stream()
-        .map(ExplainedReview::review)
+        .map(item -> ((ExplainedReview) item).review())
         .toList();
   }
 

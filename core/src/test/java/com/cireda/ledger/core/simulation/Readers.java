@@ -99,7 +99,9 @@ record Readers(Client client, AnswerChecks checks, Random random) {
         (ledger, page) -> ledger.getReviews().listReviews(ROOT, "", false, page),
         (model, views) ->
             checks.checkReviews(
-                model, views.stream().map(ExplainedReview::review).toList(), isRecomputed));
+                model,
+                views.stream().map(item -> ((ExplainedReview) item).review()).toList(),
+                isRecomputed));
   }
 
   private <T> void readList(

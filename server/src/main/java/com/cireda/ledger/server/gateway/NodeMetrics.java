@@ -60,6 +60,18 @@ final class NodeMetrics {
             () -> status.get().nodes().stream().filter(node -> !node.reachable()).count())
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
 
+    Gauge.builder(
+            "cireda.open.reviews",
+            () ->
+                runtime.isReady()
+                    ? runtime
+                        .getCluster()
+                        .getCatalog()
+                        .getReviewIndex()
+                        .getProgress()
+                        .getOpenCount()
+                    : Double.NaN)
+        .register(meters);
     for (Lane lane : Lane.values()) {
       Map.<String, Supplier<Number>>of(
               "cireda.admission.running", () -> admission.getOccupancy(lane).runningCount(),

@@ -43,7 +43,7 @@ final class RoutingTable {
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),
-            new ExplanationRoutes(ledger, versionCache).getRoutes(),
+            new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
             new IdentityRoutes(ledger).getRoutes(),

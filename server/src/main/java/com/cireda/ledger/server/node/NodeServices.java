@@ -4,7 +4,7 @@ import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.service.NoticeRelay;
+import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
@@ -135,8 +135,8 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
-    var relay = new NoticeRelay(cluster);
-    tasks.schedulePeriodicTask("notices", Duration.ofSeconds(1), () -> relayNotices(relay));
+    var indexer = new ReviewIndexer(cluster);
+    tasks.schedulePeriodicTask("reviews", Duration.ofSeconds(1), () -> indexReviews(indexer));
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
     tasks.schedulePeriodicTask(
         "housekeeping",
@@ -184,9 +184,9 @@ final class NodeServices implements NodeRuntime {
     load.updateFromReports(replicas.getTopology(), reports);
   }
 
-  private void relayNotices(NoticeRelay relay) {
+  private void indexReviews(ReviewIndexer indexer) {
     if (health.isReady() && log.getStatus().role() == LogStatus.Role.LEADER) {
-      relay.relayNotices();
+      indexer.indexNewItems();
     }
   }
 

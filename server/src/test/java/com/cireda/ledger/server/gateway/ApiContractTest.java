@@ -113,6 +113,12 @@ class ApiContractTest {
   }
 
   private void checkReads() {
+    assertThat(node.get(MEMBER + "/packages", ADMIN).listTexts("/packages", "deviceId"))
+        .containsOnly("contract");
+    assertThat(node.get(MEMBER + "/versions", ADMIN).listTexts("/versions", "ruleId"))
+        .containsExactly("metformin-renal");
+    assertThat(node.get("/v1/devices?prefix=contr", ADMIN).listTexts("/devices", "deviceId"))
+        .containsExactly("contract");
     Response firstPage = node.get(MEMBER + "/facts?history=true&limit=2", ADMIN);
     patient.reportEgfr(3, 41);
     Response lastPage = node.get(firstPage.getText("/next"), ADMIN);
@@ -168,6 +174,7 @@ class ApiContractTest {
   }
 
   private void checkReviews() {
+    assertThat(node.get("/v1/reviews/count", ADMIN).json().get("openCount").asLong()).isPositive();
     String reviewId = node.get("/v1/reviews?memberId=contract", ADMIN).getText("/items/0/reviewId");
     node.post(
         "/v1/reviews/" + reviewId + "/resolution", ADMIN, "{'note': 'Called the prescriber'}");

@@ -1,11 +1,12 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
-import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.AccessService;
 import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.SourcePatch;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.admission.Lane;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -15,7 +16,9 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.EnumNames;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
 import io.vertx.core.http.HttpMethod;
+import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 
@@ -38,6 +41,7 @@ public final class AccessRoutes {
     return List.of(
         Route.of(HttpMethod.PUT, "/v1/sources/{sourceId}", Access.ADMIN, this::putSource),
         Route.post("/v1/devices", Access.ADMIN, this::putDevice),
+        Route.get("/v1/devices", Access.ANY_USER, this::listDevices),
         Route.post("/v1/users", Access.ADMIN, this::putUser),
         Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
             .withLane(Lane.IDENTITY),
@@ -46,9 +50,9 @@ public final class AccessRoutes {
   }
 
   private Reply putSource(Request request) {
-    Source source =
+    SourcePatch source =
         request.decodeBody(
-            body -> SourceJson.readSource(body, request.getPathIdentifier("sourceId")));
+            body -> SourceJson.readPatch(body, request.getPathIdentifier("sourceId")));
     return replyWithToken(getAccess(request).putSource(request.getCaller(), source));
   }
 
@@ -59,6 +63,30 @@ public final class AccessRoutes {
             new Body(fields.getIdentifier("deviceId"), fields.getIdentifier("clinicianId")));
     return replyWithToken(
         getAccess(request).putDevice(request.getCaller(), body.deviceId(), body.clinicianId()));
+  }
+
+  private Reply listDevices(Request request) {
+    return Replies.ofPage(
+        request,
+        "devices",
+        ledger
+            .getAccess()
+            .listDevices(
+                request.getCaller(),
+                Queries.getFilter(request, "prefix"),
+                Queries.getPage(request)),
+        (json, device) -> {
+          json.put("deviceId", device.getCurrent().getId());
+          writeAssignment(json, device.history().getLast());
+          json.putObjects("assignments", device.history(), AccessRoutes::writeAssignment);
+        });
+  }
+
+  private static void writeAssignment(JsonWriter json, Assignments.Assignment assignment)
+      throws IOException {
+    json.put("clinicianId", assignment.credential().getClinicianId());
+    json.put("revoked", assignment.credential().getRevoked());
+    json.putSystemTime("systemTime", assignment.systemTime());
   }
 
   private Reply putUser(Request request) {

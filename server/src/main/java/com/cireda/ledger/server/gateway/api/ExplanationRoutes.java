@@ -16,15 +16,19 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import java.io.IOException;
 import java.util.List;
 
 /** What a device was shown, why a version exists, and what changed between two times. */
 public final class ExplanationRoutes {
   private final ExplanationService explanations;
+  private final SigningKeyRing keyRing;
   private final VersionCache versionCache;
 
-  public ExplanationRoutes(Ledger ledger, VersionCache versionCache) {
+  public ExplanationRoutes(Ledger ledger, SigningKeyRing keyRing, VersionCache versionCache) {
+    this.keyRing = keyRing;
     this.explanations = ledger.getExplanations();
     this.versionCache = versionCache;
   }
@@ -34,10 +38,12 @@ public final class ExplanationRoutes {
     return List.of(
         Route.get(
             member + "/recommendations/{recommendationId}/versions",
-            Access.ADMIN_OR_AUDITOR,
+            Access.ANY_USER,
             this::listVersions),
-        Route.get(member + "/packages/{packageId}", Access.ADMIN_OR_AUDITOR, this::getPackage),
-        Route.get(member + "/changes", Access.ADMIN_OR_AUDITOR, this::getChanges));
+        Route.get(member + "/versions", Access.ANY_USER, this::listLatestVersions),
+        Route.get(member + "/packages", Access.ANY_USER, this::listPackages),
+        Route.get(member + "/packages/{packageId}", Access.ANY_USER, this::getPackage),
+        Route.get(member + "/changes", Access.ANY_USER, this::getChanges));
   }
 
   private Reply listVersions(Request request) {
@@ -48,7 +54,28 @@ public final class ExplanationRoutes {
             request.getPathIdentifier("memberId"),
             request.getPathParameter("recommendationId", ActionJson::checkReference),
             Queries.getLargePage(request)),
-        (json, versions) -> json.putObjects("versions", versions, ExplanationRoutes::writeVersion));
+        ExplanationRoutes::writeVersions);
+  }
+
+  private Reply listLatestVersions(Request request) {
+    return Replies.ofRead(
+        explanations.listLatestVersions(
+            request.getCaller(), request.getPathIdentifier("memberId"), Queries.findAsOf(request)),
+        ExplanationRoutes::writeVersions);
+  }
+
+  private Reply listPackages(Request request) {
+    return Replies.ofPage(
+        request,
+        "packages",
+        explanations.listPackages(
+            request.getCaller(), request.getPathIdentifier("memberId"), Queries.getPage(request)),
+        (json, issued) -> {
+          json.put("packageId", issued.packageId());
+          json.putSystemTime("systemTime", issued.systemTime());
+          json.put("deviceId", issued.deviceId());
+          json.put("clinicianId", issued.clinicianId());
+        });
   }
 
   private Reply getPackage(Request request) {
@@ -59,10 +86,15 @@ public final class ExplanationRoutes {
             request.getPathIdentifier("memberId"),
             request.getPathParameter("packageId", ActionJson::checkReference),
             Queries.findAsOf(request)),
-        (json, view) -> {
+        (json, stored) -> {
           OutputBuffer payload = new OutputBuffer(0);
-          advice.renderPayload(view, payload);
+          advice.renderPayload(stored.view(), payload);
+          // Ed25519 is deterministic, so the same key repeats the signature that the device
+          // received.
+          SigningKey key = keyRing.getKey(stored.signingKeyGeneration());
+          json.put("protected", key.getProtectedHeader());
           json.putDocumentText("payload", payload);
+          json.put("signature", key.sign(payload.getArray(), payload.size()));
         });
   }
 
@@ -83,6 +115,11 @@ public final class ExplanationRoutes {
               "recommendations", changes.recommendations(), ExplanationRoutes::writeChange);
           json.putObjects("actions", changes.actions(), VerdictJson::writeAction);
         });
+  }
+
+  private static void writeVersions(JsonWriter json, List<VersionView> versions)
+      throws IOException {
+    json.putObjects("versions", versions, ExplanationRoutes::writeVersion);
   }
 
   private static void writeVersion(JsonWriter json, VersionView view) throws IOException {

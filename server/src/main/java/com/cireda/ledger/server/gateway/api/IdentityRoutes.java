@@ -38,10 +38,10 @@ public final class IdentityRoutes {
                 request -> commitChange(request, IdentityJson::readSplit))
             .withLane(Lane.IDENTITY),
         Route.post("/v1/identity/splits/preview", access, this::previewSplit),
-        Route.post("/v1/identity/lookups", access, this::lookUpLinks)
+        Route.post("/v1/identity/lookups", Access.ANY_USER, this::lookUpLinks)
             .withMaxBodyBytes(Route.MAX_BATCH_BYTES),
-        Route.get("/v1/identity/changes", access, this::listChanges),
-        Route.get("/v1/identity/changes/{changeId}/trace", access, this::getTrace));
+        Route.get("/v1/identity/changes", Access.ANY_USER, this::listChanges),
+        Route.get("/v1/identity/changes/{changeId}/trace", Access.ANY_USER, this::getTrace));
   }
 
   private Reply commitChange(Request request, Function<JsonFields, IdentityChange> decoder) {
@@ -56,7 +56,7 @@ public final class IdentityRoutes {
             request.getCaller(),
             request.decodeBody(IdentityJson::readSplit),
             Queries.getLargePage(request)),
-        IdentityJson::writeTrace);
+        IdentityJson::writePreview);
   }
 
   private Reply lookUpLinks(Request request) {

@@ -33,12 +33,12 @@ public final class MemberRoutes {
     return List.of(
         Route.get("/v1/members", Access.ANY_USER, this::listMembers),
         Route.get(member, Access.ANY_USER, this::getMember),
-        Route.get(member + "/facts", Access.ADMIN_OR_AUDITOR, this::listFacts),
-        Route.get(member + "/recommendations", Access.ADMIN_OR_AUDITOR, this::getAdvice),
-        Route.get(member + "/actions", Access.ADMIN_OR_AUDITOR, this::listActions),
+        Route.get(member + "/facts", Access.ANY_USER, this::listFacts),
+        Route.get(member + "/recommendations", Access.ANY_USER, this::getAdvice),
+        Route.get(member + "/actions", Access.ANY_USER, this::listActions),
         Route.get(
             "/v1/sources/{sourceId}/patients/{patientId}/facts",
-            Access.ADMIN_OR_AUDITOR,
+            Access.ANY_USER,
             this::listPatientFacts));
   }
 

@@ -1,9 +1,13 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.view.AccessReview;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.ActionJson;
@@ -16,8 +20,9 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The queue of conflicts and undermined actions. */
+/** The queue of conflicts, undermined actions and unusual access. */
 public final class ReviewRoutes {
   private final ReviewService reviews;
 
@@ -28,6 +33,7 @@ public final class ReviewRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/v1/reviews", Access.ANY_USER, this::listItems),
+        Route.get("/v1/reviews/count", Access.ANY_USER, this::countItems),
         Route.post(
             "/v1/reviews/{reviewId}/resolution", Access.ADMIN_OR_STEWARD, this::resolveReview));
   }
@@ -37,7 +43,7 @@ public final class ReviewRoutes {
         request
             .findQuery("status", text -> Texts.checkChoice(text, "open", "all").equals("open"))
             .orElse(true);
-    Page<ExplainedReview> page =
+    Page<QueueItem> page =
         reviews.listReviews(
             request.getCaller(),
             Queries.getFilter(request, "memberId"),
@@ -46,20 +52,58 @@ public final class ReviewRoutes {
     return Replies.ofPage(request, "items", page, ReviewRoutes::writeItem);
   }
 
+  private Reply countItems(Request request) {
+    long openCount = reviews.countOpenReviews(request.getCaller());
+    return Reply.ofJson(json -> json.put("openCount", openCount));
+  }
+
   private Reply resolveReview(Request request) {
     String reviewId = request.getPathParameter("reviewId", ActionJson::checkReference);
     String note = request.decodeBody(body -> body.get("note", Texts::checkReason));
     return Replies.ofCommit(reviews.resolveReview(request.getCaller(), reviewId, note));
   }
 
-  private static void writeItem(JsonWriter json, ExplainedReview explained) throws IOException {
+  private static void writeItem(JsonWriter json, QueueItem item) throws IOException {
+    switch (item) {
+      case ExplainedReview explained -> writeActionReview(json, explained);
+      case AccessReview access -> writeAccessReview(json, access);
+    }
+  }
+
+  private static void writeActionReview(JsonWriter json, ExplainedReview explained)
+      throws IOException {
     ReviewView item = explained.review();
     json.put("reviewId", item.reviewId());
     ExplanationJson.writeReview(json, explained);
     json.putObjectOrNull("action", item.action(), VerdictJson::writeAction);
+    if (item.omittedCount() > 0) {
+      json.put("omittedCount", item.omittedCount());
+    }
+    writeResolution(json, item.resolution());
+  }
+
+  private static void writeAccessReview(JsonWriter json, AccessReview item) throws IOException {
+    json.put("reviewId", item.reviewId());
+    json.put("memberId", item.member().getMemberId());
+    json.put("memberName", item.member().getDemographics().getName());
+    json.put("cause", ReviewItem.Cause.UNUSUAL_ACCESS);
+    json.putSystemTime("systemTime", item.systemTime());
+    json.putObject(
+        "access",
+        _ -> {
+          json.put("deviceId", item.deviceId());
+          json.put("clinicianId", item.clinicianId());
+          json.put("reason", item.reason());
+          json.put("accessCount", item.accessCount());
+        });
+    writeResolution(json, item.resolution());
+  }
+
+  private static void writeResolution(JsonWriter json, @Nullable ReviewResolution saved)
+      throws IOException {
     json.putObjectOrNull(
         "resolution",
-        item.resolution(),
+        saved,
         (_, resolution) -> {
           json.put("actor", resolution.getUserId());
           json.put("note", resolution.getNote());

@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.MemberPatch;
 import com.cireda.ledger.core.service.SetupService;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.MemberJson;
@@ -28,16 +28,16 @@ public final class SetupRoutes {
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.postBatch("/v1/members", Access.ADMIN, this::enrollMembers),
+        Route.postBatch("/v1/members", Access.ADMIN_OR_STEWARD, this::enrollMembers),
         Route.postBatch("/v1/visits", Access.ADMIN, this::putVisits),
         Route.post("/v1/admin/clock", Access.ADMIN, this::advanceClock));
   }
 
   private Reply enrollMembers(Request request) {
-    List<Member> members =
+    List<MemberPatch> members =
         request.decodeBody(body ->
             body.getObjects("members", ObservationJson.MAX_ROW_COUNT, MemberJson::readMember));
-    return Replies.ofCommit(getSetup(request).enrollMembers(request.getCaller(), members));
+    return Replies.ofCommit(getSetup(request).applyEnrolments(request.getCaller(), members));
   }
 
   private Reply putVisits(Request request) {

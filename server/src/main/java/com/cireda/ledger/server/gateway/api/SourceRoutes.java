@@ -31,14 +31,14 @@ public final class SourceRoutes {
     String source = "/v1/sources/{sourceId}";
     return List.of(
         Route.postBatch(source + "/observations", Access.of(Role.SOURCE), this::ingestBatch),
-        Route.get("/v1/sources", Access.ADMIN_OR_AUDITOR, this::listSources),
+        Route.get("/v1/sources", Access.ANY_USER, this::listSources),
         Route.get(
             source,
             Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
             this::getSource),
         Route.get(
             source + "/quarantine",
-            Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE),
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
             this::listQuarantined),
         Route.get(
             source + "/quarantined-facts",

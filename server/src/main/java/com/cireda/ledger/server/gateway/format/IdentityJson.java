@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.view.ChangePreview;
 import com.cireda.ledger.core.view.Trace;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
@@ -44,6 +45,12 @@ public final class IdentityJson {
     json.putObjects("packages", trace.packages(), IdentityJson::writePackage);
     json.putObjects("actions", trace.actions(), VerdictJson::writeAction);
     json.putStrings("uncorrectedDevices", trace.listUncorrectedDevices());
+  }
+
+  public static void writePreview(JsonWriter json, ChangePreview preview) throws IOException {
+    json.putObjectOrNull("target", preview.target(), MemberJson::writeMember);
+    json.put("targetExists", preview.targetExists());
+    writeTrace(json, preview.trace());
   }
 
   public static void writeLink(JsonWriter json, Link link) throws IOException {

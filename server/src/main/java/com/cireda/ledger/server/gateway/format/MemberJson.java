@@ -4,34 +4,50 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.MemberPatch;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
 import java.time.ZoneOffset;
+import java.util.List;
 
 /** Reads and writes members, identifiers and visits. */
 public final class MemberJson {
   public static final int MAX_IDENTIFIER_COUNT = 1000;
 
+  private static final List<String> DEMOGRAPHIC_FIELDS = List.of("name", "birthDate", "sex");
+
   private MemberJson() {}
 
-  public static Member readMember(JsonFields fields) {
-    return Member.newBuilder()
-        .setMemberId(fields.getIdentifier("memberId"))
-        .setDemographics(readDemographics(fields))
-        .addAllIdentifiers(
-            fields.getObjects("identifiers", MAX_IDENTIFIER_COUNT, MemberJson::readIdentifier))
-        .build();
+  public static MemberPatch readMember(JsonFields fields) {
+    Member member =
+        Member.newBuilder()
+            .setMemberId(fields.getIdentifier("memberId"))
+            .setDemographics(readStatedDemographics(fields))
+            .addAllIdentifiers(
+                fields
+                    .findObjects("identifiers", MAX_IDENTIFIER_COUNT, MemberJson::readIdentifier)
+                    .orElse(List.of()))
+            .build();
+    boolean alive = fields.getFlag("alive");
+    if (alive) {
+      fields.refuseField("deceasedAt", "must be absent when alive is true");
+    }
+    return new MemberPatch(member, DEMOGRAPHIC_FIELDS.stream().allMatch(fields::hasField), alive);
   }
 
   public static Demographics readDemographics(JsonFields fields) {
-    Demographics.Builder demographics =
-        Demographics.newBuilder()
-            .setName(fields.get("name", Texts::checkLabel))
-            .setBirthDate(fields.get("birthDate", MemberJson::checkBirthDate))
-            .setSex(fields.get("sex", Texts::checkLabel));
+    DEMOGRAPHIC_FIELDS.forEach(name -> fields.get(name, Texts::checkLabel));
+    return readStatedDemographics(fields);
+  }
+
+  private static Demographics readStatedDemographics(JsonFields fields) {
+    Demographics.Builder demographics = Demographics.newBuilder();
+    fields.find("name", Texts::checkLabel).ifPresent(demographics::setName);
+    fields.find("birthDate", MemberJson::checkBirthDate).ifPresent(demographics::setBirthDate);
+    fields.find("sex", Texts::checkLabel).ifPresent(demographics::setSex);
     fields.find("deceasedAt", MemberJson::parseTimeOrDate).ifPresent(demographics::setDeceasedAt);
     return demographics.build();
   }

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.SourcePatch;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
@@ -12,6 +13,7 @@ import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -22,9 +24,26 @@ public final class SourceJson {
   private static final EnumNames<Source.Scope> SCOPES =
       new EnumNames<>(EnumSet.of(Source.Scope.ALL, Source.Scope.LINKED));
 
+  private static final Map<Integer, String> OPTIONAL_NAMES_BY_FIELD_NUMBER =
+      Map.of(
+          Source.MAX_LAG_MICROS_FIELD_NUMBER, "maxLag",
+          Source.SCOPE_FIELD_NUMBER, "scope",
+          Source.TIME_ZONE_FIELD_NUMBER, "timeZone",
+          Source.TIME_ZONE_UNSTATED_FIELD_NUMBER, "timeZone",
+          Source.MAY_ENROLL_FIELD_NUMBER, "mayEnroll");
+
   private SourceJson() {}
 
-  public static Source readSource(JsonFields fields, String sourceId) {
+  public static SourcePatch readPatch(JsonFields fields, String sourceId) {
+    return new SourcePatch(
+        readSource(fields, sourceId),
+        OPTIONAL_NAMES_BY_FIELD_NUMBER.entrySet().stream()
+            .filter(field -> !fields.hasField(field.getValue()))
+            .map(Map.Entry::getKey)
+            .toList());
+  }
+
+  private static Source readSource(JsonFields fields, String sourceId) {
     Source.Kind kind = fields.get("kind", KINDS::parse);
     Duration maxLag = fields.find("maxLag", Times::parseDuration).orElse(getDefaultMaxLag(kind));
     Optional<String> timeZone = fields.find("timeZone", SourceJson::checkTimeZone);

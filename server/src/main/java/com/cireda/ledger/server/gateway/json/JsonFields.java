@@ -40,6 +40,17 @@ public final class JsonFields {
     return this;
   }
 
+  public boolean hasField(String name) {
+    return node.hasNonNull(name);
+  }
+
+  /** Throws a 400 problem if the field is present. */
+  public void refuseField(String name, String requirement) {
+    if (hasField(name)) {
+      throw Json.toProblem(Json.joinPath(path, name), requirement);
+    }
+  }
+
   public String getIdentifier(String name) {
     return get(name, Texts::checkIdentifier);
   }

@@ -2,25 +2,31 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceNotices;
+import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** By device, the review items that undermine its actions. That there are none needs no read. */
-public final class Notices {
-  private static final byte[] NEXT_KEY_SETTING = Keys.encode("nextNoticeKey");
+/**
+ * What every node knows of the partitions' review items: how many are open, and which undermine a
+ * device's actions. That a device has no new notice needs no read.
+ */
+public final class ReviewIndex {
+  private static final byte[] PROGRESS_KEY = Keys.encode("progress");
 
   private final KeyValueReader reader;
   private final Map<String, Long> latestTimeByDevice = new ConcurrentHashMap<>();
 
-  Notices(KeyValueReader reader) {
+  ReviewIndex(KeyValueReader reader) {
     this.reader = reader;
     for (Row row :
         reader.scan(Table.NOTICE_TIMES, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
@@ -43,21 +49,40 @@ public final class Notices {
         .toList();
   }
 
-  /** Returns the first key of {@link Table#REVIEWS} that no batch has covered. */
-  public byte[] getNextReviewKey() {
-    return Objects.requireNonNullElse(reader.get(Table.SETTINGS, NEXT_KEY_SETTING), Keys.FIRST);
+  /** Returns the latest value, which has no history. */
+  public ReviewProgress getProgress() {
+    return Objects.requireNonNullElse(
+        Messages.parseNullable(
+            ReviewProgress.parser(), reader.get(Table.REVIEW_PROGRESS, PROGRESS_KEY)),
+        ReviewProgress.getDefaultInstance());
+  }
+
+  public boolean isIndexed(byte[] reviewKey) {
+    return Arrays.compareUnsigned(reviewKey, getProgress().getNextKey().toByteArray()) < 0;
   }
 
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
-    if (!change.hasNotices()) {
-      return;
-    }
-    for (DeviceNotices notices : change.getNotices().getDevicesList()) {
+
+    for (DeviceNotices notices : change.getNoticeBatch().getDevicesList()) {
       String deviceId = notices.getDeviceId();
       writer.put(Table.NOTICES, Keys.encode(deviceId, systemTime), notices.toByteArray());
       writer.put(Table.NOTICE_TIMES, Keys.encode(deviceId), Keys.encode(systemTime));
       latestTimeByDevice.put(deviceId, systemTime);
     }
-    writer.put(Table.SETTINGS, NEXT_KEY_SETTING, change.getNotices().getNextKey().toByteArray());
+    if (change.hasNoticeBatch()) {
+      ReviewProgress added = change.getNoticeBatch().getProgress();
+      putProgress(added.getNextKey(), added.getOpenCount(), writer);
+    } else if (!change.getResolvedReviewKey().isEmpty()
+        && isIndexed(change.getResolvedReviewKey().toByteArray())) {
+      putProgress(getProgress().getNextKey(), -1, writer);
+    }
+  }
+
+  private void putProgress(ByteString nextKey, long openCountChange, KeyValueWriter writer) {
+    var progress =
+        ReviewProgress.newBuilder()
+            .setNextKey(nextKey)
+            .setOpenCount(getProgress().getOpenCount() + openCountChange);
+    writer.put(Table.REVIEW_PROGRESS, PROGRESS_KEY, progress.build().toByteArray());
   }
 }

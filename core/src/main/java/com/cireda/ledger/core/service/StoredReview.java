@@ -1,0 +1,89 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ReviewView;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Iterator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One item of a row of the review table, with its resolution as of a snapshot. */
+record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
+  /** See {@link ReviewView#formatId}. */
+  private static final Pattern REVIEW_ID =
+      Pattern.compile("([0-9a-f]{1,15})\\.([0-9]{1,9})\\.((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
+
+  static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
+    byte[] key = Keys.append(Keys.encode(systemTime), memberId);
+    return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
+  }
+
+  static StoredReview readById(Snapshot snapshot, String reviewId) {
+    Matcher id = REVIEW_ID.matcher(reviewId);
+    if (id.matches()) {
+      String memberId =
+          new String(Base64.getUrlDecoder().decode(id.group(3)), StandardCharsets.UTF_8);
+      Read read = planRowRead(snapshot, memberId, Long.parseLong(id.group(1), 16));
+      ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
+      int index = Integer.parseInt(id.group(2));
+      if (row != null
+          && index < row.getItemsCount()
+          && ReviewView.formatId(row, index).equals(reviewId)) {
+        return of(
+            snapshot, row, index, snapshot.readRows(planResolutionRead(snapshot, row, index)));
+      }
+    }
+    throw new LedgerException(
+        LedgerException.Code.NOT_FOUND, "reviewId '" + reviewId + "' is unknown");
+  }
+
+  /** Returns the items of each of {@code rows}. */
+  static List<List<StoredReview>> readAll(Snapshot snapshot, List<ReviewItems> rows) {
+    var reads = new ArrayList<Read>();
+    for (ReviewItems row : rows) {
+      for (int i = 0; i < row.getItemsCount(); i++) {
+        reads.add(planResolutionRead(snapshot, row, i));
+      }
+    }
+    Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
+    return rows.stream()
+        .map(row ->
+            IntStream.range(0, row.getItemsCount())
+                .mapToObj(i -> of(snapshot, row, i, answers.next()))
+                .toList())
+        .toList();
+  }
+
+  ReviewItem getItem() {
+    return row.getItems(index);
+  }
+
+  boolean isOpen() {
+    return resolution == null;
+  }
+
+  private static Read planResolutionRead(Snapshot snapshot, ReviewItems row, int index) {
+    return new Read.Get(
+        snapshot.catalog().getPartition(row.getMemberId()),
+        Table.REVIEW_RESOLUTIONS,
+        Keys.encode(ReviewView.formatId(row, index)));
+  }
+
+  private static StoredReview of(Snapshot snapshot, ReviewItems row, int index, List<Row> answer) {
+    var resolution = Messages.parseFirst(ReviewResolution.parser(), answer);
+    boolean resolved = resolution != null && resolution.getSystemTime() <= snapshot.asOf();
+    return new StoredReview(row, index, resolved ? resolution : null);
+  }
+}

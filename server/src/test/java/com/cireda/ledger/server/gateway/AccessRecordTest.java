@@ -1,0 +1,113 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** The record says who saw what. */
+@ExtendWith(TestNode.Resolver.class)
+class AccessRecordTest {
+  private final TestNode node;
+
+  AccessRecordTest(TestNode node) {
+    this.node = node;
+  }
+
+  @Test
+  void auditorReadsEveryIssuedPackageWithItsSignature() {
+    var tablet = new TestTablet(node, new TestPatient(node, "viewed"));
+    JsonNode received = tablet.sendSync("{}").json().at("/packages/0");
+    tablet.sendSync("{}");
+    node.putDevice(tablet.deviceId, "successor");
+    String auditor = node.putUser("viewed", "auditor");
+
+    Response firstPage = node.get("/v1/members/viewed/packages?limit=1", auditor);
+    Response stored =
+        node.get(
+            "/v1/members/viewed/packages/" + firstPage.getText("/packages/0/packageId"), auditor);
+
+    assertThat(firstPage.listTexts("/packages", "clinicianId")).containsExactly("viewed");
+    assertThat(node.get(firstPage.getText("/next"), auditor).json().get("packages")).hasSize(1);
+    assertThat(stored.json().properties()).containsAll(received.properties());
+  }
+
+  @Test
+  void assignmentsAreReadableAndAudited() {
+    String auditor = node.putUser("loaned", "auditor");
+    for (String clinicianId : List.of("ann", "ann", "bob")) {
+      node.putDevice("loaned", clinicianId);
+    }
+    node.putDevice("loaned-2", "cy");
+
+    Response firstPage = node.get("/v1/devices?prefix=loaned&limit=1", auditor);
+
+    assertThat(firstPage.listTexts("/devices/0/assignments", "clinicianId"))
+        .containsExactly("ann", "bob");
+    assertThat(node.get(firstPage.getText("/next"), auditor).listTexts("/devices", "clinicianId"))
+        .containsExactly("cy");
+    assertThat(node.get("/v1/audit?limit=10000", auditor).listTexts("/records", "detail"))
+        .filteredOn(detail -> detail.startsWith("device:loaned "))
+        .containsExactly("device:loaned for clinician ann", "device:loaned for clinician bob");
+  }
+
+  @Test
+  void unscheduledAccessIsReviewedAndThenLimited() {
+    List<String> memberIds = IntStream.range(0, 45).mapToObj(i -> "browsed-" + i).toList();
+    enrollMembers(memberIds);
+    String token = node.putDevice("browser", "curious");
+    assertThat(requestAccess("browser", token, "browsed-0").status()).isEqualTo(200);
+
+    List<Response> refusals =
+        memberIds.stream()
+            .gather(Gatherers.mapConcurrent(4, id -> requestAccess("browser", token, id)))
+            .filter(reply -> reply.status() != 200)
+            .toList();
+
+    assertThat(refusals)
+        .hasSize(5)
+        .allSatisfy(reply -> reply.assertProblem(403, "accessLimitReached"));
+    assertThat(requestAccess("browser", token, "browsed-0").status()).isEqualTo(200);
+    assertThat(node.post("/v1/devices/browser/sync", token, "{}").json().get("packages"))
+        .hasSize(40);
+    assertThat(node.get("/v1/reviews", ADMIN).json().get("items"))
+        .filteredOn(item -> item.at("/access/clinicianId").asText().equals("curious"))
+        .extracting(item -> item.at("/access/accessCount").asInt())
+        .containsExactlyElementsOf(IntStream.rangeClosed(11, 40).boxed().toList());
+  }
+
+  @Test
+  void separatorInAnIdCancelsNoOtherAccess() {
+    enrollMembers(List.of("y:z", "z"));
+    String token = node.putDevice("x", "first");
+    requestAccess("x", token, "y:z");
+
+    assertThat(requestAccess("x:y", node.putDevice("x:y", "second"), "z").status()).isEqualTo(200);
+
+    assertThat(node.post("/v1/devices/x/sync", token, "{}").json().get("packages")).hasSize(1);
+  }
+
+  private Response requestAccess(String deviceId, String token, String memberId) {
+    return node.tryPost(
+        "/v1/devices/" + deviceId + "/access",
+        token,
+        "{'memberId': '%s', 'reason': 'x'}".formatted(memberId));
+  }
+
+  private void enrollMembers(List<String> memberIds) {
+    node.post(
+        "/v1/members",
+        ADMIN,
+        memberIds.stream()
+            .map(
+                "{'memberId': '%s', 'name': 'Name', 'birthDate': '1950', 'sex': 'male'}"::formatted)
+            .collect(Collectors.joining(", ", "{'members': [", "]}")));
+  }
+}
