@@ -62,6 +62,10 @@ final class RecordingClient {
     return List.copyOf(exchanges);
   }
 
+  void clearExchanges() {
+    exchanges.clear();
+  }
+
   Request createAdminPost(String path, Object body) {
     return Request.of("POST", path, cluster.adminToken(), body);
   }

@@ -41,4 +41,15 @@ class LinkIndexTest {
     assertThat(index.findMemberId("lab", "p", 9)).isNull();
     assertThat(index.findMemberId("clinic", "p", 10)).isNull();
   }
+
+  @Test
+  void sourcesCountTowardTheBudgetAndARefusedOneIsNotAbsent() {
+    var index = new LinkIndex(1 << 20);
+    for (int source = 0; source < 1000; source++) {
+      index.put("s" + source, "p", "m", 10);
+    }
+
+    assertThat(index.isBudgetSpent()).isTrue();
+    assertThat(index.isAbsent("s999", "p")).isFalse();
+  }
 }

@@ -1,0 +1,108 @@
+package com.cireda.ledger.core.simulation;
+
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import java.util.Random;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.ChartBlock;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import java.util.List;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.model.Chart;
+import com.cireda.ledger.core.timeline.ChartHandle;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.ChartWriter;
+import com.cireda.ledger.core.storage.Messages;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ChartStorageTest {
+  private static final String HOLDER = "member";
+
+  private final InMemoryStore store = new InMemoryStore();
+  private final Chart.Builder sent = Chart.newBuilder();
+  private long systemTime;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 150})
+  void compactionChangesNoAnswer(int legacyBlockCount) {
+    var random = new Random(legacyBlockCount);
+    while (systemTime < 200) {
+      var block = ChartBlock.newBuilder();
+      for (int count = 1 << random.nextInt(7); count > 0; count--) {
+        var fact = createFact("p" + random.nextInt(3), "r" + random.nextInt(200)).setRevision(random.nextInt(3)).setDisplay("d".repeat(3000 * random.nextInt(2)));
+        if (random.nextInt(30) == 0) {
+          fact.setStatus(Fact.Status.RETRACTED).setPrefix(random.nextBoolean());
+        }
+        block.addFacts(fact.setSystemTime(random.nextInt(10) == 0 ? random.nextLong(systemTime + 1) : 0));
+      }
+      if (random.nextInt(40) == 0) {
+        block.addUnlinkedBuilder().setSourceId("lab").setPatientId("p" + random.nextInt(4));
+      }
+      if (systemTime < legacyBlockCount) {
+        store.append(Table.LEGACY_CHARTS, Keys.encode(HOLDER), recordBlock(block));
+        store.commit();
+      } else {
+        assertThat(appendBlock(block)).isEmpty();
+      }
+      if (systemTime % 5 == 1) {
+        long asOf = random.nextBoolean() ? systemTime : random.nextLong(systemTime);
+        assertThat(listRevisions(loadChart(), asOf)).isEqualTo(listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf));
+      }
+    }
+    assertThat(loadChart().segments()).hasSizeGreaterThan(10).allMatch(segment -> segment.length < 256 << 10);
+  }
+
+  @Test
+  void redeliveryDoesNotGrowAChart() {
+    for (int copy = 0; copy < 10_000; copy++) {
+      assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "r").setDisplay("d".repeat(500))))).isEmpty();
+      assertThat(loadChart().segments().stream().mapToInt(segment -> segment.length).sum()).isLessThan(512 << 10);
+    }
+  }
+
+  @Test
+  void rowsPastAnIdentifiersLimitAreQuarantinedAndOtherIdentifiersContinue() {
+    var block = ChartBlock.newBuilder();
+    for (int index = 1; index < ChartLimits.MAX_IDENTIFIER_FACT_COUNT; index++) {
+      block.addFacts(createFact("p", "r" + index));
+    }
+    assertThat(appendBlock(block)).isEmpty();
+
+    assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "last")))).isEmpty();
+    assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "r1")).addFacts(createFact("p", "excess")).addFacts(createFact("other", "new"))))
+        .containsExactly(createFact("p", "excess").setSystemTime(systemTime).build())
+        .isEqualTo(Messages.parseAll(Fact.parser(), store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false)));
+    assertThat(Timeline.of(loadChart(), systemTime).listEffective(fact -> fact.getSystemTime() > 1))
+        .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
+        .containsExactly("last", "cireda-chart-limit", "new");
+  }
+
+  private static Fact.Builder createFact(String patientId, String recordId) {
+    return Fact.newBuilder().setSourceId("lab").setPatientId(patientId).setRecordId(recordId);
+  }
+
+  private byte[] recordBlock(ChartBlock.Builder block) {
+    sent.addBlocks(block.setSystemTime(++systemTime));
+    return Chart.newBuilder().addBlocks(block).build().toByteArray();
+  }
+
+  /** A new writer for each block stands for a restart. */
+  private List<Fact> appendBlock(ChartBlock.Builder block) {
+    byte[] suffix = recordBlock(block);
+    List<Fact> refused = new ChartWriter(store).appendArrivals(HOLDER, systemTime, suffix, store);
+    store.commit();
+    return refused;
+  }
+
+  private StoredChart loadChart() {
+    return ChartHandle.open(store, HOLDER).loadChart();
+  }
+
+  private static List<List<Fact>> listRevisions(StoredChart chart, long asOf) {
+    return Timeline.of(chart, asOf).getRecords().values().stream().map(RecordHistory::getRevisions).toList();
+  }
+}
