@@ -1,54 +1,65 @@
 package com.cireda.ledger.core.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import com.cireda.ledger.core.rules.RuleBundles;
-import org.junit.jupiter.api.Test;
-import com.cireda.ledger.core.view.Changes;
-import com.cireda.ledger.core.model.Demographics;
-import java.util.function.Function;
-import java.util.Random;
-import com.cireda.ledger.core.model.QuarantineItem;
-import java.util.concurrent.TimeUnit;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.service.IngestionService;
-import com.cireda.ledger.core.service.PageRequest;
-import java.util.ArrayList;
-import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.service.Ledger;
-import java.util.function.IntFunction;
-import org.junit.jupiter.api.BeforeEach;
-import com.cireda.ledger.core.view.Trace;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.model.ReviewItems;
-import com.cireda.ledger.core.view.AsOf;
-import java.util.List;
-import com.cireda.ledger.core.storage.Table;
-import java.util.stream.Stream;
-import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.service.ReadService;
-import com.cireda.ledger.core.storage.Read;
-import com.cireda.ledger.core.storage.Keys;
-import java.util.stream.IntStream;
-import com.cireda.ledger.core.service.SyncService;
-import java.util.OptionalLong;
-import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.storage.Messages;
-import com.cireda.ledger.core.view.Page;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.IngestionService;
+import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.ReadService;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Changes;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The limits that keep one entry, request or page bounded. Member a has an alert. */
 class BoundedWorkTest {
   private static final long START_TIME = TimeUnit.DAYS.toMicros(20_000);
   private static final Fact ALLERGY =
-      Fact.newBuilder().setSourceId("clinic").setPatientId("a").setRecordId("allergy").setRevision(1).setType(Fact.Type.ALLERGY).setSystem("urn:drugs").setCode("1").setValidFrom(START_TIME).build();
+      Fact.newBuilder()
+          .setSourceId("clinic")
+          .setPatientId("a")
+          .setRecordId("allergy")
+          .setRevision(1)
+          .setType(Fact.Type.ALLERGY)
+          .setSystem("urn:drugs")
+          .setCode("1")
+          .setValidFrom(START_TIME)
+          .build();
 
   private final Random random = new Random(0);
-  private final SimulatedCluster cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME);
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME);
   private final Ledger ledger = new Ledger(cluster.connectGateway(_ -> {}));
   private Principal clinic;
 
@@ -58,7 +69,12 @@ class BoundedWorkTest {
     var source = Source.newBuilder().setSourceId("clinic").setKind(Source.Kind.CLINIC);
     clinic = ledger.getAccess().putSource(ROOT, source.build()).principal();
     enrollMember("a", "First");
-    ingestFacts(2, index -> index == 0 ? ALLERGY.toBuilder() : ALLERGY.toBuilder().setRecordId("order").setType(Fact.Type.MEDICATION_ORDER));
+    ingestFacts(
+        2,
+        index ->
+            index == 0
+                ? ALLERGY.toBuilder()
+                : ALLERGY.toBuilder().setRecordId("order").setType(Fact.Type.MEDICATION_ORDER));
   }
 
   @ParameterizedTest
@@ -66,48 +82,113 @@ class BoundedWorkTest {
   void reviewsOfManyActionsAreBoundedAndCountEveryAction(boolean mergesFirst) {
     Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
     ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
-    String packageId = ledger.getSync().syncDevice(device, new SyncService.Request(List.of(), List.of(), true)).packages().getFirst().issued().getPackageId();
-    var action = Action.newBuilder().setMemberId("a").setPackageId(packageId).setRecommendationId("a:drug-allergy").setRecommendationVersion(1).setKind(Action.Kind.ACCEPT).setNote("n".repeat(8000));
+    String packageId =
+        ledger
+            .getSync()
+            .syncDevice(device, new SyncService.Request(List.of(), List.of(), true))
+            .packages()
+            .getFirst()
+            .issued()
+            .getPackageId();
+    var action =
+        Action.newBuilder()
+            .setMemberId("a")
+            .setPackageId(packageId)
+            .setRecommendationId("a:drug-allergy")
+            .setRecommendationVersion(1)
+            .setKind(Action.Kind.ACCEPT)
+            .setNote("n".repeat(8000));
     for (int sync = 0; sync < 10; sync++) {
-      List<Action> actions = Stream.generate(() -> action.setSequence(action.getSequence() + 1).build()).limit(60).toList();
+      List<Action> actions =
+          Stream.generate(() -> action.setSequence(action.getSequence() + 1).build())
+              .limit(60)
+              .toList();
       ledger.getSync().syncDevice(device, new SyncService.Request(actions, List.of(), false));
     }
     if (mergesFirst) {
       enrollMember("b", "Other");
-      ledger.getIdentity().commitChange(ROOT, IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("a").setIntoMemberId("b").build());
-      assertThat(readPages(page -> selectList(ledger.getIdentity().traceChange(ROOT, "merge", page), Trace::actions))).hasSize(600);
+      ledger
+          .getIdentity()
+          .commitChange(
+              ROOT,
+              IdentityChange.newBuilder()
+                  .setChangeId("merge")
+                  .setFromMemberId("a")
+                  .setIntoMemberId("b")
+                  .build());
+      assertThat(
+              readPages(page ->
+                  selectList(
+                      ledger.getIdentity().traceChange(ROOT, "merge", page), Trace::actions)))
+          .hasSize(600);
     }
     ingestFacts(1, _ -> ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED));
     String holder = mergesFirst ? "b" : "a";
     enrollMember(holder, "Second");
 
-    var scan = new Read.Scan(Keys.getPartition(holder, SimulatedNode.PARTITION_COUNT), Table.REVIEWS, Keys.FIRST, Keys.LAST, 1, false);
-    ReviewItems reviews = Messages.parseFirst(ReviewItems.parser(), cluster.readReplicas(cluster.getLastPosition().index(), List.of(scan)).getFirst());
+    var scan =
+        new Read.Scan(
+            Keys.getPartition(holder, SimulatedNode.PARTITION_COUNT),
+            Table.REVIEWS,
+            Keys.FIRST,
+            Keys.LAST,
+            1,
+            false);
+    ReviewItems reviews =
+        Messages.parseFirst(
+            ReviewItems.parser(),
+            cluster.readReplicas(cluster.getLastPosition().index(), List.of(scan)).getFirst());
     assertThat(reviews.getSerializedSize()).isLessThan(2 << 20);
-    assertThat(reviews.getItemsList().getLast().getAction().getAction().getSequence()).isEqualTo(600);
-    assertThat(reviews.getItemsList().stream().mapToLong(item -> 1 + item.getOmittedCount()).sum()).isEqualTo(600);
+    assertThat(reviews.getItemsList().getLast().getAction().getAction().getSequence())
+        .isEqualTo(600);
+    assertThat(reviews.getItemsList().stream().mapToLong(item -> 1 + item.getOmittedCount()).sum())
+        .isEqualTo(600);
     assertThat(readPages(page -> ledger.getReads().listActions(ROOT, "a", page)))
         .hasSize(600)
-        .isEqualTo(readPages(page -> selectList(ledger.getExplanations().getChanges(ROOT, "a", START_TIME, page), Changes::actions)));
+        .isEqualTo(
+            readPages(page ->
+                selectList(
+                    ledger.getExplanations().getChanges(ROOT, "a", START_TIME, page),
+                    Changes::actions)));
   }
 
   @Test
   void pagesOfFactsAndQuarantineItemsEndAtTheByteLimit() {
-    ingestFacts(300, index -> ALLERGY.toBuilder().setRecordId("r" + index).setDisplay("d".repeat(16_000)));
-    List<QuarantineItem> items = IntStream.range(0, 5).mapToObj(index -> QuarantineItem.newBuilder().setQuarantineId("q" + index).setContent("c".repeat(1 << 20)).build()).toList();
+    ingestFacts(
+        300, index -> ALLERGY.toBuilder().setRecordId("r" + index).setDisplay("d".repeat(16_000)));
+    List<QuarantineItem> items =
+        IntStream.range(0, 5)
+            .mapToObj(index ->
+                QuarantineItem.newBuilder()
+                    .setQuarantineId("q" + index)
+                    .setContent("c".repeat(1 << 20))
+                    .build())
+            .toList();
     ingestBatch(List.of(), items);
 
     var filter = new ReadService.FactFilter(true, OptionalLong.empty());
-    assertThat(readPages(page -> ledger.getReads().listFacts(ROOT, "a", filter, page))).hasSize(302);
-    assertThat(readPages(page -> ledger.getReads().listQuarantined(ROOT, "clinic", page))).hasSize(5);
+    assertThat(readPages(page -> ledger.getReads().listFacts(ROOT, "a", filter, page)))
+        .hasSize(302);
+    assertThat(readPages(page -> ledger.getReads().listQuarantined(ROOT, "clinic", page)))
+        .hasSize(5);
   }
 
   @Test
   void rowsOfARecordThatNamesTooManyPatientsAreQuarantinedOnce() {
     for (int copy = 0; copy < 2; copy++) {
-      ingestFacts(100, index -> ALLERGY.toBuilder().setRecordId("shared").setPatientId("p" + index).setRevision(1 + index));
+      ingestFacts(
+          100,
+          index ->
+              ALLERGY.toBuilder()
+                  .setRecordId("shared")
+                  .setPatientId("p" + index)
+                  .setRevision(1 + index));
     }
-    assertThat(listQuarantined()).hasSize(100 - 16).allMatch(item -> item.getCause().contains("has named 16 patients") && item.getContent().contains(item.getPatientIds(0)));
+    assertThat(listQuarantined())
+        .hasSize(100 - 16)
+        .allMatch(item ->
+            item.getCause().contains("has named 16 patients")
+                && item.getContent().contains(item.getPatientIds(0)));
   }
 
   @Test
@@ -119,35 +200,75 @@ class BoundedWorkTest {
 
   @Test
   void enrolmentWithSwappedIdentifierFieldsIsRefused() {
-    List<Member> members = IntStream.range(0, 100).mapToObj(index -> Member.newBuilder().setMemberId("m" + index).addIdentifiers(Identifier.newBuilder().setSourceId("p" + index).setPatientId("clinic")).build()).toList();
-    assertThatThrownBy(() -> ledger.getSetup().enrollMembers(ROOT, members)).hasMessageContaining("100 unregistered sources");
+    List<Member> members =
+        IntStream.range(0, 100)
+            .mapToObj(index ->
+                Member.newBuilder()
+                    .setMemberId("m" + index)
+                    .addIdentifiers(
+                        Identifier.newBuilder().setSourceId("p" + index).setPatientId("clinic"))
+                    .build())
+            .toList();
+    assertThatThrownBy(() -> ledger.getSetup().enrollMembers(ROOT, members))
+        .hasMessageContaining("100 unregistered sources");
   }
 
   @Test
   void memberWithManyVersionsHasAShortRowAndKeepsEveryAnswer() {
-    long[] times = IntStream.range(0, 300).mapToLong(index -> enrollMember("a", "n".repeat(500) + index)).toArray();
+    long[] times =
+        IntStream.range(0, 300)
+            .mapToLong(index -> enrollMember("a", "n".repeat(500) + index))
+            .toArray();
     for (int index = 0; index < times.length; index++) {
-      assertThat(ledger.getReads().getMember(ROOT, "a", OptionalLong.of(times[index])).value().member().getDemographics().getName()).endsWith("n" + index);
+      assertThat(
+              ledger
+                  .getReads()
+                  .getMember(ROOT, "a", OptionalLong.of(times[index]))
+                  .value()
+                  .member()
+                  .getDemographics()
+                  .getName())
+          .endsWith("n" + index);
     }
-    assertThatThrownBy(() -> ledger.getReads().getMember(ROOT, "a", OptionalLong.of(START_TIME))).hasMessageContaining("not enrolled");
-    assertThat(cluster.pickNode().dumpRows()).filteredOn(row -> row.startsWith("MEMBERS ")).singleElement().matches(row -> row.length() < 64 << 10);
+    assertThatThrownBy(() -> ledger.getReads().getMember(ROOT, "a", OptionalLong.of(START_TIME)))
+        .hasMessageContaining("not enrolled");
+    assertThat(cluster.pickNode().dumpRows())
+        .filteredOn(row -> row.startsWith("MEMBERS "))
+        .singleElement()
+        .matches(row -> row.length() < 64 << 10);
   }
 
   private long enrollMember(String memberId, String name) {
-    var member = Member.newBuilder().setMemberId(memberId).setDemographics(Demographics.newBuilder().setName(name)).addIdentifiers(Identifier.newBuilder().setSourceId("clinic").setPatientId(memberId));
+    var member =
+        Member.newBuilder()
+            .setMemberId(memberId)
+            .setDemographics(Demographics.newBuilder().setName(name))
+            .addIdentifiers(Identifier.newBuilder().setSourceId("clinic").setPatientId(memberId));
     return ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
   }
 
   private void ingestFacts(int factCount, IntFunction<Fact.Builder> createFact) {
-    ingestBatch(IntStream.range(0, factCount).mapToObj(createFact).map(Fact.Builder::build).toList(), List.of());
+    ingestBatch(
+        IntStream.range(0, factCount).mapToObj(createFact).map(Fact.Builder::build).toList(),
+        List.of());
   }
 
   private void ingestBatch(List<Fact> facts, List<QuarantineItem> items) {
-    ledger.getIngestion().ingestBatch(clinic, "clinic", _ -> new IngestionService.Batch("clinic", facts, OptionalLong.empty(), items, List.of()));
+    ledger
+        .getIngestion()
+        .ingestBatch(
+            clinic,
+            "clinic",
+            _ ->
+                new IngestionService.Batch(
+                    "clinic", facts, OptionalLong.empty(), items, List.of()));
   }
 
   private List<QuarantineItem> listQuarantined() {
-    return ledger.getReads().listQuarantined(ROOT, "clinic", new PageRequest(OptionalLong.empty(), "", 10_000)).items();
+    return ledger
+        .getReads()
+        .listQuarantined(ROOT, "clinic", new PageRequest(OptionalLong.empty(), "", 10_000))
+        .items();
   }
 
   private static <T, I> Page<I> selectList(AsOf<T> page, Function<T, List<I>> getItems) {

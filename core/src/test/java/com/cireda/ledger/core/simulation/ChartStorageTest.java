@@ -1,23 +1,24 @@
 package com.cireda.ledger.core.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import com.cireda.ledger.core.timeline.RecordHistory;
-import java.util.Random;
-import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.ChartBlock;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.cireda.ledger.core.timeline.ChartLimits;
-import java.util.List;
-import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.timeline.Timeline;
-import com.cireda.ledger.core.timeline.StoredChart;
-import com.cireda.ledger.core.model.Chart;
-import com.cireda.ledger.core.timeline.ChartHandle;
-import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.timeline.ChartWriter;
-import com.cireda.ledger.core.storage.Messages;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Chart;
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartHandle;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.ChartWriter;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChartStorageTest {
   private static final String HOLDER = "member";
@@ -33,11 +34,15 @@ class ChartStorageTest {
     while (systemTime < 200) {
       var block = ChartBlock.newBuilder();
       for (int count = 1 << random.nextInt(7); count > 0; count--) {
-        var fact = createFact("p" + random.nextInt(3), "r" + random.nextInt(200)).setRevision(random.nextInt(3)).setDisplay("d".repeat(3000 * random.nextInt(2)));
+        var fact =
+            createFact("p" + random.nextInt(3), "r" + random.nextInt(200))
+                .setRevision(random.nextInt(3))
+                .setDisplay("d".repeat(3000 * random.nextInt(2)));
         if (random.nextInt(30) == 0) {
           fact.setStatus(Fact.Status.RETRACTED).setPrefix(random.nextBoolean());
         }
-        block.addFacts(fact.setSystemTime(random.nextInt(10) == 0 ? random.nextLong(systemTime + 1) : 0));
+        block.addFacts(
+            fact.setSystemTime(random.nextInt(10) == 0 ? random.nextLong(systemTime + 1) : 0));
       }
       if (random.nextInt(40) == 0) {
         block.addUnlinkedBuilder().setSourceId("lab").setPatientId("p" + random.nextInt(4));
@@ -50,17 +55,25 @@ class ChartStorageTest {
       }
       if (systemTime % 5 == 1) {
         long asOf = random.nextBoolean() ? systemTime : random.nextLong(systemTime);
-        assertThat(listRevisions(loadChart(), asOf)).isEqualTo(listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf));
+        assertThat(listRevisions(loadChart(), asOf))
+            .isEqualTo(listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf));
       }
     }
-    assertThat(loadChart().segments()).hasSizeGreaterThan(10).allMatch(segment -> segment.length < 256 << 10);
+    assertThat(loadChart().segments())
+        .hasSizeGreaterThan(10)
+        .allMatch(segment -> segment.length < 256 << 10);
   }
 
   @Test
   void redeliveryDoesNotGrowAChart() {
     for (int copy = 0; copy < 10_000; copy++) {
-      assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "r").setDisplay("d".repeat(500))))).isEmpty();
-      assertThat(loadChart().segments().stream().mapToInt(segment -> segment.length).sum()).isLessThan(512 << 10);
+      assertThat(
+              appendBlock(
+                  ChartBlock.newBuilder()
+                      .addFacts(createFact("p", "r").setDisplay("d".repeat(500)))))
+          .isEmpty();
+      assertThat(loadChart().segments().stream().mapToInt(segment -> segment.length).sum())
+          .isLessThan(512 << 10);
     }
   }
 
@@ -73,9 +86,17 @@ class ChartStorageTest {
     assertThat(appendBlock(block)).isEmpty();
 
     assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "last")))).isEmpty();
-    assertThat(appendBlock(ChartBlock.newBuilder().addFacts(createFact("p", "r1")).addFacts(createFact("p", "excess")).addFacts(createFact("other", "new"))))
+    assertThat(
+            appendBlock(
+                ChartBlock.newBuilder()
+                    .addFacts(createFact("p", "r1"))
+                    .addFacts(createFact("p", "excess"))
+                    .addFacts(createFact("other", "new"))))
         .containsExactly(createFact("p", "excess").setSystemTime(systemTime).build())
-        .isEqualTo(Messages.parseAll(Fact.parser(), store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false)));
+        .isEqualTo(
+            Messages.parseAll(
+                Fact.parser(),
+                store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false)));
     assertThat(Timeline.of(loadChart(), systemTime).listEffective(fact -> fact.getSystemTime() > 1))
         .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
         .containsExactly("last", "cireda-chart-limit", "new");
@@ -103,6 +124,8 @@ class ChartStorageTest {
   }
 
   private static List<List<Fact>> listRevisions(StoredChart chart, long asOf) {
-    return Timeline.of(chart, asOf).getRecords().values().stream().map(RecordHistory::getRevisions).toList();
+    return Timeline.of(chart, asOf).getRecords().values().stream()
+        .map(RecordHistory::getRevisions)
+        .toList();
   }
 }
