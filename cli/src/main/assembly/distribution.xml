@@ -22,7 +22,14 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <!-- What those link to, which DistributionTest checks. -->
+        <include>journal/**</include>
+        <include>benchmarks/README.md</include>
+        <include>simulator/planted-bugs/*.yaml</include>
+        <include>*/src/main/resources/*.yaml</include>
+        <include>*/src/main/resources/**/*.yaml</include>
       </includes>
     </fileSet>
   </fileSets>

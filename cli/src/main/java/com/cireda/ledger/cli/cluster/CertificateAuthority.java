@@ -15,7 +15,10 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -46,6 +49,8 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
   // Apple's platforms reject a server certificate that is valid for more than 825 days.
   private static final Duration NODE_VALIDITY = Duration.ofDays(824);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+  private static final Pattern DNS_NAME =
+      Pattern.compile("[A-Za-z0-9-]{1,63}(\\.[A-Za-z0-9-]{1,63}){0,126}");
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Generates the authority's key and self-signed certificate. */
@@ -63,7 +68,8 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
   }
 
   /** Generates a node's key and a certificate for server and client authentication. */
-  void issueCertificate(String nodeId, String host, Path nodeCertificateFile, Path nodeKeyFile)
+  void issueCertificate(
+      String nodeId, List<String> hosts, Path nodeCertificateFile, Path nodeKeyFile)
       throws IOException, GeneralSecurityException {
     X509CertificateHolder issuer = readPem(certificateFile, X509CertificateHolder.class);
     PrivateKey issuerKey =
@@ -76,7 +82,7 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-            .addExtension(Extension.subjectAlternativeName, false, createAlternativeNames(host))
+            .addExtension(Extension.subjectAlternativeName, false, createAlternativeNames(hosts))
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
@@ -86,14 +92,33 @@ record CertificateAuthority(Path certificateFile, Path keyFile) {
     writePem(nodeCertificateFile, signCertificate(builder, issuerKey));
   }
 
-  private static GeneralNames createAlternativeNames(String host) {
-    GeneralName name =
-        new GeneralName(
-            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
-    return host.equals(LocalSettings.HOST)
-        ? new GeneralNames(
-            new GeneralName[] {name, new GeneralName(GeneralName.dNSName, "localhost")})
-        : new GeneralNames(name);
+  /** Returns whether the certificate in {@code file} is valid for all of {@code hosts}. */
+  static boolean coversHosts(Path file, List<String> hosts) throws IOException {
+    GeneralNames names =
+        GeneralNames.fromExtensions(
+            readPem(file, X509CertificateHolder.class).getExtensions(),
+            Extension.subjectAlternativeName);
+    return hosts.stream()
+        .allMatch(host -> names != null && List.of(names.getNames()).contains(toGeneralName(host)));
+  }
+
+  static boolean isValidHost(String host) {
+    return IPAddress.isValid(host) || DNS_NAME.matcher(host).matches();
+  }
+
+  private static GeneralNames createAlternativeNames(List<String> hosts) {
+    return new GeneralNames(
+        hosts.stream()
+            .flatMap(host ->
+                host.equals(LocalSettings.HOST) ? Stream.of(host, "localhost") : Stream.of(host))
+            .distinct()
+            .map(CertificateAuthority::toGeneralName)
+            .toArray(GeneralName[]::new));
+  }
+
+  private static GeneralName toGeneralName(String host) {
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private static X509v3CertificateBuilder createBuilder(

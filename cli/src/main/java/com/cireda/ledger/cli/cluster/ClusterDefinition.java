@@ -31,6 +31,10 @@ record ClusterDefinition(
     String adminToken,
     Map<String, String> overrides) {
   static final String PARTITION_COUNT_FIELD = "partitionCount";
+
+  /** A comma-separated override that goes into the certificates, not the configuration files. */
+  static final String PUBLIC_NAMES_FIELD = "publicNames";
+
   static final String SIMULATED_CLOCK_FIELD = "simulatedClock";
   static final String HISTORY_ID_FIELD = "historyId";
   static final Path DATA_DIRECTORY = Path.of("data");
@@ -82,6 +86,11 @@ record ClusterDefinition(
     return new ClusterDefinition(nodes, selectVoters(nodes), clusterSecret, adminToken, fields);
   }
 
+  List<String> listPublicNames() {
+    String names = overrides.getOrDefault(PUBLIC_NAMES_FIELD, "");
+    return names.isEmpty() ? List.of() : List.of(names.split(",", -1));
+  }
+
   /** Returns the configuration of {@code node}, with paths relative to the node's directory. */
   NodeConfig toNodeConfig(NodeAddress node) throws IOException {
     NodeConfig config =
@@ -110,6 +119,13 @@ record ClusterDefinition(
   private NodeConfig applyOverride(NodeConfig config, String key, String field) throws IOException {
     String value = Objects.requireNonNull(overrides.get(key));
     try {
+      if (key.equals(PUBLIC_NAMES_FIELD)) {
+        if (!listPublicNames().stream().allMatch(CertificateAuthority::isValidHost)) {
+          throw new IllegalArgumentException(
+              "each must be a DNS name or an IP address, without a scheme or port");
+        }
+        return config;
+      }
       if (GENERATED_FIELDS.contains(field)) {
         throw new IllegalArgumentException("the field is generated");
       }

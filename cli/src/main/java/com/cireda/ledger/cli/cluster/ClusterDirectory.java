@@ -14,6 +14,7 @@ import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The files of a cluster: its definition, its certificate authority, the connection file for
@@ -109,14 +110,21 @@ record ClusterDirectory(Path root) {
     }
   }
 
-  /** Rewrites the configuration of {@code node}, and issues its certificate if it has none. */
+  /**
+   * Rewrites the configuration of {@code node}, and issues its certificate unless it has one with
+   * every public name.
+   */
   void writeNodeFiles(ClusterDefinition definition, NodeAddress node)
       throws IOException, GeneralSecurityException {
     Path directory = PrivateFiles.createDirectories(root.resolve(node.id()));
     Path certificateFile = directory.resolve(TLS_FILES.certFile());
     Path keyFile = directory.resolve(TLS_FILES.keyFile());
-    if (Files.notExists(certificateFile) || Files.notExists(keyFile)) {
-      getAuthority().issueCertificate(node.id(), node.host(), certificateFile, keyFile);
+    List<String> publicNames = definition.listPublicNames();
+    if (Files.notExists(certificateFile)
+        || Files.notExists(keyFile)
+        || !CertificateAuthority.coversHosts(certificateFile, publicNames)) {
+      List<String> hosts = Stream.concat(Stream.of(node.host()), publicNames.stream()).toList();
+      getAuthority().issueCertificate(node.id(), hosts, certificateFile, keyFile);
     }
     PrivateFiles.writeText(directory.resolve(TLS_FILES.caFile()), Files.readString(getCaFile()));
     PrivateFiles.writeText(getConfigFile(node.id()), definition.toNodeConfig(node).toJson());

@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.cluster;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,6 +32,13 @@ final class DefinitionOptions {
   private @Nullable Integer memoryBudgetMiB;
 
   @Option(
+      names = "--public-name",
+      paramLabel = "HOST",
+      description =
+          "A load balancer's DNS name or IP address, for every node's certificate. Repeatable.")
+  private @Nullable List<String> publicNames;
+
+  @Option(
       names = "--set",
       paramLabel = "FIELD=VALUE",
       description = "Sets any optional field of the node configuration. Repeatable.")
@@ -45,6 +53,9 @@ final class DefinitionOptions {
     }
     if (partitionCount != null) {
       overrides.put(ClusterDefinition.PARTITION_COUNT_FIELD, partitionCount.toString());
+    }
+    if (publicNames != null) {
+      overrides.put(ClusterDefinition.PUBLIC_NAMES_FIELD, String.join(",", publicNames));
     }
     if (memoryBudgetMiB != null) {
       overrides.put("memoryBudgetMiB", memoryBudgetMiB.toString());

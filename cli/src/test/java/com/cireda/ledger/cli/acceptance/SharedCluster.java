@@ -16,6 +16,9 @@ public final class SharedCluster implements AutoCloseable {
   /** The order of a class that does not use this cluster, whose idle nodes would slow it down. */
   public static final int BEFORE_START = Order.DEFAULT - 1;
 
+  /** A loopback address that the certificates name only as that of a load balancer. */
+  static final String PUBLIC_NAME = "127.0.0.2";
+
   private final Path directory;
   private final ClusterProcesses processes;
 
@@ -39,6 +42,7 @@ public final class SharedCluster implements AutoCloseable {
               "--base-port",
               cluster.processes.reserveBasePort(),
               "--clock=simulated",
+              "--public-name=" + PUBLIC_NAME,
               "--partitions=8",
               "--heap-mib=512",
               "--memory-budget-mib=256")

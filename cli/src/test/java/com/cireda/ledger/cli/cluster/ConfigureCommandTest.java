@@ -67,6 +67,23 @@ class ConfigureCommandTest {
   }
 
   @Test
+  void publicNameReachesExistingAndLaterCertificates() throws Exception {
+    runConfigure("a.test b.test c.test").requireSuccess();
+    assertThat(runConfigure("--public-name=https://lb.test a.test b.test c.test").toString())
+        .contains("without a scheme or port");
+
+    runConfigure("--public-name=lb.test a.test b.test c.test").requireSuccess();
+    X509Certificate reissued = readCertificate("n1/cert.pem");
+    runConfigure("a.test b.test c.test d.test").requireSuccess();
+
+    assertThat(reissued.getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "a.test"), List.of(2, "lb.test"));
+    assertThat(readCertificate("n1/cert.pem")).isEqualTo(reissued);
+    assertThat(readCertificate("n4/cert.pem").getSubjectAlternativeNames())
+        .contains(List.of(2, "lb.test"));
+  }
+
+  @Test
   void everyFileIsPrivate() throws IOException {
     runConfigure("a.test").requireSuccess();
     try (Stream<Path> files = Files.walk(directory)) {

@@ -1,19 +1,16 @@
 package com.cireda.ledger.cli.demo;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import java.io.BufferedReader;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Order;
@@ -70,23 +67,13 @@ class DemoTest {
 
   @Test
   void webApplicationsWorkInChromium() throws IOException, InterruptedException {
-    Optional<Path> chromium = findChromium();
-    assumeTrue(chromium.isPresent(), "The browser tests need Chromium or Chrome on PATH");
+    Path chromium = Executables.findOrSkipTest("chromium", "chromium-browser", "google-chrome");
     var builder = new ProcessBuilder("../web/run-npm", "run", "--silent", "test-browser");
     Path outputFile = Files.writeString(directory.resolve("output.txt"), output);
     builder.environment().put("CIREDA_DEMO_OUTPUT", outputFile.toString());
-    builder.environment().put("CIREDA_CHROMIUM", chromium.get().toString());
+    builder.environment().put("CIREDA_CHROMIUM", chromium.toString());
     Process tests = builder.redirectErrorStream(true).start();
     tests.inputReader().lines().forEach(System.out::println);
     assertThat(tests.waitFor()).as("the exit status of the browser tests").isZero();
-  }
-
-  private static Optional<Path> findChromium() {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .flatMap(entry ->
-            Stream.of("chromium", "chromium-browser", "google-chrome")
-                .map(name -> Path.of(entry, name)))
-        .filter(Files::isExecutable)
-        .findFirst();
   }
 }
