@@ -15,6 +15,7 @@
     <module>io</module>
     <module>log</module>
     <module>store</module>
+    <module>protocol</module>
     <module>server</module>
     <module>client</module>
     <module>feeds</module>

@@ -14,6 +14,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-core</artifactId>
       <version>${vertx.version}</version>

@@ -27,6 +27,11 @@
   <dependencies>
     <dependency>
       <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.cireda.ledger</groupId>
       <artifactId>cireda-core</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -1,11 +1,15 @@
 package com.cireda.ledger.client;
 
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.protocol.CompactFormat;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
 
 /** The stateless calls of one device. {@code Tablet} adds the outbox and the packages. */
 public final class DeviceClient {
@@ -28,9 +32,19 @@ public final class DeviceClient {
    * the gateway of the device's last sync, which has cached the content of its packages.
    */
   public Request createSyncRequest(SyncRequest body) {
-    return Request.of("POST", Request.formatPath("/v1/devices/%s/sync", deviceId), token, body)
-        .withAffinityKey(deviceId)
+    return createSyncRequest("application/json", Json.encode(body));
+  }
+
+  private Request createSyncRequest(String contentType, byte[] body) {
+    String path = Request.formatPath("/v1/devices/%s/sync", deviceId);
+    return new Request("POST", path, token, contentType, body, true, null, deviceId)
         .withCompression();
+  }
+
+  /** The same in the compact representation, whose reply {@link CompactCodec#parseReply} reads. */
+  public Request createCompactSyncRequest(SyncRequest body, List<Long> heldDigests) {
+    return createSyncRequest(
+        CompactFormat.MEDIA_TYPE, CompactCodec.encodeRequest(body, heldDigests));
   }
 
   /** Returns a reply of status 200 or 202, whose body is a {@link SyncReply}. */

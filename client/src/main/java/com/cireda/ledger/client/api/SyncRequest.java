@@ -1,10 +1,25 @@
 package com.cireda.ledger.client.api;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The body of a sync. {@code packages} is "none" to upload only, otherwise null. */
-public record SyncRequest(List<Action> actions, List<Held> held, @Nullable String packages) {
+/**
+ * The body of a sync.
+ *
+ * @param packages "none" to upload only, otherwise null
+ * @param noticesAfter the system time of the last stored reply; null means that of the newest held
+ *     package
+ */
+public record SyncRequest(
+    List<Action> actions,
+    List<Held> held,
+    @Nullable String packages,
+    @Nullable Instant noticesAfter) {
+  public SyncRequest(List<Action> actions, List<Held> held, @Nullable String packages) {
+    this(actions, held, packages, null);
+  }
+
   /** A package that the device holds. */
   public record Held(String memberId, String packageId) {}
 }

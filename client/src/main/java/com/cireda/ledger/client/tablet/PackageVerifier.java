@@ -6,9 +6,14 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.SignedPackage;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Wire;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
+import java.security.MessageDigest;
 import java.time.Instant;
 import java.util.Base64;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -26,6 +31,36 @@ public final class PackageVerifier {
           "package " + payload.packageId() + " expired at " + payload.expiresAt());
     }
     return payload;
+  }
+
+  /** Verifies the signature and the device. Each entry then needs {@link #isListed}. */
+  public static Wire.Manifest verifyManifest(
+      Wire.PackageBundle bundle, KeySet keys, String deviceId) {
+    byte[] input = CompactFormat.createSigningInput(bundle.getManifest());
+    verifyEd25519(input, bundle.getSignature().toByteArray(), bundle.getKeyId(), keys);
+    Wire.Manifest manifest;
+    try {
+      manifest = Wire.Manifest.parseFrom(bundle.getManifest());
+    } catch (InvalidProtocolBufferException e) {
+      throw new InvalidPackageException("the manifest is malformed");
+    }
+    if (!deviceId.equals(manifest.getDeviceId())) {
+      throw new InvalidPackageException(
+          "the packages were issued to device %s, not %s"
+              .formatted(manifest.getDeviceId(), deviceId));
+    }
+    return manifest;
+  }
+
+  /** Whether {@code manifest} has the digest of {@code entry}, whose versions are in plain form. */
+  public static boolean isListed(Wire.PackageBundle.Entry entry, Wire.Manifest manifest) {
+    MessageDigest part = CompactFormat.createDigest();
+    MessageDigest whole = CompactFormat.createDigest();
+    whole.update(part.digest(entry.getPayload().toByteArray()));
+    entry
+        .getVersionsList()
+        .forEach(version -> whole.update(part.digest(version.getPlain().toByteArray())));
+    return manifest.getPackageDigestsList().contains(ByteString.copyFrom(whole.digest()));
   }
 
   static MemberPackage verifyOrigin(SignedPackage signed, KeySet keys, String deviceId) {
@@ -59,15 +94,18 @@ public final class PackageVerifier {
       throw new InvalidPackageException(
           "the protected header must have alg EdDSA, b64 false and crit [b64]");
     }
-    String kid = header.path("kid").asText();
-    byte[] publicKey =
-        base64.decode(
-            keys.findKey(kid)
-                .orElseThrow(
-                    () -> new InvalidPackageException("kid " + kid + " is not a published key"))
-                .x());
-    byte[] signature = base64.decode(signed.signature());
     byte[] input = (signed.protectedHeader() + "." + signed.payload()).getBytes(UTF_8);
+    verifyEd25519(input, base64.decode(signed.signature()), header.path("kid").asText(), keys);
+  }
+
+  private static void verifyEd25519(byte[] input, byte[] signature, String kid, KeySet keys) {
+    byte[] publicKey =
+        Base64.getUrlDecoder()
+            .decode(
+                keys.findKey(kid)
+                    .orElseThrow(
+                        () -> new InvalidPackageException("kid " + kid + " is not a published key"))
+                    .x());
     if (signature.length != Ed25519.SIGNATURE_SIZE
         || publicKey.length != Ed25519.PUBLIC_KEY_SIZE
         || !Ed25519.verify(signature, 0, publicKey, 0, input, 0, input.length)) {

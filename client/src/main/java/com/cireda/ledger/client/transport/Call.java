@@ -203,6 +203,8 @@ final class Call {
   }
 
   private void finishAttempt(Target target, Attempt attempt) {
+    boolean wasUploading =
+        attempt.sent() && target.progress != null && !target.progress.isReceivingReply();
     target.inFlight = false;
     target.progress = null;
     target.permit = null;
@@ -223,7 +225,7 @@ final class Call {
     if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
       failRequest("the outcome is unknown and the request is not idempotent", false);
     }
-    if (request.splittable() && attempt.sent() && reply == null) {
+    if (request.splittable() && wasUploading && reply == null) {
       lostConnectionCount++;
       boolean isStalled =
           attempt.failure() instanceof TimeoutException

@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.transport;
 
+import com.cireda.ledger.protocol.CompactFormat;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
@@ -166,6 +167,10 @@ final class Connector {
 
   private static Future<Reply> sendRequest(Request request, HttpClientRequest httpRequest) {
     httpRequest.putHeader("Accept-Encoding", "zstd");
+    // A reply is requested in the representation of its request, which may have no bytes.
+    if (request.contentType().equals(CompactFormat.MEDIA_TYPE)) {
+      httpRequest.putHeader("Accept", CompactFormat.MEDIA_TYPE);
+    }
     if (request.token() != null) {
       httpRequest.putHeader("Authorization", "Bearer " + request.token());
     }
@@ -173,7 +178,7 @@ final class Connector {
       httpRequest.putHeader("Content-Encoding", "zstd");
     }
     Future<HttpClientResponse> response =
-        request.body().length == 0
+        request.method().equals("GET")
             ? httpRequest.send()
             : httpRequest
                 .putHeader("Content-Type", request.contentType())

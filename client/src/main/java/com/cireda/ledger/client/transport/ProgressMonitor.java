@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.transport;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -7,12 +8,17 @@ import io.netty.channel.ChannelPromise;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.impl.HttpClientConnection;
 import io.vertx.core.http.impl.UnpooledHttpClientConnection;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Records when a socket last delivered or accepted bytes. It sits below TLS, because a slow link
  * takes seconds to complete one TLS record.
  */
 final class ProgressMonitor extends ChannelDuplexHandler {
+  /** More than the session tickets that follow a handshake. */
+  private static final int REPLY_BYTES_MIN = 1024;
+
+  private final AtomicLong receivedBytes = new AtomicLong();
   private volatile long lastProgressNanos;
 
   private ProgressMonitor() {}
@@ -29,6 +35,7 @@ final class ProgressMonitor extends ChannelDuplexHandler {
       monitor = new ProgressMonitor();
       pipeline.addFirst("progress", monitor);
     }
+    monitor.receivedBytes.set(0);
     monitor.recordProgress();
     return monitor;
   }
@@ -37,9 +44,15 @@ final class ProgressMonitor extends ChannelDuplexHandler {
     return lastProgressNanos;
   }
 
+  /** Whether a reply has evidently begun since {@link #attachTo}, so the upload is complete. */
+  boolean isReceivingReply() {
+    return receivedBytes.get() > REPLY_BYTES_MIN;
+  }
+
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     recordProgress();
+    receivedBytes.addAndGet(((ByteBuf) message).readableBytes());
     context.fireChannelRead(message);
   }
 
