@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { ApiError } from "../main/shared/http";
 import type { Schemas } from "../main/shared/schemas";
+import { explainAging, readClock } from "../main/tablet/clock";
 import {
   appendEntry,
   listPending,
@@ -12,7 +13,7 @@ import {
   resolveReuse,
   rewindOutbox,
 } from "../main/tablet/outbox";
-import { explainAging, verifyPackage } from "../main/tablet/packages";
+import { verifyPackage } from "../main/tablet/packages";
 import { SyncScheduler } from "../main/tablet/scheduler";
 
 const HOUR_MS = 3_600_000;
@@ -106,12 +107,22 @@ test("a package ages by elapsed time, whatever the device's clock error", () => 
     expiresAt: "2027-01-05T00:00:00Z",
   };
   const reference = { systemTimeMs: Date.parse("2027-01-01T00:00:00Z"), deviceTimeMs: 0 };
-  const explainAt = (hours: number) => explainAging(payload, payload, reference, hours * HOUR_MS);
+  let saved: string | null = null;
+  const storage = {
+    getItem: () => saved,
+    setItem(_: string, value: string) {
+      saved = value;
+    },
+  };
+  const explainAt = (hours: number) =>
+    explainAging(payload, payload, readClock(reference, hours * HOUR_MS, storage));
 
+  assert.match(explainAt(-1) ?? "", /set back/);
   assert.equal(explainAt(24), null);
   assert.match(explainAt(25) ?? "", /older than its feeds allow/);
+  assert.match(explainAt(1) ?? "", /set back/);
   assert.match(explainAt(96) ?? "", /expired/);
-  assert.match(explainAt(-1) ?? "", /set back/);
+  assert.match(explainAt(1) ?? "", /expired/);
 });
 
 test("a failed sync backs off exponentially, and a request waits for Retry-After", async (context) => {
@@ -149,4 +160,17 @@ test("after a 429 a sync is retried within a second of its Retry-After", async (
     await setImmediate();
   }
   assert.equal(sync.mock.callCount(), 2);
+});
+
+test("a refused token is not retried", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const sync = context.mock.fn(() =>
+    Promise.reject(new ApiError(401, { code: "unauthenticated" }, 0)),
+  );
+  new SyncScheduler(sync, () => {}).requestSync();
+  for (const delayMs of [1, HOUR_MS]) {
+    context.mock.timers.tick(delayMs);
+    await setImmediate();
+  }
+  assert.equal(sync.mock.callCount(), 1);
 });

@@ -50,9 +50,17 @@ export function formatDemographics(member: Schemas["Demographics"]): string {
   return `Born ${member.birthDate || "on an unknown date"} · ${formatLabel(member.sex)}${death}`;
 }
 
+const NEGATIONS: Record<string, string> = {
+  allergy: "Allergy ruled out:",
+  condition: "Ruled out:",
+  medicationDispense: "Not dispensed:",
+  medicationOrder: "Do not give",
+  medicationStatement: "Not taking",
+};
+
 export function formatFactName(fact: Schemas["Fact"]): string {
   const name = fact.display ?? (fact.code ? `Code ${fact.code}` : `Record ${fact.recordId}`);
-  return fact.negated ? `Negated: ${name}` : name;
+  return fact.negated ? `${NEGATIONS[fact.type ?? ""] ?? "Not done:"} ${name}` : name;
 }
 
 export function formatFactValue(fact: Schemas["Fact"]): string {

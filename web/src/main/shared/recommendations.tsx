@@ -9,6 +9,27 @@ import {
 } from "./format";
 import type { Schemas } from "./schemas";
 
+function FactLine({ fact }: { fact: Schemas["Fact"] }) {
+  return (
+    <>
+      {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}
+      {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
+      <small>
+        {fact.type && `${formatLabel(fact.type)} · `}
+        {fact.validFrom && <Time value={fact.validFrom} />}
+        {fact.validTo && (
+          <>
+            {" "}
+            to <Time value={fact.validTo} />
+          </>
+        )}{" "}
+        · {fact.sourceId}
+        {fact.revision > 1 && ` · revision ${fact.revision}`}
+      </small>
+    </>
+  );
+}
+
 function EvidenceList(props: { title: string; facts: Schemas["Fact"][]; omittedCount?: number }) {
   return (
     <div>
@@ -17,13 +38,7 @@ function EvidenceList(props: { title: string; facts: Schemas["Fact"][]; omittedC
       <ul class="facts">
         {props.facts.map((fact) => (
           <li key={fact}>
-            {formatFactName(fact)} <strong>{formatFactValue(fact)}</strong>{" "}
-            {fact.contradicted && <Badge tone="warning">Contradicted</Badge>}
-            <small>
-              {fact.type && `${formatLabel(fact.type)} · `}
-              {fact.validFrom && <Time value={fact.validFrom} />} · {fact.sourceId}
-              {fact.revision > 1 && ` · revision ${fact.revision}`}
-            </small>
+            <FactLine fact={fact} />
           </li>
         ))}
       </ul>
@@ -65,6 +80,7 @@ export function Evidence({ evidence }: { evidence: Schemas["Evidence"] }) {
 export function RecommendationCard(props: {
   recommendation: Schemas["Recommendation"];
   isStale: boolean;
+  hidesRuleId?: boolean;
   children?: ComponentChildren;
 }) {
   const { severity, summary, ruleId, version, disposition, decision, previousDecision } =
@@ -76,7 +92,7 @@ export function RecommendationCard(props: {
         {props.isStale && <Badge tone="warning">Stale</Badge>}
         {disposition !== "open" && <Badge tone="success">{formatLabel(disposition)}</Badge>}
         <span class="muted">
-          {ruleId} · version {version}
+          {props.hidesRuleId ? "Version" : `${ruleId} · version`} {version}
         </span>
       </p>
       <h3>{summary}</h3>

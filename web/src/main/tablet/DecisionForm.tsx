@@ -1,60 +1,127 @@
-import { useState } from "preact/hooks";
-import { Field, Form, type FormValues } from "../shared/components";
+import { ActionNotes, Field, Form, Notice } from "../shared/components";
 import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 
 export type Decision = Pick<Schemas["Action"], "kind" | "overrideReason" | "note" | "deferUntil">;
 
+/** An unconfirmed decision. It is kept outside its form, which a sync may replace or remove. */
+export interface Draft {
+  memberName: string;
+  /** The version that the clinician has read. */
+  seen: Schemas["Recommendation"];
+  kind: Schemas["ActionKind"];
+  overrideReason?: string;
+  note?: string;
+  deferDays: string;
+}
+
 const KINDS = ["accept", "dismiss", "defer"] as const;
 
 export function DecisionForm(props: {
+  memberName: string;
+  recommendation: Schemas["Recommendation"];
+  draft?: Draft;
   nowMs: number;
+  onChange(draft?: Draft): void;
   onDecide(decision: Decision): Promise<void>;
 }) {
-  const [kind, setKind] = useState<Schemas["ActionKind"] | null>(null);
-  if (kind === null) {
+  const { memberName, recommendation, draft, onChange } = props;
+  if (!draft) {
     return (
       <div class="row">
-        {KINDS.map((choice) => (
-          <button key={choice} type="button" onClick={() => setKind(choice)}>
-            {formatLabel(choice)}
+        {KINDS.map((kind) => (
+          <button
+            key={kind}
+            type="button"
+            onClick={() => onChange({ memberName, seen: recommendation, kind, deferDays: "7" })}
+          >
+            {formatLabel(kind)}
           </button>
         ))}
       </div>
     );
   }
+  const { kind } = draft;
+  const isOutdated = draft.seen.version !== recommendation.version;
 
-  const saveDecision = async ({ getText }: FormValues) => {
-    const deferDays = Number(getText("deferDays"));
+  const saveDecision = async () => {
+    const overrideReason = draft.overrideReason?.trim() || undefined;
+    if (kind === "dismiss" && !overrideReason) {
+      throw new Error("Enter a reason for the dismissal.");
+    }
     await props.onDecide({
       kind,
-      overrideReason: getText("overrideReason") || undefined,
-      note: getText("note") || undefined,
-      deferUntil: deferDays
-        ? new Date(props.nowMs + deferDays * 86_400_000).toISOString()
-        : undefined,
+      overrideReason,
+      note: draft.note?.trim() || undefined,
+      deferUntil:
+        kind === "defer"
+          ? new Date(props.nowMs + Number(draft.deferDays) * 86_400_000).toISOString()
+          : undefined,
     });
-    setKind(null);
+    onChange(undefined);
+  };
+
+  const saveInput = (event: Event) => {
+    const { name, value } = event.target as HTMLInputElement;
+    onChange({ ...draft, [name]: value });
   };
 
   return (
-    <Form layout="stack" onSubmit={saveDecision}>
-      {kind === "dismiss" && <Field label="Reason" name="overrideReason" required />}
-      {kind === "defer" && (
-        <label>
-          Days to defer
-          <input name="deferDays" type="number" min={1} max={365} defaultValue="7" required />
-        </label>
-      )}
-      <Field label="Note (optional)" name="note" />
-      <div class="row">
-        <button type="submit" class="primary">
-          Confirm {kind}
-        </button>
-        <button type="button" onClick={() => setKind(null)}>
-          Cancel
-        </button>
-      </div>
-    </Form>
+    <div onInput={saveInput}>
+      <Form layout="stack" onSubmit={saveDecision}>
+        {kind === "dismiss" && (
+          <Field
+            label="Reason"
+            name="overrideReason"
+            defaultValue={draft.overrideReason}
+            required
+          />
+        )}
+        {kind === "defer" && (
+          <label>
+            Days to defer
+            <input
+              name="deferDays"
+              type="number"
+              min={1}
+              max={365}
+              defaultValue={draft.deferDays}
+              required
+            />
+          </label>
+        )}
+        <Field label="Note (optional)" name="note" defaultValue={draft.note} />
+        <div class="row">
+          <button type="submit" class="primary" disabled={isOutdated}>
+            Confirm {kind}
+          </button>
+          <button type="button" onClick={() => onChange(undefined)}>
+            Cancel
+          </button>
+        </div>
+        {isOutdated && (
+          <Notice tone="critical">
+            <p>This recommendation changed while you were deciding. Read its evidence again.</p>
+            <button type="button" onClick={() => onChange({ ...draft, seen: recommendation })}>
+              I have read version {recommendation.version}
+            </button>
+          </Notice>
+        )}
+      </Form>
+    </div>
+  );
+}
+
+/** Shows a draft whose recommendation is in no package any more. */
+export function OrphanedDraft({ draft, onDiscard }: { draft: Draft; onDiscard(): void }) {
+  return (
+    <Notice tone="warning">
+      <strong>Not saved: your decision for {draft.memberName}</strong>
+      <p>“{draft.seen.summary}” was removed by a sync before you confirmed.</p>
+      <ActionNotes action={{ ...draft, sequence: 0 }} />
+      <button type="button" onClick={onDiscard}>
+        Discard
+      </button>
+    </Notice>
   );
 }

@@ -1,44 +1,64 @@
-import { ActionNotes, Badge, Notice, Time } from "../shared/components";
+import { ActionNotes, Badge, Notice, Time, VerdictText } from "../shared/components";
 import { DISPOSITIONS, formatDemographics, formatLabel } from "../shared/format";
 import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
-import { type Decision, DecisionForm } from "./DecisionForm";
-import { appendEntry, listPending, type Outbox } from "./outbox";
-import {
-  type ClockReference,
-  estimateSystemTime,
-  explainAging,
-  type MemberPackage,
-} from "./packages";
+import { type ClockReading, estimateSystemTime, explainAging } from "./clock";
+import { type Decision, DecisionForm, type Draft } from "./DecisionForm";
+import { listCurrentItems } from "./dispositions";
+import { appendEntry, type Outbox, type OutboxEntry } from "./outbox";
+import type { MemberPackage } from "./packages";
 import { updateState } from "./storage";
 
 interface Props {
   payload: MemberPackage;
   outbox: Outbox;
-  clock: ClockReference;
-  deviceTimeMs: number;
+  clock: ClockReading;
+  drafts: Draft[];
+  onDraftChange(recommendationId: string, draft?: Draft): void;
   onQueued(): void;
 }
 
-export function PackageView({ payload, outbox, clock, deviceTimeMs, onQueued }: Props) {
+function LaterDecision({ entry: { action, result } }: { entry: OutboxEntry }) {
+  return (
+    <div role="status">
+      {result ? (
+        <VerdictText verdict={result} />
+      ) : (
+        action.kind && (
+          <Badge tone="info">{formatLabel(DISPOSITIONS[action.kind])}, waiting to sync</Badge>
+        )
+      )}{" "}
+      {action.occurredAt && <Time value={action.occurredAt} />}
+      {action.deferUntil && (
+        <>
+          , until <Time value={action.deferUntil} />
+        </>
+      )}
+      <ActionNotes action={action} />
+    </div>
+  );
+}
+
+export function PackageView({ payload, outbox, clock, drafts, onDraftChange, onQueued }: Props) {
   const { memberId, packageId, member } = payload;
-  const aging = explainAging(payload, payload, clock, deviceTimeMs);
+  const memberName = member.name || memberId;
+  const aging = explainAging(payload, payload, clock);
+  const sorted = { ...payload, recommendations: sortBySeverity(payload.recommendations) };
 
   async function queueDecision(recommendation: Schemas["Recommendation"], decision: Decision) {
-    const action = {
-      ...decision,
-      memberId,
-      packageId,
-      recommendationId: recommendation.recommendationId,
-      recommendationVersion: recommendation.version,
-      occurredAt: new Date(estimateSystemTime(clock, Date.now())).toISOString(),
-    };
-    const entry = { action, memberName: member.name || memberId, summary: recommendation.summary };
     await updateState((state) => {
-      if (state.deviceId !== payload.deviceId) {
+      if (state.deviceId !== payload.deviceId || !state.lastDownload) {
         throw new Error(`This tablet is no longer signed in as ${payload.deviceId}`);
       }
-      appendEntry(state.outbox, entry);
+      const action = {
+        ...decision,
+        memberId,
+        packageId,
+        recommendationId: recommendation.recommendationId,
+        recommendationVersion: recommendation.version,
+        occurredAt: new Date(estimateSystemTime(state.lastDownload, Date.now())).toISOString(),
+      };
+      appendEntry(state.outbox, { action, memberName, summary: recommendation.summary });
     });
     onQueued();
   }
@@ -46,7 +66,7 @@ export function PackageView({ payload, outbox, clock, deviceTimeMs, onQueued }: 
   return (
     <>
       <header>
-        <h1>{member.name || memberId}</h1>
+        <h1>{memberName}</h1>
         <p class="muted">
           {formatDemographics(member)} · {memberId}
         </p>
@@ -59,33 +79,29 @@ export function PackageView({ payload, outbox, clock, deviceTimeMs, onQueued }: 
       {payload.recommendations.length === 0 && (
         <p class="panel">This package has no recommendations.</p>
       )}
-      {sortBySeverity(payload.recommendations).map((recommendation) => {
-        const { recommendationId, version, stale } = recommendation;
-        const queued = listPending(outbox).findLast(
-          ({ action }) =>
-            action.recommendationId === recommendationId &&
-            action.recommendationVersion === version,
-        )?.action;
-        return (
-          // The version is in the key, so that a new version discards an unconfirmed decision.
-          <RecommendationCard
-            key={`${recommendationId}:${version}`}
-            recommendation={recommendation}
-            isStale={stale || explainAging(recommendation, payload, clock, deviceTimeMs) !== null}
-          >
-            {queued?.kind && (
-              <div role="status">
-                <Badge tone="info">{formatLabel(DISPOSITIONS[queued.kind])}, waiting to sync</Badge>
-                <ActionNotes action={queued} />
-              </div>
-            )}
-            <DecisionForm
-              nowMs={estimateSystemTime(clock, deviceTimeMs)}
-              onDecide={(decision) => queueDecision(recommendation, decision)}
-            />
-          </RecommendationCard>
-        );
-      })}
+      {listCurrentItems(sorted, outbox, clock.systemTimeMs).map(
+        ({ recommendation, laterEntry }) => {
+          const { recommendationId, stale } = recommendation;
+          return (
+            <RecommendationCard
+              key={recommendationId}
+              recommendation={recommendation}
+              isStale={stale || explainAging(recommendation, payload, clock) !== null}
+              hidesRuleId
+            >
+              {laterEntry && <LaterDecision entry={laterEntry} />}
+              <DecisionForm
+                memberName={memberName}
+                recommendation={recommendation}
+                draft={drafts.find(({ seen }) => seen.recommendationId === recommendationId)}
+                nowMs={clock.systemTimeMs}
+                onChange={(draft) => onDraftChange(recommendationId, draft)}
+                onDecide={(decision) => queueDecision(recommendation, decision)}
+              />
+            </RecommendationCard>
+          );
+        },
+      )}
     </>
   );
 }

@@ -1,23 +1,29 @@
-import { useEffect, useState } from "preact/hooks";
-import { Badge, Form, Notice, Time } from "../shared/components";
+import { useEffect, useRef, useState } from "preact/hooks";
+import { Badge, Form, Notice, Panel } from "../shared/components";
 import { formatCount, formatDuration } from "../shared/format";
-import { sortBySeverity } from "../shared/recommendations";
+import { readClock } from "./clock";
+import { type Draft, OrphanedDraft } from "./DecisionForm";
 import { listPending } from "./outbox";
-import { DecisionHistory, UnreadNotices } from "./outcomes";
+import { DecisionHistory, listUnreadNotices, UnreadNotices } from "./outcomes";
 import { PackageView } from "./PackageView";
-import { explainAging, type MemberPackage } from "./packages";
+import type { MemberPackage } from "./packages";
+import type { Credentials } from "./protocol";
+import { SignInForm } from "./SignInForm";
 import type { SyncStatus } from "./scheduler";
 import { signOut, type TabletState, updateState } from "./storage";
+import { isTokenRefused } from "./transport";
+import { type ListedVisit, listVisits, VisitList } from "./VisitList";
 
 const CLOCK_REFRESH_MS = 10_000;
 
 interface Props {
   state: TabletState;
-  /** The stored packages whose signature holds, in visit order. */
+  /** The stored packages whose signature holds. */
   packages: MemberPackage[];
   syncStatus: SyncStatus;
   warnings: string[];
   requestSync(): void;
+  onSignIn(credentials: Credentials): Promise<void>;
 }
 
 /** Returns the device's time, and renders again periodically so that packages age on screen. */
@@ -30,39 +36,37 @@ function useDeviceTime(): number {
   return Date.now();
 }
 
-function VisitSummary({ payload, isStale }: { payload: MemberPackage; isStale: boolean }) {
-  const open = sortBySeverity(payload.recommendations).filter(
-    (item) => item.disposition === "open",
-  );
-  const criticalCount = open.filter((item) => item.severity === "critical").length;
-  return (
-    <>
-      <strong>{payload.member.name || payload.memberId}</strong>
-      <small>{payload.visits[0] && <Time value={payload.visits[0].start} />}</small>
-      <span class="row">
-        {open[0] && (
-          <Badge tone={open[0].severity}>
-            {open.length} open{criticalCount > 0 && `, ${criticalCount} critical`}
-          </Badge>
-        )}
-        {isStale && <Badge tone="warning">Stale</Badge>}
-      </span>
-    </>
-  );
-}
-
-export function Workspace({ state, packages, syncStatus, warnings, requestSync }: Props) {
+export function Workspace({ state, packages, syncStatus, warnings, requestSync, onSignIn }: Props) {
   const deviceTimeMs = useDeviceTime();
+  const main = useRef<HTMLElement>(null);
+  const [drafts, setDrafts] = useState<Draft[]>([]);
   // Undefined selects the first visit; null selects the decision history.
-  const [selectedId, setSelectedId] = useState<string | null>();
-  const clock = state.lastDownload;
+  const [choice, setChoice] = useState<ListedVisit | null>();
+  const clock = state.lastDownload && readClock(state.lastDownload, deviceTimeMs, localStorage);
+  const visits = listVisits(packages);
   const selected =
-    selectedId === undefined ? packages[0] : packages.find((item) => item.memberId === selectedId);
+    choice === undefined
+      ? visits[0]
+      : (visits.find(({ key }) => key === choice?.key) ??
+        visits.find(({ payload }) => payload.memberId === choice?.payload.memberId));
   const pendingCount = listPending(state.outbox).length;
   const invalidCount = state.packages.length - packages.length;
+  const needsToken = isTokenRefused(syncStatus.failure);
+  const notices = listUnreadNotices(state);
+  const heldIds = packages.flatMap(({ recommendations }) =>
+    recommendations.map((item) => item.recommendationId),
+  );
+  const orphanedDrafts = drafts.filter(({ seen }) => !heldIds.includes(seen.recommendationId));
+  const unreadCount = notices.length + orphanedDrafts.length + (needsToken ? 1 : 0);
 
   // Pinning the selection keeps a sync from switching the screen to another member.
-  useEffect(() => setSelectedId((current) => selected?.memberId ?? current), [selected]);
+  useEffect(() => setChoice((current) => (current === undefined ? selected : current)), [selected]);
+
+  function replaceDraft(recommendationId: string, draft?: Draft) {
+    setDrafts((current) =>
+      current.filter(({ seen }) => seen.recommendationId !== recommendationId).concat(draft ?? []),
+    );
+  }
 
   async function setWorksOffline(worksOffline: boolean) {
     await updateState((current) => {
@@ -76,12 +80,15 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync }
       <header class="app-bar">
         <span class="brand">Cireda Ledger</span>
         <span class="fill muted">
-          {clock
-            ? `Downloaded ${formatDuration(deviceTimeMs - clock.deviceTimeMs)} ago`
-            : "Nothing downloaded"}
+          {clock ? `Downloaded ${formatDuration(clock.ageMs)} ago` : "Nothing downloaded"}
         </span>
+        {unreadCount > 0 && (
+          <button type="button" class="critical" onClick={() => main.current?.scrollIntoView()}>
+            {formatCount(unreadCount, "notice")} to read
+          </button>
+        )}
         <span role="status">
-          <Badge tone={pendingCount > 0 ? "info" : "success"}>
+          <Badge tone={pendingCount > 0 ? "info" : "neutral"}>
             {pendingCount > 0
               ? `${formatCount(pendingCount, "decision")} to send`
               : "Nothing to send"}
@@ -101,45 +108,49 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync }
       </header>
       <div class="workspace">
         <nav class="stack" aria-label="Visits">
-          <h4>Visits</h4>
-          {clock &&
-            packages.map((payload) => (
-              <button
-                key={payload.memberId}
-                type="button"
-                class="visit"
-                aria-current={payload === selected}
-                onClick={() => setSelectedId(payload.memberId)}
-              >
-                <VisitSummary
-                  payload={payload}
-                  isStale={
-                    payload.stale || explainAging(payload, payload, clock, deviceTimeMs) !== null
-                  }
-                />
-              </button>
-            ))}
+          {clock && (
+            <VisitList
+              visits={visits}
+              selected={selected}
+              outbox={state.outbox}
+              clock={clock}
+              onSelect={setChoice}
+            />
+          )}
           {packages.length === 0 && <p class="muted">No visits are downloaded.</p>}
           <h4>{state.deviceId}</h4>
           <button
             type="button"
             class="visit"
             aria-current={!selected}
-            onClick={() => setSelectedId(null)}
+            onClick={() => setChoice(null)}
           >
             Recent decisions
           </button>
-          <Form onSubmit={() => confirm("Erase this tablet's packages and token?") && signOut()}>
+          <Form
+            onSubmit={() =>
+              confirm("Erase this tablet's packages and token?") && signOut(needsToken)
+            }
+          >
             <button type="submit">Sign out and erase</button>
           </Form>
         </nav>
-        <main class="stack">
+        <main class="stack" ref={main}>
           {warnings.map((warning) => (
             <Notice key={warning} tone="warning">
               {warning}
             </Notice>
           ))}
-          {syncStatus.failure && !state.worksOffline && (
+          {needsToken && (
+            <Panel title="This tablet needs a new token">
+              <p>
+                Its token is no longer valid. Ask an administrator for a new one. Unsent decisions
+                stay on this tablet and are sent after you sign in.
+              </p>
+              <SignInForm deviceId={state.deviceId} onSignIn={onSignIn} />
+            </Panel>
+          )}
+          {syncStatus.failure && !needsToken && !state.worksOffline && (
             <Notice tone="neutral">
               Not synced: {syncStatus.failure.message}. Decisions stay on this tablet, and the sync
               is retried automatically.
@@ -151,17 +162,25 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync }
               download again.
             </Notice>
           )}
-          <UnreadNotices state={state} />
+          <UnreadNotices notices={notices} />
+          {orphanedDrafts.map((draft) => (
+            <OrphanedDraft
+              key={draft.seen.recommendationId}
+              draft={draft}
+              onDiscard={() => replaceDraft(draft.seen.recommendationId)}
+            />
+          ))}
           {selected && clock ? (
             <PackageView
-              payload={selected}
+              payload={selected.payload}
               outbox={state.outbox}
               clock={clock}
-              deviceTimeMs={deviceTimeMs}
+              drafts={drafts}
+              onDraftChange={replaceDraft}
               onQueued={requestSync}
             />
           ) : (
-            <DecisionHistory outbox={state.outbox} />
+            <DecisionHistory state={state} />
           )}
         </main>
       </div>

@@ -1,16 +1,20 @@
 import { render } from "preact";
-import { Field, Form, Notice, Panel } from "../shared/components";
+import { Notice, Panel } from "../shared/components";
+import { formatCount } from "../shared/format";
 import { takeSignInFragment } from "../shared/http";
 import { type MemberPackage, verifyPackage } from "./packages";
+import type { Credentials } from "./protocol";
+import { SignInForm } from "./SignInForm";
 import { SyncScheduler, type SyncStatus } from "./scheduler";
-import { loadState, signIn, subscribeToState, type TabletState } from "./storage";
-import { syncTablet } from "./sync";
+import { loadState, subscribeToState, type TabletState } from "./storage";
+import { signIn, syncTablet } from "./sync";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
 
 let view: { state: TabletState | null; packages: MemberPackage[] } | undefined;
 let syncStatus: SyncStatus = { isRunning: false, failure: null };
 let loadCount = 0;
+let linkWarning = "";
 const warnings = new Set<string>();
 
 const scheduler = new SyncScheduler(syncTablet, (status) => {
@@ -19,7 +23,7 @@ const scheduler = new SyncScheduler(syncTablet, (status) => {
   renderApp();
 });
 
-function SignInForm() {
+function SignInPage({ state }: { state?: TabletState | null }) {
   return (
     <main class="sign-in stack">
       {[...warnings].map((warning) => (
@@ -28,16 +32,13 @@ function SignInForm() {
         </Notice>
       ))}
       <Panel title="Cireda Ledger tablet">
-        <Form
-          layout="stack"
-          onSubmit={({ getText }) => signInAndSync(getText("deviceId"), getText("token"))}
-        >
-          <Field label="Device id" name="deviceId" required />
-          <Field label="Device token" name="token" type="password" required />
-          <button type="submit" class="primary">
-            Sign in
-          </button>
-        </Form>
+        {state && (
+          <Notice tone="info">
+            Kept until {state.deviceId} signs in again:{" "}
+            {formatCount(state.outbox.entries.length, "unsent decision")}.
+          </Notice>
+        )}
+        <SignInForm deviceId={state?.deviceId} onSignIn={signInAndSync} />
       </Panel>
     </main>
   );
@@ -45,17 +46,18 @@ function SignInForm() {
 
 function renderApp(): void {
   render(
-    view?.state ? (
+    view?.state?.token ? (
       <Workspace
-        key={view.state.deviceId}
+        key={JSON.stringify([view.state.deviceId, view.state.clinicianId])}
         state={view.state}
         packages={view.packages}
         syncStatus={syncStatus}
         warnings={[...warnings]}
         requestSync={() => scheduler.requestSync()}
+        onSignIn={signInAndSync}
       />
     ) : (
-      (view || warnings.size > 0) && <SignInForm />
+      (view || warnings.size > 0) && <SignInPage state={view?.state} />
     ),
     document.body,
   );
@@ -72,10 +74,9 @@ async function loadView(): Promise<void> {
   const outcomes = await Promise.allSettled(
     state?.packages.map(({ signed }) => verifyPackage(signed, state.keys, state.deviceId)) ?? [],
   );
-  const getVisitTime = (payload: MemberPackage) => Date.parse(payload.visits[0]?.start ?? "");
-  const packages = outcomes
-    .flatMap((outcome) => (outcome.status === "fulfilled" ? [outcome.value] : []))
-    .sort((a, b) => getVisitTime(a) - getVisitTime(b));
+  const packages = outcomes.flatMap((outcome) =>
+    outcome.status === "fulfilled" ? [outcome.value] : [],
+  );
   // An earlier load can finish after a later one.
   if (loadNumber === loadCount) {
     view = { state, packages };
@@ -83,8 +84,9 @@ async function loadView(): Promise<void> {
   }
 }
 
-async function signInAndSync(deviceId: string, token: string): Promise<void> {
-  await signIn(deviceId, token);
+async function signInAndSync(credentials: Credentials): Promise<void> {
+  await signIn(credentials);
+  warnings.delete(linkWarning);
   scheduler.requestSync();
   // Persistent storage keeps the browser from evicting the outbox when the disk is low.
   void navigator.storage.persist();
@@ -93,7 +95,11 @@ async function signInAndSync(deviceId: string, token: string): Promise<void> {
 async function signInFromFragment(): Promise<void> {
   const credentials = takeSignInFragment();
   if (credentials) {
-    await signInAndSync(credentials.deviceId, credentials.token);
+    await signInAndSync(credentials).catch((failure: Error) => {
+      warnings.delete(linkWarning);
+      linkWarning = `The sign-in link was not used. ${failure.message}`;
+      showWarning(linkWarning);
+    });
   }
 }
 
@@ -116,7 +122,5 @@ addEventListener("hashchange", signInFromFragment);
 addEventListener("online", () => scheduler.requestSync());
 subscribeToState(loadView);
 void registerServiceWorker();
-void signInFromFragment().finally(() => {
-  scheduler.requestSync();
-  return loadView();
-});
+void loadView();
+void signInFromFragment().finally(() => scheduler.requestSync());

@@ -8,6 +8,8 @@ export interface OutboxEntry {
   result?: Schemas["Result"];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
+  /** An earlier clinician's action, kept only to be sent. */
+  isHidden?: boolean;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */
@@ -29,6 +31,21 @@ export function appendEntry(
 ): void {
   outbox.lastSequence += 1;
   outbox.entries.push({ ...entry, action: { ...entry.action, sequence: outbox.lastSequence } });
+}
+
+/** Erases who and what the actions were about. They may still have to be sent, or resent. */
+export function hideEntries(outbox: Outbox): void {
+  outbox.entries = outbox.entries.map(({ action, result }) => ({
+    action,
+    result: result && {
+      sequence: result.sequence,
+      outcome: result.outcome,
+      systemTime: result.systemTime,
+    },
+    memberName: "",
+    summary: "",
+    isHidden: true,
+  }));
 }
 
 export function recordResults(
@@ -59,12 +76,12 @@ export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void 
   const retained = new Map(outbox.entries.map((entry) => [entry.action.sequence, entry]));
   outbox.entries = outbox.entries.filter(({ action }) => action.sequence <= acknowledgedThrough);
   for (let sequence = acknowledgedThrough + 1; sequence <= outbox.lastSequence; sequence++) {
-    const { action, memberName, summary } = retained.get(sequence) ?? {
+    const entry = retained.get(sequence) ?? {
       action: { sequence, note: "lost in a restore and no longer retained by the device" },
       memberName: "Unknown member",
       summary: `Action ${sequence}`,
     };
-    outbox.entries.push({ action, memberName, summary });
+    outbox.entries.push({ ...entry, result: undefined, isRead: false });
   }
 }
 

@@ -2,14 +2,6 @@ import type { Schemas } from "../shared/schemas";
 
 export type MemberPackage = Schemas["PackagePayload"];
 
-/** The cluster's time at the last download, and the device's clock just before that request. */
-export interface ClockReference {
-  systemTimeMs: number;
-  deviceTimeMs: number;
-}
-
-const CLOCK_TOLERANCE_MS = 60_000;
-
 function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
   const bytes = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
   return Uint8Array.from(bytes, (byte) => byte.charCodeAt(0));
@@ -44,29 +36,4 @@ export async function verifyPackage(
     throw new Error(`A package was issued to device ${payload.deviceId}, not ${deviceId}`);
   }
   return payload;
-}
-
-/** Estimates the cluster's time from the time elapsed, so that a constant clock error cancels. */
-export function estimateSystemTime(reference: ClockReference, deviceTimeMs: number): number {
-  return reference.systemTimeMs + Math.max(0, deviceTimeMs - reference.deviceTimeMs);
-}
-
-/** Returns why `item` has become stale since its download, or null if it has not. */
-export function explainAging(
-  item: Pick<Schemas["Staleness"], "stale" | "staleAt">,
-  payload: Pick<MemberPackage, "expiresAt">,
-  reference: ClockReference,
-  deviceTimeMs: number,
-): string | null {
-  const nowMs = estimateSystemTime(reference, deviceTimeMs);
-  if (deviceTimeMs < reference.deviceTimeMs - CLOCK_TOLERANCE_MS) {
-    return "This tablet's clock was set back, so the age of this package is unknown.";
-  }
-  if (nowMs >= Date.parse(payload.expiresAt)) {
-    return "This package has expired.";
-  }
-  if (!item.stale && nowMs > Date.parse(item.staleAt)) {
-    return "This package's data is older than its feeds allow; newer results may exist.";
-  }
-  return null;
 }

@@ -1,7 +1,8 @@
 import { openDB } from "idb";
 import type { Schemas } from "../shared/schemas";
+import type { ClockReference } from "./clock";
 import { listPending, type Outbox } from "./outbox";
-import type { ClockReference } from "./packages";
+import type { Credentials } from "./protocol";
 
 /** A package in signed form, which is verified again whenever it is loaded for display. */
 export interface StoredPackage {
@@ -11,15 +12,23 @@ export interface StoredPackage {
   signed: Schemas["SignedPackage"];
 }
 
+/** Tells that an applied decision was later undermined. */
+export type StoredNotice = Schemas["Notice"] & { isRead?: boolean };
+
 export interface TabletState {
   deviceId: string;
+  /** Empty after a sign-out that had to keep unsent decisions. */
   token: string;
+  clinicianId?: string;
   worksOffline: boolean;
   outbox: Outbox;
   keys: Schemas["Key"][];
+  keysFetchedAtMs: number;
   packages: StoredPackage[];
   /** Recalls that the clinician has not yet confirmed reading. */
   recalls: { packageId: string; memberName: string }[];
+  notices: StoredNotice[];
+  noticesAfter?: string;
   lastDownload: ClockReference | null;
 }
 
@@ -32,8 +41,26 @@ const database = openDB<{ [STORE]: { key: string; value: TabletState | null } }>
 });
 const changePublisher = new BroadcastChannel(NAME);
 
+function createState(): Omit<TabletState, keyof Credentials> {
+  return {
+    worksOffline: false,
+    outbox: { lastSequence: 0, entries: [] },
+    keys: [],
+    keysFetchedAtMs: 0,
+    packages: [],
+    recalls: [],
+    notices: [],
+    lastDownload: null,
+  };
+}
+
+/** Adds the fields that an earlier release did not store. */
+function completeState(stored?: TabletState | null): TabletState | null {
+  return stored ? { ...createState(), ...stored } : null;
+}
+
 export async function loadState(): Promise<TabletState | null> {
-  return (await (await database).get(STORE, KEY)) ?? null;
+  return completeState(await (await database).get(STORE, KEY));
 }
 
 /** Calls `listener` after each change by any tab, this one included. Returns the unsubscriber. */
@@ -46,7 +73,7 @@ export function subscribeToState(listener: () => void): () => void {
 /** One transaction, which excludes other tabs and reaches the disk before it resolves. */
 async function replaceState(compute: (state: TabletState | null) => TabletState | null) {
   const transaction = (await database).transaction(STORE, "readwrite", { durability: "strict" });
-  const state = compute((await transaction.store.get(KEY)) ?? null);
+  const state = compute(completeState(await transaction.store.get(KEY)));
   await Promise.all([transaction.store.put(state, KEY), transaction.done]);
   changePublisher.postMessage(null);
 }
@@ -73,30 +100,32 @@ function checkNothingPending(state: TabletState | null): void {
 }
 
 /** A new token for the same device keeps its outbox. */
-export function signIn(deviceId: string, token: string): Promise<void> {
-  return runExclusively(() =>
-    replaceState((state) => {
-      if (state?.deviceId === deviceId) {
-        return { ...state, token };
-      }
-      checkNothingPending(state);
-      return {
-        deviceId,
-        token,
-        worksOffline: false,
-        outbox: { lastSequence: 0, entries: [] },
-        keys: [],
-        packages: [],
-        recalls: [],
-        lastDownload: null,
-      };
-    }),
-  );
+export function saveCredentials(credentials: Credentials): Promise<void> {
+  return replaceState((state) => {
+    if (state?.deviceId === credentials.deviceId) {
+      return { ...state, ...credentials };
+    }
+    checkNothingPending(state);
+    return { ...createState(), ...credentials };
+  });
 }
 
-export function signOut(): Promise<void> {
+/** Unsent decisions prevent a sign-out, unless `keepsUnsent` leaves them for the next sign-in. */
+export function signOut(keepsUnsent: boolean): Promise<void> {
   return runExclusively(() =>
     replaceState((state) => {
+      const entries = state ? listPending(state.outbox) : [];
+      if (state && keepsUnsent && entries.length > 0) {
+        const { deviceId, clinicianId, noticesAfter, outbox } = state;
+        return {
+          ...createState(),
+          deviceId,
+          token: "",
+          clinicianId,
+          noticesAfter,
+          outbox: { ...outbox, entries },
+        };
+      }
       checkNothingPending(state);
       return null;
     }),

@@ -1,76 +1,130 @@
-import { ApiError, encodePath, sendRequest } from "../shared/http";
+import { ApiError, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { listPending, recordResults, resolveReuse, rewindOutbox } from "./outbox";
+import { BatchLimit } from "./batches";
+import { hideEntries, listPending, recordResults, resolveReuse, rewindOutbox } from "./outbox";
 import { verifyPackage } from "./packages";
-import { loadState, runExclusively, type TabletState, updateState } from "./storage";
+import { type Credentials, sendSync } from "./protocol";
+import {
+  loadState,
+  runExclusively,
+  saveCredentials,
+  type TabletState,
+  updateState,
+} from "./storage";
+import { isTokenRefused, LinkError } from "./transport";
 
-const MAX_BATCH_SIZE = 200;
+const KEY_MAX_AGE_MS = 12 * 3_600_000;
+
+/** Saves `credentials` only once the cluster has accepted them. */
+export function signIn(credentials: Credentials): Promise<void> {
+  return runExclusively(async () => {
+    const state = await loadState();
+    // Omitting a held package would confirm its recall.
+    const held = state?.deviceId === credentials.deviceId ? listHeld(state) : [];
+    const refusal = new Error(`This is not a valid token of device ${credentials.deviceId}.`);
+    if (!/^[!-~]+$/.test(credentials.token)) {
+      throw refusal;
+    }
+    await sendSync(credentials, { held, packages: "none" }).catch((failure) => {
+      throw isTokenRefused(failure) ? refusal : failure;
+    });
+    await saveCredentials(credentials);
+  });
+}
 
 /** Uploads the outbox and replaces the packages. A failure keeps both. */
 export function syncTablet(): Promise<void> {
   return runExclusively(async () => {
-    let batchSize = MAX_BATCH_SIZE;
-    for (let state = await loadState(); state && !state.worksOffline; state = await loadState()) {
+    const limit = new BatchLimit();
+    let sendsSingly = false;
+    for (
+      let state = await loadState();
+      state?.token && !state.worksOffline;
+      state = await loadState()
+    ) {
+      const pending = listPending(state.outbox).map((entry) => entry.action);
+      const batch = limit.selectBatch(sendsSingly ? pending.slice(0, 1) : pending);
+      const startMs = performance.now();
       try {
-        if (await exchangeBatch(state, batchSize)) {
+        if (await exchangeBatch(state, batch.actions, batch.actions.length === pending.length)) {
           return;
         }
+        limit.recordSuccess(batch, performance.now() - startMs);
       } catch (error) {
-        const { code, acknowledgedThrough } = error instanceof ApiError ? error.problem : {};
-        if (
-          acknowledgedThrough === undefined ||
-          (code !== "sequenceGap" && code !== "sequenceReused")
-        ) {
-          throw error;
-        }
-        if (code === "sequenceGap") {
+        const { code, acknowledgedThrough = 0 } = error instanceof ApiError ? error.problem : {};
+        if (batch.actions.length > 1 && maySucceedIfSmaller(error)) {
+          limit.recordFailure(batch);
+        } else if (code === "sequenceGap") {
           await updateState(({ outbox }) => rewindOutbox(outbox, acknowledgedThrough));
-        } else if (batchSize > 1) {
+        } else if (code !== "sequenceReused") {
+          throw error;
+        } else if (batch.actions.length > 1) {
           // Another installation used this device id. The batch may begin with actions that were
           // saved without a reply, so single actions are sent to find the first reused number.
-          batchSize = 1;
+          sendsSingly = true;
         } else {
           await updateState(({ outbox }) => resolveReuse(outbox, acknowledgedThrough));
-          batchSize = MAX_BATCH_SIZE;
+          sendsSingly = false;
         }
       }
     }
   });
 }
 
-/** Returns whether the sync is complete. */
-async function exchangeBatch(state: TabletState, batchSize: number): Promise<boolean> {
-  const pending = listPending(state.outbox);
-  const actions = pending.slice(0, batchSize).map((entry) => entry.action);
-  const isLastBatch = actions.length === pending.length;
-  const request: Schemas["SyncRequest"] = {
-    actions,
-    held: state.packages.map(({ memberId, packageId }) => ({ memberId, packageId })),
-    packages: isLastBatch ? "all" : "none",
-  };
-  const deviceTimeMs = Date.now();
-  const reply = await sendRequest<Schemas["SyncReply"]>(
-    encodePath`/v1/devices/${state.deviceId}/sync`,
-    state.token,
-    request,
+function maySucceedIfSmaller(error: unknown): boolean {
+  return (
+    error instanceof LinkError || (error instanceof ApiError && [408, 413].includes(error.status))
   );
+}
+
+function listHeld(state: TabletState): Schemas["HeldPackage"][] {
+  return state.packages.map(({ memberId, packageId }) => ({ memberId, packageId }));
+}
+
+/** Returns whether the sync is complete. */
+async function exchangeBatch(
+  state: TabletState,
+  actions: Schemas["Action"][],
+  isLastBatch: boolean,
+): Promise<boolean> {
+  const deviceTimeMs = Date.now();
+  const reply = await sendSync(state, {
+    actions,
+    held: listHeld(state),
+    packages: isLastBatch ? "all" : "none",
+    noticesAfter: state.noticesAfter,
+  });
   if (reply.acknowledgedThrough < (actions.at(-1)?.sequence ?? state.outbox.lastSequence)) {
     await updateState(({ outbox }) => rewindOutbox(outbox, reply.acknowledgedThrough));
     return false;
   }
-  // Verdicts and recalls are saved even if the packages turn out to be invalid.
+  // What must not be shown any more is deleted even if the rest of the reply is unusable.
+  if (reply.recalls.length > 0 || reply.clinicianId !== state.clinicianId) {
+    await updateState((current) => removeRecalled(current, reply));
+  }
+  const download = isLastBatch && {
+    ...(await verifyPackages(state, reply)),
+    lastDownload: { systemTimeMs: Date.parse(reply.systemTime), deviceTimeMs },
+  };
+  // One write: verdicts beside the earlier packages would show withdrawn items as current.
   await updateState((current) => {
     recordResults(current.outbox, reply);
-    removeRecalled(current, reply.recalls);
+    recordNotices(current, reply);
+    Object.assign(current, download);
   });
-  if (isLastBatch) {
-    await installPackages(state.deviceId, reply, deviceTimeMs);
-  }
   // A recall is confirmed by a further sync that no longer holds the package.
   return isLastBatch && reply.recalls.length === 0;
 }
 
-function removeRecalled(state: TabletState, recalls: Schemas["Recall"][]): void {
+function removeRecalled(state: TabletState, { recalls, clinicianId }: Schemas["SyncReply"]): void {
+  if (
+    (state.clinicianId ?? clinicianId) !== clinicianId ||
+    recalls.some(({ reason }) => reason === "deviceReassigned")
+  ) {
+    Object.assign(state, { packages: [], recalls: [], notices: [] });
+    hideEntries(state.outbox);
+  }
+  state.clinicianId = clinicianId;
   for (const { memberId, packageId } of recalls) {
     const held = state.packages.find(
       (stored) => stored.memberId === memberId && stored.packageId === packageId,
@@ -82,22 +136,46 @@ function removeRecalled(state: TabletState, recalls: Schemas["Recall"][]): void 
   }
 }
 
-/** Replaces every package, or none if one of them is invalid. */
-async function installPackages(
-  deviceId: string,
-  reply: Schemas["SyncReply"],
-  deviceTimeMs: number,
-) {
-  const { keys } = await sendRequest<Schemas["KeySet"]>("/.well-known/jwks.json", null);
-  const packages = await Promise.all(
-    reply.packages.map(async (signed) => {
-      const { memberId, packageId, member } = await verifyPackage(signed, keys, deviceId);
-      return { memberId, packageId, memberName: member.name || memberId, signed };
-    }),
+function recordNotices(state: TabletState, reply: Schemas["SyncReply"]): void {
+  const entries = new Map(state.outbox.entries.map((entry) => [entry.action.sequence, entry]));
+  const added = reply.notices.filter(
+    ({ sequence, systemTime }) =>
+      !entries.get(sequence)?.isHidden &&
+      !state.notices.some(
+        (known) => known.sequence === sequence && known.systemTime === systemTime,
+      ),
   );
-  await updateState((state) => {
-    state.keys = keys;
-    state.packages = packages;
-    state.lastDownload = { systemTimeMs: Date.parse(reply.systemTime), deviceTimeMs };
+  // A read notice stays for as long as its decision is listed or the cluster repeats it.
+  const kept = state.notices.filter(
+    ({ isRead, sequence }) =>
+      !isRead || entries.has(sequence) || reply.notices.some((sent) => sent.sequence === sequence),
+  );
+  state.notices = [...kept, ...added];
+  state.noticesAfter = reply.systemTime;
+}
+
+/** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
+async function verifyPackages(state: TabletState, reply: Schemas["SyncReply"]) {
+  const systemTimeMs = Date.parse(reply.systemTime);
+  const verifyWithKeys = async (keys: Schemas["Key"][], keysFetchedAtMs: number) => ({
+    keys,
+    keysFetchedAtMs,
+    packages: await Promise.all(
+      reply.packages.map(async (signed) => {
+        const { memberId, packageId, member } = await verifyPackage(signed, keys, state.deviceId);
+        return { memberId, packageId, memberName: member.name || memberId, signed };
+      }),
+    ),
   });
+  const verifyWithNewKeys = async () => {
+    const { keys } = await sendRequest<Schemas["KeySet"]>("/.well-known/jwks.json", null).catch(
+      (cause) => {
+        throw new Error("The signing keys could not be downloaded", { cause });
+      },
+    );
+    return verifyWithKeys(keys, systemTimeMs);
+  };
+  return systemTimeMs - state.keysFetchedAtMs > KEY_MAX_AGE_MS
+    ? verifyWithNewKeys()
+    : verifyWithKeys(state.keys, state.keysFetchedAtMs).catch(verifyWithNewKeys);
 }

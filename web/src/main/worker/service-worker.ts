@@ -1,26 +1,25 @@
 // Keeps the tablet app's files available offline. API requests are never intercepted or cached.
 const worker = self as unknown as ServiceWorkerGlobalScope;
 
+/** Subresource integrity values by relative URL, set by build-worker.js. */
+declare const FILE_DIGESTS: Record<string, string>;
+
 const CACHE_NAME = "cireda-tablet";
-const NETWORK_TIMEOUT_MS = 3000;
-const FILE_URLS = ["./", "app.js", "app.css"].map((file) => new URL(file, location.href).href);
+const FILE_REQUESTS = Object.entries(FILE_DIGESTS).map(
+  ([url, integrity]) => new Request(url, { integrity, cache: "no-store" }),
+);
 
-/** Prefers the network, so that an upgraded node's files take effect at the next load. */
-async function fetchFile(url: string): Promise<Response> {
-  const cache = await caches.open(CACHE_NAME);
-  await cache
-    .add(new Request(url, { signal: AbortSignal.timeout(NETWORK_TIMEOUT_MS) }))
-    .catch(() => undefined);
-  return (await cache.match(url)) ?? fetch(url);
-}
-
+// A changed file changes this script, which makes the browser install it again. addAll stores all
+// files or none, and the digests keep out a proxy's own page and a mixture of releases.
 worker.addEventListener("install", (event) => {
-  event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(FILE_URLS)));
+  void worker.skipWaiting();
+  event.waitUntil(caches.open(CACHE_NAME).then((cache) => cache.addAll(FILE_REQUESTS)));
 });
 
 worker.addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
-  if (FILE_URLS.includes(origin + pathname)) {
-    event.respondWith(fetchFile(origin + pathname));
+  const request = FILE_REQUESTS.find(({ url }) => url === origin + pathname);
+  if (request) {
+    event.respondWith(caches.match(request).then((cached) => cached ?? fetch(event.request)));
   }
 });

@@ -1,0 +1,60 @@
+import type { Schemas } from "../shared/schemas";
+
+const CLOCK_TOLERANCE_MS = 60_000;
+const STORAGE_KEY = "cireda-tablet-age";
+
+/** The cluster's time at the last download, and the device's clock just before that request. */
+export interface ClockReference {
+  systemTimeMs: number;
+  deviceTimeMs: number;
+}
+
+export interface ClockReading {
+  /** The highest age of the download that was ever read, so that a package never gets younger. */
+  ageMs: number;
+  systemTimeMs: number;
+  wasSetBack: boolean;
+}
+
+/** Estimates the cluster's time from the time elapsed, so that a constant clock error cancels. */
+export function estimateSystemTime(reference: ClockReference, deviceTimeMs: number): number {
+  return reference.systemTimeMs + Math.max(0, deviceTimeMs - reference.deviceTimeMs);
+}
+
+export function readClock(
+  reference: ClockReference,
+  deviceTimeMs: number,
+  storage: Pick<Storage, "getItem" | "setItem">,
+): ClockReading {
+  const elapsedMs = deviceTimeMs - reference.deviceTimeMs;
+  const savedAgeMs = JSON.parse(storage.getItem(STORAGE_KEY) ?? "{}")[reference.systemTimeMs] ?? 0;
+  const ageMs = Math.max(elapsedMs, savedAgeMs);
+  storage.setItem(STORAGE_KEY, JSON.stringify({ [reference.systemTimeMs]: ageMs }));
+  return {
+    ageMs,
+    systemTimeMs: reference.systemTimeMs + ageMs,
+    wasSetBack: elapsedMs < ageMs - CLOCK_TOLERANCE_MS,
+  };
+}
+
+export function isExpired(payload: { expiresAt: string }, clock: ClockReading): boolean {
+  return clock.systemTimeMs >= Date.parse(payload.expiresAt);
+}
+
+/** Returns why `item` has become stale since its download, or null if it has not. */
+export function explainAging(
+  item: Pick<Schemas["Staleness"], "stale" | "staleAt">,
+  payload: { expiresAt: string },
+  clock: ClockReading,
+): string | null {
+  if (isExpired(payload, clock)) {
+    return "This package has expired.";
+  }
+  if (clock.wasSetBack) {
+    return "This tablet's clock was set back, so the age of this package is unknown.";
+  }
+  if (!item.stale && clock.systemTimeMs > Date.parse(item.staleAt)) {
+    return "This package's data is older than its feeds allow; newer results may exist.";
+  }
+  return null;
+}

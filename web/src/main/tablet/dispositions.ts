@@ -1,0 +1,37 @@
+import { DISPOSITIONS } from "../shared/format";
+import type { Schemas } from "../shared/schemas";
+import type { Outbox, OutboxEntry } from "./outbox";
+import type { MemberPackage } from "./packages";
+
+/** A recommendation with what the tablet has learned since its package was issued. */
+export interface CurrentItem {
+  recommendation: Schemas["Recommendation"];
+  /** The tablet's last decision on this version, if the package does not reflect it. */
+  laterEntry?: OutboxEntry;
+}
+
+export function listCurrentItems(
+  payload: MemberPackage,
+  outbox: Outbox,
+  nowMs: number,
+): CurrentItem[] {
+  return payload.recommendations.map((issued) => {
+    const entries = outbox.entries.filter(
+      ({ action, isHidden }) =>
+        !isHidden &&
+        action.recommendationId === issued.recommendationId &&
+        action.recommendationVersion === issued.version,
+    );
+    // System times have a fixed width, so they compare as text.
+    const later = entries.filter(({ result }) => !result || result.systemTime > payload.systemTime);
+    const { kind, deferUntil } =
+      later.findLast(({ result }) => !result || result.outcome === "applied")?.action ??
+      issued.decision ??
+      {};
+    const isOpen = !kind || (kind === "defer" && !(deferUntil && nowMs < Date.parse(deferUntil)));
+    return {
+      recommendation: { ...issued, disposition: isOpen ? "open" : DISPOSITIONS[kind] },
+      laterEntry: later.at(-1),
+    };
+  });
+}

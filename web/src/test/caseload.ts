@@ -1,0 +1,90 @@
+import { randomUUID } from "node:crypto";
+import type { TestContext } from "node:test";
+import type { Browser } from "playwright-core";
+import type { Schemas } from "../main/shared/schemas";
+import { callAsAdmin, openPage, startTabletLink, TABLET_URL } from "./demo";
+
+export const HOUR_MS = 3_600_000;
+
+/**
+ * Creates sources, a device and a member of their own, who takes metformin at an eGFR of 24, and
+ * opens the tablet app under the device's token.
+ */
+export async function openCaseload(context: TestContext, browser: Browser, visitHours = [2]) {
+  const id = randomUUID().slice(0, 8);
+  const api = await openPage(context, browser, new URL("/health", TABLET_URL));
+  const callApi = <Reply = Schemas["Registration"]>(path: string, body?: object, options = {}) =>
+    callAsAdmin<Reply>(api, path, body, options);
+  const registerDevice = (clinicianId: string) =>
+    callApi("/v1/devices", { deviceId: id, clinicianId });
+
+  const { token, systemTime } = await registerDevice(id);
+  const getTime = (hours: number) =>
+    new Date(Date.parse(systemTime) + hours * HOUR_MS).toISOString();
+  const sourceTokens = new Map<string, string>();
+  const sendFacts = (kind: string, ...facts: Partial<Schemas["Observation"]>[]) =>
+    callApi(
+      `/v1/sources/${kind}-${id}/observations`,
+      {
+        observations: facts.map((fact) => ({
+          patientId: id,
+          recordId: fact.code,
+          revision: 1,
+          validFrom: getTime(-48),
+          ...fact,
+        })),
+        watermark: systemTime,
+      },
+      { token: sourceTokens.get(kind) },
+    );
+  const sendEgfr = (revision: number, value: number) =>
+    sendFacts("lab", {
+      type: "lab",
+      system: "http://loinc.org",
+      code: "33914-3",
+      unit: "mL/min/1.73m2",
+      revision,
+      value,
+    });
+
+  for (const kind of ["lab", "pharmacy", "clinic"]) {
+    const source = await callApi(
+      `/v1/sources/${kind}-${id}`,
+      { kind, scope: "linked" },
+      { method: "PUT" },
+    );
+    sourceTokens.set(kind, source.token);
+    await sendFacts(kind);
+  }
+  const identifiers = [...sourceTokens.keys()].map((kind) => ({
+    sourceId: `${kind}-${id}`,
+    patientId: id,
+  }));
+  await callApi("/v1/members", {
+    members: [
+      { memberId: id, name: "Ruth Berger", birthDate: "1949-05-02", sex: "female", identifiers },
+    ],
+  });
+  await sendEgfr(1, 24);
+  await sendFacts("clinic", {
+    type: "medicationOrder",
+    system: "http://www.nlm.nih.gov/research/umls/rxnorm",
+    code: "860975",
+  });
+  await callApi("/v1/visits", {
+    visits: visitHours.map((hours) => ({
+      visitId: `${id}/${hours}`,
+      clinicianId: id,
+      memberId: id,
+      start: getTime(hours),
+    })),
+  });
+
+  const link = await startTabletLink(context);
+  link.url.hash = `device=${id}&token=${token}`;
+  const tablet = await openPage(context, browser, link.url, 1180);
+  const card = tablet.getByRole("article", { name: "metformin-renal" });
+  await card.waitFor();
+  await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
+  return { id, tablet, card, link, callApi, registerDevice, getTime, sendFacts, sendEgfr };
+}
