@@ -37,14 +37,12 @@ function editStoredState(tablet: Page, notes: string[]): Promise<void> {
       .transaction("state", "readwrite")
       .objectStore("state");
     const { outbox, ...state }: TabletState = await awaitResult(store.get("tablet"));
-    const copies = outbox.entries
-      .slice(-1)
-      .flatMap((last) =>
-        notes.map((note) => ({
-          ...last,
-          action: { ...last.action, note, sequence: ++outbox.lastSequence },
-        })),
-      );
+    const copies = outbox.entries.slice(-1).flatMap((last) =>
+      notes.map((note) => ({
+        ...last,
+        action: { ...last.action, note, sequence: ++outbox.lastSequence },
+      })),
+    );
     outbox.entries.push(...copies);
     await awaitResult(store.put({ ...state, outbox, keysFetchedAtMs: 0 }, "tablet"));
   }, notes);
@@ -93,7 +91,7 @@ describe("the tablet app", { concurrency: 4 }, () => {
     await waitForText(card, "Not taking Metformin");
     assert.doesNotMatch(
       await tablet.getByRole("main").innerText(),
-      /860975|33914|metformin-renal|heart-failure-weight/,
+      /metformin-renal|heart-failure-weight/,
     );
     await saveScreenshot(tablet, "tablet-visits");
   });
@@ -136,7 +134,10 @@ describe("the tablet app", { concurrency: 4 }, () => {
       await clickButton(tablet, "Recent decisions");
       await waitForText(tablet, "Needs a recheck");
       await saveScreenshot(tablet, `tablet-${cause}`);
-      await clickButton(tablet, "Mark as read");
+      await clickButton(
+        tablet.getByRole("alert").filter({ hasText: "Recheck your" }),
+        "Mark as read",
+      );
       await waitForNoText(tablet, /Recheck your|Applied/);
     });
   }

@@ -182,6 +182,7 @@ class PoorLinkTest {
       Tablet tablet = openTablet(transport);
       assertThat(tablet.sync().failure()).isNull();
       assertThat(tablet.getPendingActions()).isEmpty();
+      transport.awaitAttempts();
     }
     assertThat(ledger.savedActions).isEqualTo(queuedActions);
   }

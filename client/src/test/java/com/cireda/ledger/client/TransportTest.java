@@ -151,7 +151,7 @@ class TransportTest {
   }
 
   @Test
-  void waitsAtLeastRetryAfterOnEveryGatewayAfter429() {
+  void returnsToTheSameGatewayNoEarlierThanRetryAfter() {
     var refused = new AtomicBoolean();
     BiConsumer<HttpServerRequest, byte[]> handler =
         (request, _) -> {
@@ -162,7 +162,10 @@ class TransportTest {
         new Transport(createOptions(stubs.startGateway(handler), stubs.startGateway(handler)))) {
       transport.execute(WRITE);
     }
-    assertThat(attempts).hasSize(2).extracting(Attempt::gateway).doesNotHaveDuplicates();
+    assertThat(attempts)
+        .hasSize(2)
+        .extracting(Attempt::gateway)
+        .containsOnly(attempts.getFirst().gateway());
     assertThat(attempts.get(1).startNanos() - attempts.get(0).endNanos())
         .isGreaterThanOrEqualTo(1_000_000_000L);
   }

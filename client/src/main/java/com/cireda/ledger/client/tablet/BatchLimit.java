@@ -5,7 +5,7 @@ import com.cireda.ledger.client.api.Json;
 import java.time.Duration;
 import java.util.List;
 
-/** Adapts the size of an upload, in bytes of JSON before compression, to the link. */
+/** Adapts the size of one sync's uploads, in bytes of JSON before compression, to the link. */
 final class BatchLimit {
   private static final int ACTION_COUNT_MAX = 1000;
 
@@ -20,12 +20,6 @@ final class BatchLimit {
 
   private int limitBytes = INITIAL_BYTES;
   private int ceilingBytes = MAX_BYTES;
-
-  /** A raised limit is dropped, as the link may have changed. A lowered one may grow again. */
-  void startSync() {
-    limitBytes = Math.min(limitBytes, INITIAL_BYTES);
-    ceilingBytes = MAX_BYTES;
-  }
 
   /** Includes the first action whatever its size. */
   Batch selectBatch(List<Action> pending) {

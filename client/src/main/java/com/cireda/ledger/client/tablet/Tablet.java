@@ -44,7 +44,7 @@ public final class Tablet {
   private final ReentrantLock syncLock = new ReentrantLock();
 
   /** Guarded by {@link #syncLock}. */
-  private final BatchLimit batchLimit = new BatchLimit();
+  private BatchLimit batchLimit = new BatchLimit();
 
   /** Guarded by {@link #syncLock}. True while looking for a reused sequence. */
   private boolean sendsSingly;
@@ -141,7 +141,7 @@ public final class Tablet {
     List<SyncReply.Recall> recalls = new ArrayList<>();
     syncLock.lock();
     try {
-      batchLimit.startSync();
+      batchLimit = new BatchLimit();
       sendsSingly = false;
       int resendCount = 0;
       while (resendCount <= RESEND_COUNT_MAX) {

@@ -127,6 +127,12 @@ final class Call {
       }
     }
     if (result.isDone()) {
+      // A closed connection frees the link, and lets its gateway drop the queued duplicate.
+      for (Target target : targets) {
+        if (target.progress != null) {
+          target.progress.closeSocket();
+        }
+      }
       return;
     }
     long inFlightCount = targets.stream().filter(target -> target.inFlight).count();
@@ -254,13 +260,10 @@ final class Call {
     if (isOverloaded) {
       hedgeDelayMillis =
           HEDGE_DELAY_FACTOR_IN_OVERLOAD * options.failover().hedgeDelay().toMillis();
+      // The refusing gateway keeps the client's turn, so it is due just before the others.
       targets.forEach(
-          other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis));
-      // The preferred gateway gets a second turn, for its caches; then another one goes first.
-      boolean isPreferred = request.affinityKey() != null && target.equals(targets.getFirst());
-      if (!isPreferred || target.failureCount > 1) {
-        target.notBeforeMillis++;
-      }
+          other -> other.notBeforeMillis = Math.max(other.notBeforeMillis, notBeforeMillis + 1));
+      target.notBeforeMillis = notBeforeMillis;
     } else {
       target.notBeforeMillis = Math.max(target.notBeforeMillis, notBeforeMillis);
       gateways.markSuspect(target.index);

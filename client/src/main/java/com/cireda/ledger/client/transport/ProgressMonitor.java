@@ -19,9 +19,12 @@ final class ProgressMonitor extends ChannelDuplexHandler {
   private static final int REPLY_BYTES_MIN = 1024;
 
   private final AtomicLong receivedBytes = new AtomicLong();
+  private final ChannelPipeline pipeline;
   private volatile long lastProgressNanos;
 
-  private ProgressMonitor() {}
+  private ProgressMonitor(ChannelPipeline pipeline) {
+    this.pipeline = pipeline;
+  }
 
   /** Returns the monitor of {@code connection}, which counts this call as progress. */
   static ProgressMonitor attachTo(HttpConnection connection) {
@@ -32,7 +35,7 @@ final class ProgressMonitor extends ChannelDuplexHandler {
     ChannelPipeline pipeline = actual.channelHandlerContext().pipeline();
     ProgressMonitor monitor = pipeline.get(ProgressMonitor.class);
     if (monitor == null) {
-      monitor = new ProgressMonitor();
+      monitor = new ProgressMonitor(pipeline);
       pipeline.addFirst("progress", monitor);
     }
     monitor.receivedBytes.set(0);
@@ -47,6 +50,14 @@ final class ProgressMonitor extends ChannelDuplexHandler {
   /** Whether a reply has evidently begun since {@link #attachTo}, so the upload is complete. */
   boolean isReceivingReply() {
     return receivedBytes.get() > REPLY_BYTES_MIN;
+  }
+
+  /** Discards unsent bytes, which closing through TLS would wait for. */
+  void closeSocket() {
+    ChannelHandlerContext context = pipeline.context(this);
+    if (context != null) {
+      var _ = context.close();
+    }
   }
 
   @Override
