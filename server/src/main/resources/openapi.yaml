@@ -1305,6 +1305,25 @@ components:
           description: >-
             A proper prefix of recordId. A prefix retraction of exactly this prefix also retracts the record if the two name
             different patients. Not returned by reads. Ignored for claims sources.
+        namespace:
+          description: >-
+            The issuer of the number in recordId. The first namespace of an id (or groupPrefix) keeps it; another's record is stored
+            as `NAME^ID`. An implied namespace separates only different members' records, and a hint only selects a record that is
+            already filed under it. Not returned by reads. Ignored for claims sources, like tie and restatementRevision.
+          type: object
+          required: [name]
+          properties: {name: {$ref: "#/components/schemas/Id"}, match: {enum: [exact, implied, hint]}}
+        tie:
+          description: >-
+            The revisions from `from` to below `to`, which the source cannot order. If the record's highest is another of them,
+            this row is stored above it: always (arrival), or once the record has been both active and retracted (newContent). A row
+            that repeats a stored one and would retract or restore the record is quarantined. A prefix retraction follows the row before it.
+          type: object
+          required: [to]
+          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}}
+        restatementRevision:
+          type: integer
+          description: For a list that is sent repeatedly. The observation is also stored under this revision if the record ends in a retraction below it.
         reissueRevision:
           type: integer
           minimum: 1

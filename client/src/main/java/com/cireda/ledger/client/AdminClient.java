@@ -42,6 +42,11 @@ public final class AdminClient {
             .parseBody(JsonNode.class));
   }
 
+  /** Fails while the token is revoked. */
+  public String getSourceToken(String sourceId) {
+    return getToken(get(Request.formatPath("/v1/sources/%s/token", sourceId)));
+  }
+
   public Optional<Source> findSource(String sourceId) {
     return find(Request.formatPath("/v1/sources/%s", sourceId))
         .map(source -> Json.MAPPER.convertValue(source, Source.class));

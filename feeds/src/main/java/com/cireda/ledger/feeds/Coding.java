@@ -14,8 +14,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A code in the spelling that rules match. */
-public record Coding(String system, String code, @Nullable String display) {
+/** A concept: the code that record ids and evidence name, and its other codings. */
+public record Coding(String system, String code, @Nullable String display, List<Coding> others) {
   public static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
   public static final String NDC = "http://hl7.org/fhir/sid/ndc";
   public static final String LOINC = "http://loinc.org";
@@ -74,15 +74,22 @@ public record Coding(String system, String code, @Nullable String display) {
           case ICD_10, CPT, ACT_CODE -> code.toUpperCase(Locale.ROOT);
           default -> code;
         },
-        display == null || display.isBlank() ? null : display);
+        display == null || display.isBlank() ? null : display,
+        List.of());
   }
 
-  /** Returns the coding that rules are most likely to read. */
-  public static Optional<Coding> choosePreferred(List<Coding> codings) {
+  /** Combines the codings of one concept under the one in the most widely used system. */
+  public static Optional<Coding> combineCodings(List<Coding> codings) {
     return codings.stream()
         .min(
             Comparator.comparingInt(
-                coding -> Math.floorMod(PREFERRED.indexOf(coding.system()), PREFERRED.size() + 1)));
+                coding -> Math.floorMod(PREFERRED.indexOf(coding.system()), PREFERRED.size() + 1)))
+        .map(first ->
+            new Coding(
+                first.system,
+                first.code,
+                first.display,
+                codings.stream().filter(other -> !other.equals(first)).distinct().toList()));
   }
 
   public static boolean isCanonicalNdc(String code) {
@@ -92,10 +99,15 @@ public record Coding(String system, String code, @Nullable String display) {
   /** Starts an observation of {@code type} with this code. */
   public Observation.Builder startObservation(
       String type, String patientId, String recordId, long revision) {
-    return Observation.builder(patientId, recordId, revision)
-        .type(type)
-        .code(system, code)
-        .display(display);
+    Observation.Builder observation =
+        Observation.builder(patientId, recordId, revision)
+            .type(type)
+            .code(system, code)
+            .display(display);
+    for (Coding other : others) {
+      observation.otherCoding(other.system, other.code, other.display);
+    }
+    return observation;
   }
 
   private static String resolveSystem(String system) {

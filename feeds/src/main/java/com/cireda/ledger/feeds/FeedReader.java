@@ -12,4 +12,8 @@ public interface FeedReader {
    * @throws IOException if the text as a whole is not in this format
    */
   void readRecords(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException;
+
+  /** The first pass over a file, which passes on only the patients that other records refer to. */
+  default void readPatients(BufferedReader text, Consumer<FeedRecord> consumer)
+      throws IOException {}
 }

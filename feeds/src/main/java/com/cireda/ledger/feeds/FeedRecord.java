@@ -1,5 +1,7 @@
 package com.cireda.ledger.feeds;
 
+import com.cireda.ledger.client.api.PatientStatement;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -21,7 +23,12 @@ public record FeedRecord(
   }
 
   public Translation translate() {
-    var translation = new Translation();
+    return translate(Map.of());
+  }
+
+  /** {@code patientIds} has the numbers that the ledger resolved to another patient id. */
+  public Translation translate(Map<PatientStatement.PatientNumber, String> patientIds) {
+    var translation = new Translation(patientIds);
     try {
       translator.accept(translation);
     } catch (InvalidRecordException e) {

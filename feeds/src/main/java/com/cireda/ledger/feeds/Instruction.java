@@ -1,31 +1,20 @@
 package com.cireda.ledger.feeds;
 
+import com.cireda.ledger.client.api.PatientStatement;
+import java.time.Instant;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Something other than a fact that a record asks for or reports. */
 public sealed interface Instruction {
-  /** A patient's demographics, used for enrolment. */
-  record Patient(
-      String patientId,
-      String name,
-      @Nullable String birthDate,
-      String sex,
-      @Nullable String deceasedAt)
-      implements Instruction {}
+  /** A patient that the ledger must resolve and check before the record is loaded. */
+  record Patient(PatientStatement statement) implements Instruction {}
 
   /**
    * A source's statement about two of its patient ids.
    *
-   * @param survivor the demographics of {@code patientId}, if the record has them
    * @param eventSecond orders the statements about one pair, in seconds since the epoch
    */
-  record IdentityEvent(
-      Kind kind,
-      String patientId,
-      String otherPatientId,
-      @Nullable Patient survivor,
-      long eventSecond)
+  record IdentityEvent(Kind kind, String patientId, String otherPatientId, long eventSecond)
       implements Instruction {
     /** MERGE and RENAME retire {@code otherPatientId}; only LINK can be undone by UNLINK. */
     public enum Kind {
@@ -43,6 +32,9 @@ public sealed interface Instruction {
   record MergedIdRetraction(
       String patientId, UnaryOperator<String> recordIdFormatter, long revision)
       implements Instruction {}
+
+  /** The sender's statement that it has sent everything through {@code time}. */
+  record Watermark(Instant time) implements Instruction {}
 
   /** Content of a type that the ledger does not store. It is counted, and holds nothing back. */
   record Unsupported(String type) implements Instruction {}

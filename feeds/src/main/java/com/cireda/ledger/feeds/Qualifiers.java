@@ -7,11 +7,22 @@ public final class Qualifiers {
   public static final String PENDING = "pending";
   public static final String HEMOLYZED = "hemolyzed";
   public static final String TOPICAL = "topical";
+  public static final String NON_DRUG = "nonDrug";
+
+  /** HL7 table 0162, SNOMED CT, NCI and plain words. A transdermal drug is systemic. */
+  private static final Pattern TOPICAL_ROUTE =
+      Pattern.compile(
+          "(?i)TP|TOP|6064005|448598008|C38304|C38675|(apply )?(topical(ly)?|cutaneous)( route)?( \\(qualifier value\\))?");
 
   private static final Pattern HEMOLYSIS =
       Pattern.compile("(?i)(?<!\\bno |\\bnot |\\bnon-|\\bwithout )\\bha?emoly(?:[sz]ed|sis)");
 
   private Qualifiers() {}
+
+  /** Whether a route's code or text means application to the skin. */
+  public static boolean isTopicalRoute(String route) {
+    return TOPICAL_ROUTE.matcher(route).matches();
+  }
 
   /** Whether a laboratory's comment says that the specimen was hemolyzed. */
   public static boolean mentionsHemolysis(String comment) {

@@ -4,6 +4,8 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the API's time strings, which are RFC 3339 or partial dates. */
 public final class Times {
@@ -15,18 +17,27 @@ public final class Times {
     return time.length() <= DATE_LENGTH;
   }
 
-  /** Returns the first instant of {@code time}. */
-  public static Instant toInstant(String time, ZoneId zone) {
+  /** Returns {@code zone} for {@code field}, whose time of day has no offset. */
+  public static ZoneId requireZone(@Nullable ZoneId zone, String field) {
+    if (zone == null) {
+      throw new InvalidRecordException(
+          field + " has no UTC offset, and the source has no time zone; set one with --time-zone");
+    }
+    return zone;
+  }
+
+  /** Returns the first instant of {@code time}. Without a zone, a date is in UTC. */
+  public static Instant toInstant(String time, @Nullable ZoneId zone) {
     if (!isPartialDate(time)) {
       return OffsetDateTime.parse(time).toInstant();
     }
     return LocalDate.parse((time + "-01-01").substring(0, DATE_LENGTH))
-        .atStartOfDay(zone)
+        .atStartOfDay(zone == null ? ZoneOffset.UTC : zone)
         .toInstant();
   }
 
   /** Returns seconds since the epoch, with earlier times as 0 because revisions are unsigned. */
-  public static long toRevisionSecond(String time, ZoneId zone) {
+  public static long toRevisionSecond(String time, @Nullable ZoneId zone) {
     return Math.max(0, toInstant(time, zone).getEpochSecond());
   }
 }

@@ -1,15 +1,42 @@
 package com.cireda.ledger.feeds;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one record means for the ledger. Its readable parts are loaded even if it has errors. */
 public final class Translation {
   private final List<Observation> observations = new ArrayList<>(1);
   private final List<Instruction> instructions = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
+
+  private final Map<PatientStatement.PatientNumber, String> patientIds;
+  private @Nullable String subjectId;
+  private List<String> partTypes = List.of();
+  private List<String> failedTypes = List.of();
+
+  Translation(Map<PatientStatement.PatientNumber, String> patientIds) {
+    this.patientIds = patientIds;
+  }
+
+  public String resolvePatientId(PatientStatement.PatientNumber number) {
+    return patientIds.getOrDefault(number, number.patientId());
+  }
+
+  /** Names the patient of a record that has no {@link Instruction.Patient}. */
+  public void setSubjectId(String patientId) {
+    subjectId = patientId;
+  }
+
+  /** Sets the observation types that the following errors leave unknown. */
+  public void setPartTypes(List<String> types) {
+    partTypes = types;
+  }
 
   public void addObservation(Observation observation) {
     observations.add(observation);
@@ -20,13 +47,37 @@ public final class Translation {
     String system = observation.system();
     if (system != null && system.startsWith(Coding.LOCAL_PREFIX)) {
       addInstruction(
-          new Instruction.Warning("facts without a standard code system, which rules do not read"));
-    } else if (Coding.NDC.equals(system)
-        && !Coding.isCanonicalNdc(Objects.requireNonNull(observation.code()))) {
-      addInstruction(
           new Instruction.Warning(
-              "facts with an NDC that has neither 11 digits nor hyphens, which rules may not match"));
+              "facts without a standard code system, which may need a code map"));
     }
+  }
+
+  /** Discards what the record would change, because it may be about another patient. */
+  public void discardEffects() {
+    partTypes =
+        Stream.concat(
+                partTypes.stream(),
+                observations.stream().flatMap(fact -> Optional.ofNullable(fact.type()).stream()))
+            .toList();
+    observations.clear();
+    instructions.removeIf(instruction -> !(instruction instanceof Instruction.Patient));
+  }
+
+  /** Returns the patients that a quarantine item of this record names. */
+  public List<String> listPatientIds() {
+    return Stream.concat(
+            Optional.ofNullable(subjectId).stream(),
+            instructions.stream()
+                .flatMap(instruction ->
+                    instruction instanceof Instruction.Patient(var statement)
+                        ? Stream.of(resolvePatientId(statement.toNumber()))
+                        : Stream.empty()))
+        .distinct()
+        .toList();
+  }
+
+  public List<String> getFailedTypes() {
+    return failedTypes;
   }
 
   public void addInstruction(Instruction instruction) {
@@ -39,6 +90,7 @@ public final class Translation {
 
   public void addError(String cause) {
     errors.add(cause);
+    failedTypes = Stream.concat(failedTypes.stream(), partTypes.stream()).distinct().toList();
   }
 
   /** Runs {@code part}; if it is invalid, records the error and lets the other parts proceed. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
 import java.io.IOException;
@@ -34,15 +35,20 @@ class DelimitedReaderTest {
 
   private static Translated translateText(String text) throws IOException {
     return Translated.translateText(
-        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC), text);
+        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, false), text);
   }
 
   @Test
   void aPlaceholderDateWithATimeIsNoDate() throws IOException {
     String text =
         "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD,DEATH_DT\np,Jo,Doe,1950-01-02,2,1000-01-01 00:00:00\n";
-    assertThat(translateText(text).instructions())
-        .containsExactly(new Instruction.Patient("p", "Jo Doe", "1950-01-02", "female", null));
+    assertThat(translateText(text).getSinglePatient())
+        .extracting(
+            PatientStatement::name,
+            PatientStatement::birthDate,
+            PatientStatement::sex,
+            PatientStatement::deceasedAt)
+        .containsExactly("Jo Doe", "1950-01-02", "female", null);
   }
 
   static Stream<String> listEquivalentFiles() {
@@ -141,7 +147,7 @@ class DelimitedReaderTest {
             """);
     Translated result =
         Translated.translateText(
-            new DelimitedReader(Mapping.read(file), null, ZoneOffset.UTC),
+            new DelimitedReader(Mapping.read(file), null, ZoneOffset.UTC, false, false),
             """
             Member;Rx;Fill;Transaction;Processed;Drug;Filled;Days
             m;7;1;B2;03/09/2026;;;
@@ -174,7 +180,7 @@ class DelimitedReaderTest {
             """);
     Translated result =
         Translated.translateText(
-            new DelimitedReader(Mapping.read(file), "dd.MM.yyyy", ZoneOffset.UTC),
+            new DelimitedReader(Mapping.read(file), "dd.MM.yyyy", ZoneOffset.UTC, false, false),
             "Member;Draw;Date;K;eGFR\nm;1;05.03.2026;4,2;\n");
     assertThat(result.getSingleEffective())
         .extracting(Observation::code, Observation::value, Observation::validFrom)

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.load.ImportPlan;
@@ -14,7 +15,6 @@ import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -35,8 +35,10 @@ class FhirReaderTest {
 
   private static Translated translateText(String text, boolean lineDelimited) throws IOException {
     String json = text.replace('\'', '"');
-    var reader = new FhirReader(new References(), lineDelimited, false, null);
-    reader.indexReferences(new BufferedReader(new StringReader(json)));
+    var reader =
+        new FhirReader(
+            new References().addBaseUrl("https://ehr.example/fhir/"), lineDelimited, false, null);
+    reader.readPatients(new BufferedReader(new StringReader(json)), _ -> {});
     return Translated.translateText(reader, json);
   }
 
@@ -75,10 +77,10 @@ class FhirReaderTest {
             Observation::validFrom,
             Observation::daysSupply)
         .containsExactly("p", "MedicationDispense/1", "860975", "2026-03", 14);
-    assertThat(bundle.instructions())
-        .containsExactly(
-            new Instruction.Patient("p", "Jo Doe", "1950-01-02", "female", null),
-            new Instruction.Unsupported("Goal"));
+    assertThat(bundle.instructions()).contains(new Instruction.Unsupported("Goal"));
+    assertThat(bundle.getSinglePatient())
+        .extracting(PatientStatement::name, PatientStatement::birthDate, PatientStatement::sex)
+        .containsExactly("Jo Doe", "1950-01-02", "female");
     assertThat(translateText(bundle.contents().getFirst(), false).observations())
         .isEqualTo(bundle.observations());
   }
@@ -87,12 +89,9 @@ class FhirReaderTest {
   void undatedDeathIsNotTreatedAsLiving() throws IOException {
     assertThat(
             readLines("{'resourceType': 'Patient', 'id': 'p', 'deceasedBoolean': true}")
-                .instructions())
-        .singleElement()
-        .isInstanceOfSatisfying(
-            Instruction.Patient.class,
-            patient ->
-                assertThat(Instant.parse(patient.deceasedAt())).isBeforeOrEqualTo(Instant.now()));
+                .getSinglePatient()
+                .vitalStatus())
+        .isEqualTo("deceased");
   }
 
   @Test

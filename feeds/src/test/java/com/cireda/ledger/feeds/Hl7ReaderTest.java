@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -21,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class Hl7ReaderTest {
   private static Translated translateMessages(String... messages) throws IOException {
     return Translated.translateText(
-        new Hl7Reader(ZoneId.of("America/Chicago")), String.join("", messages));
+        new Hl7Reader(ZoneId.of("America/Chicago"), false), String.join("", messages));
   }
 
   private static String createMessage(String type, int hour, String segments) {
@@ -168,10 +169,14 @@ class Hl7ReaderTest {
   void aDeathWithoutADateTakesTheMessageTime() throws IOException {
     String message =
         createMessage("ADT^A31", 9, "PV1|1|N").replace("|F\r", "|F" + "|".repeat(22) + "Y\r");
-    assertThat(translateMessages(message).instructions())
-        .containsExactly(
-            new Instruction.Patient(
-                "p-1", "Jo Doe", "1950-01-02", "female", "2026-03-05T15:00:00Z"));
+    assertThat(translateMessages(message).getSinglePatient())
+        .extracting(
+            PatientStatement::authority,
+            PatientStatement::name,
+            PatientStatement::birthDate,
+            PatientStatement::vitalStatus,
+            PatientStatement::statedAt)
+        .containsExactly("H", "Jo Doe", "1950-01-02", "deceased", "2026-03-05T15:00:00Z");
   }
 
   @Test
@@ -251,11 +256,82 @@ class Hl7ReaderTest {
   }
 
   @Test
-  void warnsOfAMessageThatIsNotProductionData() throws IOException {
+  void aTestMessageOnlyNamesItsPatient() throws IOException {
+    Translated result = translateMessages(createResult(9, "", "^1", "F").replace("|P|", "|T|"));
+    assertThat(result.errors()).singleElement().asString().contains("MSH-11 'T'");
+    assertThat(result.observations()).isEmpty();
+    assertThat(result.getSinglePatient().purpose()).isEqualTo("lookup");
+  }
+
+  @ParameterizedTest
+  @CsvSource({",-0500,13", "UTC,-0500,13", "America/Chicago,+0000,14", "America/Chicago,'',14"})
+  void aTimeWithoutAnOffsetTakesThatOfTheMessage(ZoneId zone, String offset, int expectedHour)
+      throws IOException {
+    String message =
+        createResult(9, "", "^1", "F").replace("202603050900", "202603050900" + offset);
     assertThat(
-            translateMessages(createResult(9, "", "^1", "F").replace("|P|", "|T|")).instructions())
-        .contains(
-            new Instruction.Warning("messages whose MSH-11 marks them as training or test data"));
+            Translated.translateText(new Hl7Reader(zone, false), message)
+                .getSingleEffective()
+                .validFrom())
+        .isEqualTo("2026-03-05T" + expectedHour + ":00:00Z");
+  }
+
+  @Test
+  void quarantinesATimeWithoutAnyZone() throws IOException {
+    Translated result =
+        Translated.translateText(new Hl7Reader(null, false), createResult(9, "", "^1", "F"));
+    assertThat(result.observations()).isEmpty();
+    assertThat(result.errors()).singleElement().asString().contains("--time-zone");
+  }
+
+  @Test
+  void readsTheSpecimenThatPrecedesAnOulResult() throws IOException {
+    String segments =
+        "SPM|1"
+            + "|".repeat(16)
+            + "20260304|||||||HEM\rOBR|1||o\rORC|SC\rOBX|1|NM|33914-3^^LN||24|mL/min/1.73m^2|||||F";
+    assertThat(translateMessages(createMessage("OUL^R22", 9, segments)).getSingleEffective())
+        .extracting(
+            Observation::type,
+            Observation::recordId,
+            Observation::validFrom,
+            Observation::unit,
+            Observation::qualifiers)
+        .containsExactly(
+            "lab", "OBX/o//33914-3/", "2026-03-04", "mL/min/1.73m^2", List.of("hemolyzed"));
+  }
+
+  @Test
+  void aDiscontinuedOrderStaysEndedWhenTheNewOrderIsResent() throws IOException {
+    String order = "ORC|%s|p1\rRXE||860975^^RXNORM\rTQ1|1||||||20260101";
+    assertThat(
+            translateMessages(
+                    createMessage("RDE^O11", 1, order.formatted("DC")),
+                    createMessage("RDE^O11", 2, order.formatted("NW")))
+                .getSingleEffective())
+        .extracting(Observation::type, Observation::validFrom, Observation::validTo)
+        .containsExactly("medicationOrder", "2026-01-01", "2026-03-05T07:00:00Z");
+  }
+
+  @Test
+  void readsADiagnosisWhoseCodingMethodIsInAFieldOfItsOwn() throws IOException {
+    assertThat(
+            translateMessages(createMessage("ADT^A08", 1, "PV1|1|O\rDG1|1|I10|E11.9|Diabetes"))
+                .getSingleEffective()
+                .system())
+        .isEqualTo(Coding.ICD_10);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RAS^O17,RXA|0", "MDM^T02,TXA|1", "SIU^S12,AL1|1||7984", "ADT^A29,PV1|1"})
+  void quarantinesOtherClinicalMessages(String type, String segment) throws IOException {
+    assertThat(translateMessages(createMessage(type, 1, segment)).errors()).hasSize(1);
+  }
+
+  @Test
+  void refusesABatchWithoutItsTrailer() {
+    assertThatThrownBy(() -> translateMessages("BHS|^~\\&\r", createResult(9, "", "^1", "F")))
+        .hasMessageContaining("no BTS");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,6 +44,13 @@ record Translated(
             fact.status() == null && fact.revision() == highestRevisions.get(fact.recordId()))
         .distinct()
         .toList();
+  }
+
+  PatientStatement getSinglePatient() {
+    List<Instruction> patients =
+        instructions.stream().filter(Instruction.Patient.class::isInstance).toList();
+    assertThat(patients).hasSize(1);
+    return ((Instruction.Patient) patients.getFirst()).statement();
   }
 
   Observation getSingleEffective() {

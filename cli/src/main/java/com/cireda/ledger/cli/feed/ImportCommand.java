@@ -4,13 +4,16 @@ import com.cireda.ledger.feeds.load.Checkpoint;
 import com.cireda.ledger.feeds.load.Format;
 import com.cireda.ledger.feeds.load.ImportPlan;
 import com.cireda.ledger.feeds.load.Importer;
+import com.cireda.ledger.feeds.load.MappingHistory;
 import com.cireda.ledger.feeds.load.ReadOptions;
+import com.cireda.ledger.feeds.load.SourceSession;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,7 +48,9 @@ public final class ImportCommand implements Callable<Integer> {
           "State that the source is complete through T (RFC 3339), once every file is saved.")
   private @Nullable OffsetDateTime watermark;
 
-  @Option(names = "--restart", description = "Ignore the checkpoint of an interrupted import.")
+  @Option(
+      names = "--restart",
+      description = "Ignore what this machine remembers of earlier imports of the files.")
   private boolean restart;
 
   @Parameters(
@@ -59,42 +64,54 @@ public final class ImportCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "Specify at least one FILE, or --watermark");
     }
     PrintWriter messages = spec.commandLine().getErr();
-    ReadOptions options = input.createReadOptions(source);
-    ImportPlan plan = ImportPlan.create(paths, format, options.charset());
+    ReadOptions options = input.createReadOptions(source, false);
+    ImportPlan plan = ImportPlan.create(paths, format, options.getCharset(Format.FHIR));
     return source.runWithSource(
-        () -> newSource.createSource(source.sourceId, plan.inferSourceKind(), messages),
-        session -> {
-          newSource.requireMatch(session);
-          Checkpoint checkpoint =
-              Checkpoint.locate(
-                  source.directory.resolve("imports"), source.sourceId, plan, options);
-          if (restart) {
-            checkpoint.delete();
-          }
-          long openItemCount = session.countQuarantined();
-          var importer = new Importer(session, options, checkpoint, messages);
-          int failedFileCount = importer.importFiles(plan);
-          PrintWriter output = spec.commandLine().getOut();
-          output.println("Imported " + importer.getCounts().formatTotals());
-          importer.getCounts().formatNotes().forEach(output::println);
-          plan.notes().forEach(output::println);
-          if (failedFileCount > 0) {
-            throw new IOException(
-                failedFileCount
-                    + " of "
-                    + plan.files().size()
-                    + " files could not be read to the end, so the watermark is unchanged");
-          }
-          Instant completeThrough = watermark != null ? watermark.toInstant() : plan.watermark();
-          if (completeThrough != null) {
-            session.feed().sendWatermark(completeThrough);
-          }
-          QuarantineCommand.printSourceStatus(session, output);
-          // The cluster itself quarantines a result that is ambiguous after a deletion.
-          return importer.getCounts().getQuarantinedCount() == 0
-                  && session.countQuarantined() <= openItemCount
-              ? 0
-              : 1;
-        });
+        admin -> newSource.configureSource(admin, source.sourceId, messages),
+        session -> importFiles(session, plan, options, messages));
+  }
+
+  private int importFiles(
+      SourceSession session, ImportPlan plan, ReadOptions options, PrintWriter messages)
+      throws IOException {
+    newSource.requireMatch(session);
+    Path stateDirectory = source.getStateDirectory().resolve("imports");
+    Checkpoint checkpoint = Checkpoint.locate(stateDirectory, source.sourceId, plan, options);
+    var mappings = new MappingHistory(stateDirectory, source.sourceId, plan, options);
+    if (restart) {
+      checkpoint.delete();
+    } else {
+      mappings.requireSameOrNewerMapping();
+    }
+    Instant completeThrough = watermark != null ? watermark.toInstant() : plan.watermark();
+    long openItemCount = session.countQuarantined();
+    var importer = new Importer(session, options, checkpoint, messages);
+    int failedFileCount = importer.importFiles(plan, completeThrough != null);
+    if (importer.getCounts().getFactCount() > 0) {
+      mappings.recordMapping();
+    }
+    PrintWriter output = spec.commandLine().getOut();
+    output.println("Imported " + importer.getCounts().formatTotals());
+    importer.getCounts().formatNotes().forEach(output::println);
+    plan.notes().forEach(output::println);
+    if (!options.enroll() && importer.getCounts().getFactCount() > 0) {
+      session.describeUnlinkedPatients().ifPresent(output::println);
+    }
+    if (failedFileCount > 0) {
+      throw new IOException(
+          failedFileCount
+              + " of "
+              + plan.files().size()
+              + " files could not be read to the end, so the watermark is unchanged");
+    }
+    Optional.ofNullable(completeThrough)
+        .or(importer.getCounts()::findWatermark)
+        .ifPresent(session.feed()::sendWatermark);
+    QuarantineCommand.printSourceStatus(session, output);
+    // The cluster itself quarantines a result that is ambiguous after a deletion.
+    return importer.getCounts().getQuarantinedCount() == 0
+            && session.countQuarantined() <= openItemCount
+        ? 0
+        : 1;
   }
 }

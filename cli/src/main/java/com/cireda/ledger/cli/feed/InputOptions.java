@@ -20,15 +20,20 @@ final class InputOptions {
   @Option(
       names = "--encoding",
       paramLabel = "CHARSET",
-      defaultValue = "UTF-8",
-      description = "The input's character encoding (default: ${DEFAULT-VALUE}).")
-  private Charset charset;
+      description = "The input's character encoding (default: UTF-8, or what MSH-18 declares).")
+  private @Nullable Charset charset;
+
+  @Option(
+      names = "--fhir-base",
+      paramLabel = "URL",
+      description = "The source's own FHIR server, for absolute references.")
+  private @Nullable String fhirBase;
 
   @Option(
       names = "--mapping",
       paramLabel = "F",
       description =
-          "The column mapping of delimited files (default: D/mappings/SOURCE.yaml if it exists, else the built-in one).")
+          "The column mapping of delimited files (default: S/mappings/SOURCE.yaml if it exists, else the built-in one).")
   private @Nullable Path mappingFile;
 
   @Option(
@@ -37,12 +42,17 @@ final class InputOptions {
       description = "How delimited files spell dates that have two readings, such as MM/dd/yyyy.")
   private @Nullable String dateFormat;
 
-  ReadOptions createReadOptions(SourceOptions source) throws IOException {
+  ReadOptions createReadOptions(SourceOptions source, boolean confirmPatient) throws IOException {
     Path sourceMappingFile =
-        source.directory.resolve("mappings").resolve(source.sourceId + ".yaml");
+        source.getStateDirectory().resolve("mappings").resolve(source.sourceId + ".yaml");
     Path file =
         mappingFile == null && Files.exists(sourceMappingFile) ? sourceMappingFile : mappingFile;
     return new ReadOptions(
-        charset, file == null ? Mapping.readBuiltIn() : Mapping.read(file), dateFormat, enroll);
+        charset,
+        file == null ? Mapping.readBuiltIn() : Mapping.read(file),
+        dateFormat,
+        fhirBase,
+        enroll,
+        confirmPatient);
   }
 }

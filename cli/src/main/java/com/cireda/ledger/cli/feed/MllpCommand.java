@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,9 +43,9 @@ public final class MllpCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     PrintWriter messages = spec.commandLine().getErr();
-    ReadOptions options = input.createReadOptions(source);
+    ReadOptions options = input.createReadOptions(source, false);
     return source.runWithSource(
-        () -> newSource.createSource(source.sourceId, Optional.empty(), messages),
+        admin -> newSource.configureSource(admin, source.sourceId, messages),
         session -> {
           newSource.requireMatch(session);
           var loader = new TextLoader(session, options);

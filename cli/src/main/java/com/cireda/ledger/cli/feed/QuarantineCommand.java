@@ -2,17 +2,14 @@ package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,16 +26,15 @@ import picocli.CommandLine.Spec;
 /** {@code cireda quarantine}. */
 @Command(
     name = "quarantine",
-    description = "Inspect, replay or resolve the records that hold back a source's watermark.")
+    description = "Inspect, replay or resolve the records that could not be loaded.")
 public final class QuarantineCommand {
   @Spec private CommandSpec spec;
 
   @Command(name = "list", description = "List the open items with their file, line and cause.")
   int listItems(@Mixin SourceOptions source) throws IOException {
     return source.runWithExistingSource(session -> {
-      session.listQuarantine().stream()
-          .sorted(
-              Comparator.comparing(QuarantineItem::file).thenComparingLong(QuarantineItem::line))
+      session
+          .listQuarantine()
           .forEach(item ->
               getOutput()
                   .println(
@@ -70,7 +66,13 @@ public final class QuarantineCommand {
   @Command(name = "replay", description = "Load items again, and resolve those that now succeed.")
   int replayItems(
       @Mixin SourceOptions source,
+      @Mixin NewSourceOptions newSource,
       @Mixin InputOptions input,
+      @Option(
+              names = "--confirm-patient",
+              description =
+                  "Accept that the named ITEMs are about the member whose demographics they contradict.")
+          boolean confirmPatient,
       @Option(
               names = "--file",
               paramLabel = "F",
@@ -85,29 +87,33 @@ public final class QuarantineCommand {
     if (file != null && (quarantineIds == null || quarantineIds.size() != 1)) {
       throw new IllegalArgumentException("--file needs exactly one ITEM");
     }
-    ReadOptions options = input.createReadOptions(source);
-    return source.runWithExistingSource(session -> {
-      var loader = new TextLoader(session, options);
-      int exitStatus = 0;
-      for (QuarantineItem item :
-          quarantineIds == null ? session.listQuarantine() : selectItems(session, quarantineIds)) {
-        try (BufferedReader content =
-            file == null
-                ? new BufferedReader(new StringReader(getContent(item)))
-                : TextFiles.openText(file, options.charset())) {
-          List<String> causes = loader.replayItem(item, content);
-          getOutput()
-              .println(
-                  item.quarantineId()
-                      + (causes.isEmpty()
-                          ? "  loaded"
-                          : "  still open: " + String.join("; ", causes)));
-          exitStatus = causes.isEmpty() ? exitStatus : 1;
-        }
-      }
-      printSourceStatus(session, getOutput());
-      return exitStatus;
-    });
+    if (confirmPatient && quarantineIds == null) {
+      throw new IllegalArgumentException("--confirm-patient needs at least one ITEM");
+    }
+    ReadOptions options = input.createReadOptions(source, confirmPatient);
+    byte[] correction = file == null ? null : Files.readAllBytes(file);
+    return source.runWithSource(
+        admin -> newSource.configureSource(admin, source.sourceId, spec.commandLine().getErr()),
+        session -> {
+          newSource.requireMatch(session);
+          var loader = new TextLoader(session, options);
+          int exitStatus = 0;
+          for (QuarantineItem item :
+              quarantineIds == null
+                  ? session.listQuarantine()
+                  : selectItems(session, quarantineIds)) {
+            List<String> causes = loader.replayItem(item, correction);
+            getOutput()
+                .println(
+                    item.quarantineId()
+                        + (causes.isEmpty()
+                            ? "  loaded"
+                            : "  still open: " + String.join("; ", causes)));
+            exitStatus = causes.isEmpty() ? exitStatus : 1;
+          }
+          printSourceStatus(session, getOutput());
+          return exitStatus;
+        });
   }
 
   @Command(name = "resolve", description = "Close items without loading them.")
@@ -124,7 +130,7 @@ public final class QuarantineCommand {
     return source.runWithExistingSource(session -> {
       for (QuarantineItem item : selectItems(session, quarantineIds)) {
         session
-            .admin()
+            .api()
             .post(
                 Request.formatPath(
                     "/v1/sources/%s/quarantine/%s/resolution",
@@ -147,9 +153,7 @@ public final class QuarantineCommand {
                 : " has no watermark, so rules that need it are flagged stale")
             + (quarantinedCount == 0
                 ? ""
-                : "; "
-                    + quarantinedCount
-                    + " quarantined records hold its watermark back (see cireda quarantine)"));
+                : "; " + quarantinedCount + " records are quarantined (see cireda quarantine)"));
   }
 
   /** An item that another client quarantined may have no content. */

@@ -2,16 +2,19 @@ package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.feeds.load.SourceSession;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Supplier;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Names a cluster and one of its sources. */
@@ -19,12 +22,43 @@ final class SourceOptions {
   /** Long enough that a bulk write waiting for admission is not sent twice. */
   private static final Duration HEDGE_DELAY = Duration.ofSeconds(3);
 
+  private static final String TOKEN_VARIABLE = "CIREDA_TOKEN";
+
   @Option(
       names = "--dir",
-      required = true,
       paramLabel = "D",
-      description = "The cluster's directory.")
-  Path directory;
+      description = "The cluster's directory, which has the admin token.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      split = ",",
+      description = "Instead of --dir: one or more nodes, called with the source's token.")
+  private List<URI> urls = List.of();
+
+  @Option(
+      names = "--token-file",
+      paramLabel = "F",
+      description =
+          "With --url: a file with the source's token (default: the variable "
+              + TOKEN_VARIABLE
+              + ").")
+  private @Nullable Path tokenFile;
+
+  @Option(
+      names = "--ca-file",
+      paramLabel = "F",
+      description =
+          "With --url: the cluster's CA certificate (default: the JDK's trusted authorities).")
+  private @Nullable Path caFile;
+
+  @Option(
+      names = "--state-dir",
+      paramLabel = "S",
+      description =
+          "Where to keep mappings and checkpoints (default: D, or ~/.cache/cireda/HOST-PORT).")
+  private @Nullable Path stateDirectory;
 
   @Option(names = "--source", required = true, paramLabel = "ID", description = "The source's id.")
   String sourceId;
@@ -42,27 +76,61 @@ final class SourceOptions {
     int run(SourceSession session) throws IOException;
   }
 
-  int runWithExistingSource(Task task) throws IOException {
-    return runWithSource(
-        () -> {
-          throw new IllegalArgumentException("source '" + sourceId + "' does not exist");
-        },
-        task);
+  /** Returns where this machine keeps the mappings and checkpoints for the cluster. */
+  Path getStateDirectory() {
+    if (stateDirectory != null) {
+      return stateDirectory;
+    }
+    requireOneCluster();
+    return directory != null
+        ? directory
+        : Path.of(
+            System.getProperty("user.home"),
+            ".cache",
+            "cireda",
+            urls.getFirst().getHost() + "-" + urls.getFirst().getPort());
   }
 
-  int runWithSource(Supplier<Source> ifMissing, Task task) throws IOException {
-    ClusterFile cluster = ClusterFile.read(directory);
-    TransportOptions defaults = cluster.toTransportOptions();
+  int runWithExistingSource(Task task) throws IOException {
+    return runWithSource(_ -> {}, task);
+  }
+
+  /** {@code configurer} runs first, if the admin token is at hand. */
+  int runWithSource(Consumer<AdminClient> configurer, Task task) throws IOException {
+    requireOneCluster();
+    ClusterFile cluster = directory == null ? null : ClusterFile.read(directory);
+    TransportOptions defaults =
+        cluster == null ? TransportOptions.of(urls, caFile) : cluster.toTransportOptions();
     try (var transport =
         new Transport(
             defaults
                 .withFailover(HEDGE_DELAY, defaults.failover().suspectDuration())
                 .withTimeouts(defaults.timeouts().attempt(), Duration.ofSeconds(timeoutSeconds)))) {
+      if (cluster == null) {
+        return task.run(SourceSession.open(transport, sourceId, readToken(), null));
+      }
+      var admin = new AdminClient(transport, cluster.adminToken());
+      configurer.accept(admin);
       return task.run(
           SourceSession.open(
-              transport, new AdminClient(transport, cluster.adminToken()), sourceId, ifMissing));
+              transport, sourceId, admin.getSourceToken(sourceId), cluster.adminToken()));
     } catch (ApiException | UnavailableException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private void requireOneCluster() {
+    if ((directory == null) == urls.isEmpty()) {
+      throw new IllegalArgumentException("pass either --dir or --url");
+    }
+  }
+
+  private String readToken() throws IOException {
+    String token = tokenFile == null ? System.getenv(TOKEN_VARIABLE) : Files.readString(tokenFile);
+    if (token == null || token.isBlank()) {
+      throw new IllegalArgumentException(
+          "--url needs the source's token in --token-file or " + TOKEN_VARIABLE);
+    }
+    return token.strip();
   }
 }

@@ -26,7 +26,7 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
   final String sourceId = "feed" + TEST_COUNT.incrementAndGet() + "s";
   SharedCluster cluster;
   AdminClient admin;
-  private Transport transport;
+  Transport transport;
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
@@ -46,6 +46,11 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
     transport.close();
   }
 
+  /** Returns the source's token. */
+  String createSource(String kind) {
+    return admin.putSource(sourceId, new Source(kind, null, "linked", "UTC"));
+  }
+
   Object[] createArguments(String command, Object... arguments) {
     return Stream.of(
             command.split(" "),
@@ -55,7 +60,11 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
         .toArray();
   }
 
+  /** Creates the source as a clinic in UTC, unless the test has. */
   CommandResult runCommand(String command, Object... arguments) {
+    if (admin.findSource(sourceId).isEmpty()) {
+      createSource("clinic");
+    }
     return CommandResult.runCommand(createArguments(command, arguments));
   }
 

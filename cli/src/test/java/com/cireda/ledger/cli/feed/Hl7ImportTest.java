@@ -178,7 +178,7 @@ class Hl7ImportTest {
             feed.importText("final.hl7", createResult("@", "o", POTASSIUM, "^4.2", "F")).exitCode())
         .isEqualTo(1);
     assertThat(feed.runCommand("quarantine list").output())
-        .contains("a retraction whose original is unknown");
+        .contains("either a resend of the retracted report or a new report");
     assertThat(feed.runCommand("quarantine replay").output()).contains("still open");
     assertThat(feed.readFacts("@")).isEmpty();
 
@@ -188,7 +188,7 @@ class Hl7ImportTest {
   }
 
   @Test
-  void aNewFinalFollowsADeletionButAResentOneDoesNot() throws IOException {
+  void aNewFinalFollowsADeletionButARepeatedOneIsQuarantined() throws IOException {
     importMessages(
         createResult("@", "new", POTASSIUM, "^6.2", "F"),
         createResult("@", "resent", POTASSIUM, "^6.3", "F"),
@@ -197,11 +197,13 @@ class Hl7ImportTest {
         createResult("@", "new", POTASSIUM, "", "D"),
         createResult("@", "resent", POTASSIUM, "", "D"),
         createResult("@", "moved", POTASSIUM, "^6.4", "W"));
-    importMessages(
-        createResult("@", "new", POTASSIUM, "^4.2", "F"),
-        createResult("@", "new", POTASSIUM, "^6.2", "F"),
-        createResult("@", "resent", POTASSIUM, "^6.3", "F"),
-        createResult("@other", "moved", POTASSIUM, "^6.4", "F"));
+    feed.importText(
+        "again.hl7",
+        createResult("@", "new", POTASSIUM, "^4.2", "F")
+            + createResult("@", "new", POTASSIUM, "^6.2", "F")
+            + createResult("@", "resent", POTASSIUM, "^6.3", "F")
+            + createResult("@other", "moved", POTASSIUM, "^6.4", "F"));
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("OBX/resent/");
     assertThat(feed.readFactField("@", "value")).containsExactly("4.2");
     assertThat(feed.readFactField("@other", "value")).containsExactly("6.4");
   }
@@ -267,7 +269,9 @@ class Hl7ImportTest {
   @Test
   void messagesAcknowledgedOverMllpSurviveKillingEveryProcess() throws Exception {
     List<String> arguments =
-        Arrays.stream(feed.createArguments("mllp", "--kind=lab", "--enroll", "--port=0"))
+        Arrays.stream(
+                feed.createArguments(
+                    "mllp", "--kind=lab", "--time-zone=UTC", "--enroll", "--port=0"))
             .map(String::valueOf)
             .toList();
     Process adapter =

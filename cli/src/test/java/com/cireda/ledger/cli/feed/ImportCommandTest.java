@@ -36,6 +36,7 @@ class ImportCommandTest {
 
   @Test
   void quarantineHoldsTheWatermarkUntilEveryItemIsReplayedOrResolved() throws IOException {
+    feed.createSource("claims");
     Path file =
         feed.writeFile(
             "rows.csv",
@@ -44,7 +45,7 @@ class ImportCommandTest {
                 @,1,claim,CPT,good,2026-03-05,
                 @,2,claim,CPT,format,03/05/2026,
                 @,3,claim,CPT,period,2026-03-05,2026-03-01
-                Total,,,,,,
+                Total,3
                 """);
     CommandResult result = feed.runCommand("import", "--enroll", "--watermark", WATERMARK, file);
     assertThat(result.exitCode()).isEqualTo(1);
@@ -52,7 +53,7 @@ class ImportCommandTest {
         .contains(
             "rows.csv:3: quarantined: validFrom '03/05/2026'",
             "rows.csv:4: quarantined: refused by the cluster",
-            "rows.csv:5: quarantined: recordId is blank");
+            "rows.csv:5: quarantined: the row has 2 fields");
     assertThat(feed.readFactField("@", "code")).containsExactly("GOOD");
 
     assertThat(feed.runCommand("quarantine replay", "--date-format", "MM/dd/yyyy").exitCode())
@@ -191,13 +192,14 @@ class ImportCommandTest {
                 + """
                 {"resourceType": "Patient", "id": "@", "birthDate": "1950-01-02"}\
                 """);
-    assertThat(result.errorOutput()).contains("a.ndjson:2: quarantined", "does not confirm");
+    assertThat(result.errorOutput()).contains("a.ndjson:2: quarantined", "do not confirm");
     assertThat(feed.readFacts("@")).isEmpty();
-    assertThat(feed.readJson("/v1/sources/@/patients/@/facts").path("facts")).hasSize(1);
+    assertThat(feed.readQuarantine()).hasSize(2);
   }
 
   @Test
   void anAdjustmentRetractsTheLinesThatItDrops() throws IOException {
+    feed.createSource("claims");
     String header =
         "DML_IND|BENE_ID|CLM_ID|LINE_NUM|NCH_WKLY_PROC_DT|CLM_FROM_DT|LINE_1ST_EXPNS_DT|PRNCPAL_DGNS_CD|PRNCPAL_DGNS_VRSN_CD|HCPCS_CD\n";
     String row = "%s|@|%s|%d|01-Mar-2026|20-Feb-2026|20-Feb-2026|E119|0|%s\n";
@@ -219,6 +221,7 @@ class ImportCommandTest {
 
   @Test
   void anOriginalThatArrivesAfterItsAdjustmentLeavesNoDroppedLine() throws IOException {
+    feed.createSource("claims");
     String claim =
         """
         {"resourceType": "Claim", "id": "%s", "meta": {"versionId": "%d"}, "status": "active", \
@@ -245,6 +248,7 @@ class ImportCommandTest {
 
   @Test
   void resumesAfterAnInterruptionWithoutLosingRows() throws IOException {
+    feed.createSource("claims");
     String rows =
         IntStream.range(0, 70_000)
             .mapToObj(index -> "@" + index % 70 + "," + index + ",claim,CPT,1,2026-03-05,\n")

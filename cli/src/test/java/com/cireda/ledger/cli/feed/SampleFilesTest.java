@@ -196,16 +196,25 @@ class SampleFilesTest {
 
   @Test
   void hl7FilesMatchTheirSegmentCounts() throws IOException {
-    String output = importFiles("hl7v2", "hl7v2").requireSuccess().output();
+    List<Object> arguments = new ArrayList<>(List.of("--enroll"));
+    for (Path file : listFiles("hl7v2")) {
+      // Several samples are marked as test data.
+      arguments.add(
+          feed.writeFile(
+              file.getFileName().toString(),
+              Files.readString(file).replaceFirst("\\|T\\|2\\.", "|P|2.")));
+    }
+    CommandResult result = feed.runCommand("import", arguments.toArray());
+    String output = result.requireSuccess().output();
     long segmentCount = 0;
     for (Path file : listFiles("hl7v2")) {
       String name = file.getFileName().toString();
       String types =
           name.startsWith("RDE")
-              ? ""
+              ? "RXE|OBX|AL1"
               : name.matches("ADT-A(31|60).*")
                   ? "OBX|AL1|IAM|DG1|PR1"
-                  : name.startsWith("ADT") ? "OBX|AL1|DG1|PR1|PV1" : "OBX|RXD";
+                  : name.startsWith("ADT") ? "OBX|AL1|DG1|PR1|PV1" : "OBX|RXD|AL1";
       segmentCount +=
           Files.readAllLines(file).stream()
               .filter(line ->
@@ -215,10 +224,8 @@ class SampleFilesTest {
     }
     assertThat(output)
         .contains(
-            "18 records: " + segmentCount + " facts",
-            "3 identity changes",
-            "1 RDE^O11",
-            "2 OBX of type RP");
+            "18 records: " + segmentCount + " facts", "3 identity changes", "2 OBX of type RP");
+
     assertThat(feed.readFacts("10006579"))
         .as("finals replace preliminary results")
         .hasSize(10)
@@ -227,6 +234,7 @@ class SampleFilesTest {
 
   @Test
   void rifFilesMatchTheirCodeCounts() throws IOException {
+    feed.createSource("claims");
     importFiles("claims-rif", "csv").requireSuccess();
     Set<List<String>> expected = new HashSet<>();
     for (Path file : listFiles("claims-rif")) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param reissueRevision the revision that it also takes if it is a new report after a retraction
  * @param prefix whether a retraction also covers the records whose ids start with {@code recordId}
  * @param groupPrefix a prefix of {@code recordId} whose retraction covers it under any patient id
+ * @param restatementRevision the revision that it also takes if the record is retracted below that
  * @param otherCodings further codings of the concept that {@code system} and {@code code} name
  * @param value a {@link Number} or a {@link String}
  * @param validFrom RFC 3339, or a partial date in the source's time zone
@@ -22,6 +23,9 @@ public record Observation(
     @Nullable String status,
     @Nullable Boolean prefix,
     @Nullable String groupPrefix,
+    @Nullable Namespace namespace,
+    @Nullable Tie tie,
+    @Nullable Long restatementRevision,
     @Nullable String type,
     @Nullable String system,
     @Nullable String code,
@@ -35,6 +39,15 @@ public record Observation(
     @Nullable Integer daysSupply,
     @Nullable Boolean negated,
     @Nullable List<String> qualifiers) {
+
+  /** The issuer of the number in a record id. {@code match} is exact, implied or hint. */
+  public record Namespace(String name, String match) {}
+
+  /**
+   * The revisions {@code [from, to)}, which the source cannot order. {@code rule} is newContent or
+   * arrival.
+   */
+  public record Tie(long from, long to, String rule) {}
 
   public static Builder builder(String patientId, String recordId, long revision) {
     return new Builder(patientId, recordId, revision);
@@ -52,9 +65,7 @@ public record Observation(
   /** Retracts the patient's revisions below {@code revision} under {@code recordIdPrefix}. */
   public static Observation ofPrefixRetraction(
       String patientId, String recordIdPrefix, long revision) {
-    Builder builder = builder(patientId, recordIdPrefix, revision).status("retracted");
-    builder.prefix = true;
-    return builder.build();
+    return builder(patientId, recordIdPrefix, revision).status("retracted").prefix().build();
   }
 
   /** Sets the optional fields by name. */
@@ -66,6 +77,9 @@ public record Observation(
     private @Nullable String status;
     private @Nullable Boolean prefix;
     private @Nullable String groupPrefix;
+    private @Nullable Namespace namespace;
+    private @Nullable Tie tie;
+    private @Nullable Long restatementRevision;
     private @Nullable String type;
     private @Nullable String system;
     private @Nullable String code;
@@ -93,6 +107,26 @@ public record Observation(
 
     public Builder groupPrefix(String groupPrefix) {
       this.groupPrefix = groupPrefix;
+      return this;
+    }
+
+    public Builder prefix() {
+      prefix = true;
+      return this;
+    }
+
+    public Builder namespace(@Nullable Namespace namespace) {
+      this.namespace = namespace;
+      return this;
+    }
+
+    public Builder tie(@Nullable Tie tie) {
+      this.tie = tie;
+      return this;
+    }
+
+    public Builder restatementRevision(long restatementRevision) {
+      this.restatementRevision = restatementRevision;
       return this;
     }
 
@@ -173,6 +207,9 @@ public record Observation(
           status,
           prefix,
           groupPrefix,
+          namespace,
+          tie,
+          restatementRevision,
           type,
           system,
           code,

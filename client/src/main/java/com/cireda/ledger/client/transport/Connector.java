@@ -46,7 +46,10 @@ final class Connector {
             new HttpClientOptions()
                 .setSsl(true)
                 .setSslEngineOptions(new OpenSSLEngineOptions())
-                .setTrustOptions(new PemTrustOptions().addCertPath(options.caFile().toString()))
+                .setTrustOptions(
+                    options.caFile() == null
+                        ? null
+                        : new PemTrustOptions().addCertPath(options.caFile().toString()))
                 .setMaxChunkSize(64 * 1024),
             new PoolOptions().setHttp1MaxSize(POOL_SIZE));
   }

@@ -5,11 +5,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Settings of a {@link Transport}. */
 public record TransportOptions(
     List<URI> gateways,
-    Path caFile,
+    @Nullable Path caFile,
     Connections connections,
     Failover failover,
     Timeouts timeouts,
@@ -40,7 +41,8 @@ public record TransportOptions(
     }
   }
 
-  public static TransportOptions of(List<URI> gateways, Path caFile) {
+  /** Without {@code caFile}, the JDK's certificate authorities are trusted. */
+  public static TransportOptions of(List<URI> gateways, @Nullable Path caFile) {
     return new TransportOptions(
         gateways,
         caFile,

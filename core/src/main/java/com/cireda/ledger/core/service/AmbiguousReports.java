@@ -70,8 +70,8 @@ final class AmbiguousReports {
                 + report.getRecordId()
                 + "' for patient '"
                 + report.getPatientId()
-                + "' is saved but not effective. It was sent after a retraction whose original is"
-                + " unknown, so it is either a resend of that original or a new report. Send a new"
+                + "' is saved but not effective. It was sent after a retraction, so it is"
+                + " either a resend of the retracted report or a new report. Send a new"
                 + " report again as a correction; for a resend, resolve this item")
         .build();
   }

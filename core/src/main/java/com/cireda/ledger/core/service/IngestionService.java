@@ -123,7 +123,7 @@ public final class IngestionService {
       List<Fact> facts =
           tracksRecords
               ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
-              : batch.facts();
+              : RecordDirectory.dropFiling(batch.facts());
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 

@@ -2,8 +2,6 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
-import com.cireda.ledger.core.timeline.RecordHistory;
-import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,20 +14,30 @@ final class RecordDirectory {
   private RecordDirectory() {}
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
-  static List<Fact> trackRecords(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
-    var entries = new RecordEntries(snapshot, facts.getFirst().getSourceId(), proposal);
-    var recordIds = new ArrayList<String>(facts.size());
-    var sent = new ArrayList<Fact>(facts.size());
-    for (Fact fact : facts) {
-      recordIds.add(fact.getRecordId());
-      if (fact.getGroupPrefix().isEmpty()) {
-        sent.add(fact);
-      } else {
-        recordIds.add(fact.getGroupPrefix());
-        sent.add(fact.toBuilder().clearGroupPrefix().build());
+  static List<Fact> trackRecords(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+    var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
+    var recordIds = new ArrayList<String>(rows.size());
+    boolean hasFiling = false;
+    for (Fact row : rows) {
+      recordIds.add(row.getRecordId());
+      if (!row.getGroupPrefix().isEmpty()) {
+        recordIds.add(row.getGroupPrefix());
       }
+      hasFiling |= row.hasFiling();
     }
     entries.loadEntries(recordIds);
+    List<Fact> facts =
+        hasFiling
+            ? RevisionTies.breakTies(
+                new RecordNamespaces(snapshot, entries).qualifyRecordIds(rows), entries, proposal)
+            : rows;
+    var sent = new ArrayList<Fact>(facts.size());
+    for (Fact fact : facts) {
+      sent.add(
+          fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
+              ? fact
+              : fact.toBuilder().clearGroupPrefix().clearFiling().build());
+    }
     var accepted = new ArrayList<Fact>(facts.size());
     var result = new ArrayList<Fact>(facts.size());
     var derived = new ArrayList<Fact>();
@@ -39,6 +47,7 @@ final class RecordDirectory {
       if (violation == null) {
         accepted.add(facts.get(index));
         result.add(fact);
+        keepRestatement(fact, facts.get(index).getFiling().getRestatementRevision(), entries);
         trackFact(snapshot, sent, fact, entries, derived);
       } else {
         RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
@@ -49,10 +58,45 @@ final class RecordDirectory {
       // would contradict a record that arrives later with that revision.
       trackFact(snapshot, sent, retraction, entries, derived);
     }
+    for (Fact restatement : listDueRestatements(entries)) {
+      result.add(restatement);
+      trackFact(snapshot, sent, restatement, entries, derived);
+    }
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     result.addAll(derived);
     return result;
+  }
+
+  /** Returns the facts of a source without a directory, where nothing can complete them. */
+  static List<Fact> dropFiling(List<Fact> facts) {
+    return facts.stream().anyMatch(Fact::hasFiling)
+        ? facts.stream().map(fact -> fact.toBuilder().clearFiling().build()).toList()
+        : facts;
+  }
+
+  private static void keepRestatement(Fact fact, long revision, RecordEntries entries) {
+    if (revision != 0
+        && revision > entries.getEntry(fact.getRecordId()).getRestatement().getRevision()) {
+      entries.putEntry(
+          fact.getRecordId(),
+          entries.getEntry(fact.getRecordId()).toBuilder()
+              .setRestatement(fact.toBuilder().setRevision(revision))
+              .build());
+    }
+  }
+
+  /** Lists the facts that were stated again after the retraction that now ends their record. */
+  private static List<Fact> listDueRestatements(RecordEntries entries) {
+    var due = new ArrayList<Fact>();
+    entries.forEachChange((_, entry) -> {
+      long retractionRevision = entry.getReissues().getRetractionRevision();
+      if (entry.getRestatement().getRevision() > retractionRevision
+          && RecordEntries.findHighestRevision(entry).orElse(0) <= retractionRevision) {
+        due.add(entry.getRestatement());
+      }
+    });
+    return due;
   }
 
   /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
@@ -62,7 +106,7 @@ final class RecordDirectory {
     int reissuedStart = derived.size();
     RecordHolders updated =
         Reissues.trackFact(
-            known, fact, derived, revision -> findRevision(snapshot, batch, known, fact, revision));
+            known, fact, derived, revision -> findRevision(entries, batch, fact, revision));
     int reissuedEnd = derived.size();
     updated =
         fact.getStatus() == Fact.Status.REASSIGNED
@@ -80,14 +124,9 @@ final class RecordDirectory {
 
   /** Searches the batch, and the charts of the record's patients, for an active revision of it. */
   private static Optional<Fact> findRevision(
-      Snapshot snapshot, List<Fact> batch, RecordHolders known, Fact record, long revision) {
+      RecordEntries entries, List<Fact> batch, Fact record, long revision) {
     var candidates = new ArrayList<>(batch);
-    for (RecordHolders.Holder patient : known.getHoldersList()) {
-      String holder = snapshot.getHolder(record.getSourceId(), patient.getPatientId());
-      var key = new RecordKey(record.getSourceId(), patient.getPatientId(), record.getRecordId());
-      RecordHistory history = snapshot.readTimeline(holder).getRecords().get(key);
-      candidates.addAll(history == null ? List.of() : history.getRevisions());
-    }
+    candidates.addAll(entries.readRevisions(List.of(record.getRecordId())));
     return candidates.stream()
         .filter(fact ->
             fact.getRecordId().equals(record.getRecordId())

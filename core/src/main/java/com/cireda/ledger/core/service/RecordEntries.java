@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.storage.Keys;
@@ -7,14 +8,17 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
@@ -76,7 +80,12 @@ final class RecordEntries {
   }
 
   private void addStoredEntry(String recordId, byte[] entry) {
-    loadedBytes += entry.length;
+    countLoadedBytes(entry.length);
+    stored.put(recordId, Messages.parse(RecordHolders.parser(), entry));
+  }
+
+  private void countLoadedBytes(long byteCount) {
+    loadedBytes += byteCount;
     if (loadedBytes > MAX_LOADED_BYTES) {
       throw new LedgerException(
           LedgerException.Code.REQUEST_TOO_LARGE,
@@ -84,7 +93,6 @@ final class RecordEntries {
               + MAX_LOADED_BYTES
               + " bytes of earlier reports and groups; send fewer rows in one batch");
     }
-    stored.put(recordId, Messages.parse(RecordHolders.parser(), entry));
   }
 
   RecordHolders getEntry(String recordId) {
@@ -95,6 +103,40 @@ final class RecordEntries {
   /** Returns the entry without this proposal's changes. */
   RecordHolders getStoredEntry(String recordId) {
     return Objects.requireNonNull(stored.get(recordId));
+  }
+
+  /** Reads the stored revisions of loaded records, from each chart once. */
+  List<Fact> readRevisions(Collection<String> recordIds) {
+    var keysByHolder = new LinkedHashMap<String, List<RecordKey>>();
+    for (String recordId : recordIds) {
+      for (RecordHolders.Holder patient : getStoredEntry(recordId).getHoldersList()) {
+        keysByHolder
+            .computeIfAbsent(
+                snapshot.getHolder(sourceId, patient.getPatientId()), _ -> new ArrayList<>())
+            .add(new RecordKey(sourceId, patient.getPatientId(), recordId));
+      }
+    }
+    var revisions = new ArrayList<Fact>();
+    keysByHolder.forEach((holder, keys) -> {
+      List<Fact> found =
+          snapshot.readTimeline(
+              holder,
+              timeline ->
+                  keys.stream()
+                      .map(timeline.getRecords()::get)
+                      .filter(Objects::nonNull)
+                      .flatMap(history -> history.getRevisions().stream())
+                      .toList());
+      countLoadedBytes(found.stream().mapToLong(Fact::getSerializedSize).sum());
+      revisions.addAll(found);
+    });
+    return revisions;
+  }
+
+  static OptionalLong findHighestRevision(RecordHolders entry) {
+    return entry.getHoldersList().stream()
+        .mapToLong(RecordHolders.Holder::getHighestRevision)
+        .max();
   }
 
   void putEntry(String recordId, RecordHolders entry) {

@@ -95,8 +95,16 @@ final class Reissues {
   private static void addReport(ReissueState.Builder state, Fact fact) {
     for (int index = 0; index < state.getReportsCount(); index++) {
       if (isSameReport(state.getReports(index), fact)) {
+        Fact repeat = fact;
         if (fact.getReissueRevision() < state.getReports(index).getReissueRevision()) {
+          repeat = state.getReports(index);
           state.setReports(index, fact);
+        }
+        if (repeat.getReissueRevision()
+            > Math.max(
+                state.getReports(index).getReissueRevision(),
+                state.getLatestRepeat().getReissueRevision())) {
+          state.setLatestRepeat(repeat);
         }
         return;
       }
@@ -111,7 +119,17 @@ final class Reissues {
 
   /** Lists the reports that would be effective if they were new, but may be resends. */
   static List<Fact> listAmbiguousReports(ReissueState state) {
-    return state.getRetractionRevision() == 0 || hasRetractedRevision(state)
+    if (hasRetractedRevision(state)) {
+      boolean isWithdrawn =
+          state.getLatestSent().getRevision() == state.getRetractionRevision()
+              && state.getReportsList().stream()
+                  .noneMatch(report -> report.getReissueRevision() > state.getRetractionRevision());
+      return isWithdrawn
+              && state.getLatestRepeat().getReissueRevision() > state.getRetractionRevision()
+          ? List.of(state.getLatestRepeat())
+          : List.of();
+    }
+    return state.getRetractionRevision() == 0
         ? List.of()
         : state.getReportsList().stream()
             .filter(report -> report.getReissueRevision() > state.getLatestSent().getRevision())

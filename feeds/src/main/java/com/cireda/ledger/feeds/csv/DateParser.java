@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Times;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -31,12 +32,12 @@ final class DateParser {
   private static final Set<String> NULL_DATES = Set.of("1000-01-01", "9999-12-31");
 
   private final List<DateTimeFormatter> formats = new ArrayList<>();
-  private final ZoneId zone;
+  private final @Nullable ZoneId zone;
 
   /** A file repeats few dates, and parsing one costs more than the rest of its row. */
   private final Map<String, String> cache = new HashMap<>();
 
-  DateParser(@Nullable String dateFormat, ZoneId zone) {
+  DateParser(@Nullable String dateFormat, @Nullable ZoneId zone) {
     this.zone = zone;
     if (dateFormat != null) {
       try {
@@ -71,11 +72,22 @@ final class DateParser {
     if (cache.size() > CACHE_SIZE_MAX) {
       cache.clear();
     }
-    String time = cache.computeIfAbsent(text, _ -> parseTime(cell.name(), text));
+    String time = cache.computeIfAbsent(text, _ -> parseTime(cell.name(), text, false));
     return NULL_DATES.contains(time) ? null : time;
   }
 
-  private String parseTime(String column, String text) {
+  /** Returns the calendar date, which a conversion to UTC could change. */
+  @Nullable String findDate(Cell cell, List<String> row) {
+    String text = cell.readValue(row);
+    String date = text.contains(":") ? parseTime(cell.name(), text, true) : findTime(cell, row);
+    return date == null || NULL_DATES.contains(date) ? null : date;
+  }
+
+  long toRevisionSecond(String time) {
+    return Times.toRevisionSecond(time, zone);
+  }
+
+  private String parseTime(String column, String text, boolean dateOnly) {
     if (PARTIAL_DATE.matcher(text).matches()) {
       return text;
     }
@@ -89,9 +101,10 @@ final class DateParser {
         }
         if (date.getYear() >= 1850 && date.getYear() <= 2200) {
           return switch (parsed) {
-            case ZonedDateTime time -> time.toInstant().toString();
-            case LocalDateTime time -> time.atZone(zone).toInstant().toString();
-            default -> parsed.toString();
+            case ZonedDateTime time when !dateOnly -> time.toInstant().toString();
+            case LocalDateTime time when !dateOnly ->
+                time.atZone(Times.requireZone(zone, column)).toInstant().toString();
+            default -> date.toString();
           };
         }
       } catch (DateTimeParseException _) {

@@ -12,6 +12,7 @@ import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -26,19 +27,48 @@ public final class DelimitedReader implements FeedReader {
 
   private final Mapping mapping;
   private final DateParser dates;
-  private final ZoneId zone;
+  private final boolean claimsSource;
+  private final boolean mayBeTruncated;
+
+  private record Table(
+      int headerLine,
+      char separator,
+      List<String> names,
+      Header header,
+      RowTranslator translator) {}
 
   /**
-   * {@code dateFormat} overrides the mapping's; {@code zone} applies to times without an offset.
+   * Creates a reader for a source in {@code zone}.
+   *
+   * @param dateFormat overrides the mapping's
+   * @param mayBeTruncated whether the last field of the text must not be trusted
    */
-  public DelimitedReader(Mapping mapping, @Nullable String dateFormat, ZoneId zone) {
+  public DelimitedReader(
+      Mapping mapping,
+      @Nullable String dateFormat,
+      @Nullable ZoneId zone,
+      boolean claimsSource,
+      boolean mayBeTruncated) {
     this.mapping = mapping;
-    this.zone = zone;
+    this.claimsSource = claimsSource;
+    this.mayBeTruncated = mayBeTruncated;
     dates = new DateParser(dateFormat != null ? dateFormat : mapping.dateFormat(), zone);
   }
 
   @Override
   public void readRecords(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
+    readRows(text, findTable(text), consumer);
+  }
+
+  @Override
+  public void readPatients(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
+    Table table = findTable(text);
+    if (table.translator().hasOnlyPatients()) {
+      readRows(text, table, consumer);
+    }
+  }
+
+  private Table findTable(BufferedReader text) throws IOException {
     String closestMiss = "";
     int closestMatchCount = 0;
     for (int lineNumber = 1; lineNumber <= TITLE_LINE_COUNT_MAX + 1; lineNumber++) {
@@ -53,10 +83,9 @@ public final class DelimitedReader implements FeedReader {
         List<String> names = splitLine(line, separator);
         for (Mapping.Layout layout : mapping.layouts()) {
           var header = new Header(names);
-          var translator = new RowTranslator(mapping, layout, header, dates, zone);
+          var translator = new RowTranslator(mapping, layout, header, dates, claimsSource);
           if (header.getProblems().isEmpty()) {
-            readRows(text, lineNumber, separator, names, translator, consumer);
-            return;
+            return new Table(lineNumber, separator, names, header, translator);
           }
           if (header.getMatchCount() > closestMatchCount) {
             closestMatchCount = header.getMatchCount();
@@ -76,18 +105,17 @@ public final class DelimitedReader implements FeedReader {
                 closestMiss));
   }
 
-  private static void readRows(
-      Reader text,
-      int headerLine,
-      char separator,
-      List<String> names,
-      RowTranslator translator,
-      Consumer<FeedRecord> consumer)
+  private void readRows(Reader text, Table table, Consumer<FeedRecord> consumer)
       throws IOException {
-    long line = headerLine;
+    char separator = table.separator();
+    List<String> names = table.names();
+    long line = table.headerLine();
     try (CsvReader<CsvRecord> rows = createBuilder(separator).ofCsvRecord(text)) {
-      for (CsvRecord row : rows) {
-        line = headerLine + row.getStartingLineNumber();
+      for (Iterator<CsvRecord> iterator = rows.iterator(); iterator.hasNext(); ) {
+        CsvRecord row = iterator.next();
+        boolean suspect =
+            mayBeTruncated && table.header().isLastColumnBound() && !iterator.hasNext();
+        line = table.headerLine() + row.getStartingLineNumber();
         List<String> fields = row.getFields();
         if (hasSwallowedRow(fields, separator, names.size())) {
           throw new IOException(
@@ -99,7 +127,14 @@ public final class DelimitedReader implements FeedReader {
                   line,
                   fields.stream().mapToInt(field -> field.length() + FIELD_OVERHEAD_BYTES).sum(),
                   () -> formatRows(separator, names, fields),
-                  translation -> translator.translateRow(fields, translation)));
+                  translation -> {
+                    table.translator().translateRow(fields, translation);
+                    if (suspect) {
+                      translation.discardEffects();
+                      translation.addError(
+                          "the last row has no line break, so its last field may be truncated");
+                    }
+                  }));
         }
       }
     } catch (CsvParseException e) {

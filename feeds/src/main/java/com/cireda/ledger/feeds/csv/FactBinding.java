@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,8 @@ final class FactBinding {
   private final Cell unit;
   private final Cell comparator;
   private final Cell daysSupply;
+  private final Cell quantity;
+  private final Cell route;
   private final Cell negated;
   private final Cell qualifiers;
 
@@ -75,6 +78,8 @@ final class FactBinding {
     unit = binder.apply(columns.unit());
     comparator = binder.apply(columns.comparator());
     daysSupply = binder.apply(columns.daysSupply());
+    quantity = binder.apply(columns.quantity());
+    route = binder.apply(columns.route());
     negated = binder.apply(columns.negated());
     qualifiers = binder.apply(columns.qualifiers());
     perLine = columns.perLine();
@@ -86,8 +91,12 @@ final class FactBinding {
     return !(code.index() < 0 && value.index() >= 0 ? value : code).readValue(row).isEmpty();
   }
 
-  Observation readFact(List<String> row, String patientId, String recordId, long revision) {
-    String factType = TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
+  @Nullable String findType(List<String> row) {
+    return TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
+  }
+
+  Observation.Builder readFact(List<String> row, String patientId, String recordId, long revision) {
+    String factType = findType(row);
     if (factType == null) {
       throw type.createError(row, "one of " + new TreeSet<>(TYPES.values()));
     }
@@ -110,6 +119,13 @@ final class FactBinding {
       }
       fact.daysSupply(Integer.parseInt(days.group(1)));
     }
+    if (!quantity.readValue(row).isEmpty()
+        && quantity.readValue(row).matches("[-−(].*|.*-|[0.,]+")) {
+      throw quantity.createError(row, "a positive amount; a reversal is a cancellation");
+    }
+    if (!route.readValue(row).isEmpty() && Qualifiers.isTopicalRoute(route.readValue(row))) {
+      fact.qualifier(Qualifiers.TOPICAL);
+    }
     fact.negated(
         switch (negated.readValue(row).toLowerCase(Locale.ROOT)) {
           case "true", "yes", "y", "1" -> true;
@@ -121,7 +137,7 @@ final class FactBinding {
           .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))
           .forEach(fact::qualifier);
     }
-    return fact.build();
+    return fact;
   }
 
   private ResultValue readValue(List<String> row) {

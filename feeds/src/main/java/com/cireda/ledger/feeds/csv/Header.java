@@ -16,6 +16,7 @@ final class Header {
   private final List<String> keys;
   private final Set<String> problems = new LinkedHashSet<>();
   private int matchCount;
+  private boolean lastColumnBound;
 
   Header(List<String> names) {
     this.names = names;
@@ -42,6 +43,7 @@ final class Header {
       problems.add("two columns named " + name);
     }
     matchCount++;
+    lastColumnBound |= index == names.size() - 1;
     return new Cell(name, index, "");
   }
 
@@ -55,6 +57,10 @@ final class Header {
 
   int getColumnCount() {
     return names.size();
+  }
+
+  boolean isLastColumnBound() {
+    return lastColumnBound;
   }
 
   int getMatchCount() {

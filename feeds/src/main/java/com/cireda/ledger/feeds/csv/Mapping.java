@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +17,21 @@ import org.jspecify.annotations.Nullable;
  * How a source's columns become facts; docs/feeds.md describes the format. In the values of a
  * layout, {@code $NAME} is a column and anything else a constant.
  *
+ * @param version raised when the mapping is corrected, so that its facts replace the earlier ones
  * @param dateFormat a {@link DateTimeFormatter} pattern, for dates that are otherwise ambiguous
  * @param systems replacements for the values of a code system column
  * @param layouts a file takes the first layout whose required columns are in its header
  */
 public record Mapping(
+    int version,
     @Nullable String dateFormat,
     boolean decimalComma,
     @Nullable Map<String, String> systems,
     List<Layout> layouts) {
+  /** Above any revision that is a time. The highest version stays exact in a JSON number. */
+  private static final long VERSION_REVISION_COUNT = 100_000_000_000_000L;
+
+  private static final int VERSION_MAX = 90;
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
@@ -33,6 +40,27 @@ public record Mapping(
 
   public Mapping {
     requireField(layouts, "layouts");
+    if (version < 0 || version > VERSION_MAX) {
+      throw new IllegalArgumentException("version must be from 1 to " + VERSION_MAX);
+    }
+    version = Math.max(1, version);
+  }
+
+  /** Returns what this version adds to each revision. */
+  long getRevisionOffset() {
+    return (version - 1) * VERSION_REVISION_COUNT;
+  }
+
+  /** Returns a text that changes with every setting that can change a fact of a readable row. */
+  public String describeFacts(@Nullable String dateFormatOverride) {
+    return Arrays.asList(
+            dateFormatOverride != null ? dateFormatOverride : dateFormat,
+            decimalComma,
+            systems,
+            layouts.stream()
+                .map(layout -> Arrays.asList(layout.patientId(), layout.recordId(), layout.facts()))
+                .toList())
+        .toString();
   }
 
   /** What a row does to its record, in ascending precedence. */
@@ -86,6 +114,8 @@ public record Mapping(
       @Nullable String unit,
       @Nullable String comparator,
       @Nullable String daysSupply,
+      @Nullable String quantity,
+      @Nullable String route,
       @Nullable String negated,
       @Nullable String qualifiers,
       boolean perLine) {
@@ -97,9 +127,14 @@ public record Mapping(
     }
   }
 
-  /** Demographics, for enrolment. */
+  /** Demographics. They can correct the member's only in a layout without facts. */
   public record PatientColumns(
-      List<String> name, String birthDate, @Nullable String sex, @Nullable String deceasedAt) {
+      List<String> name,
+      String birthDate,
+      @Nullable String sex,
+      @Nullable String deceasedAt,
+      @Nullable String medicareNumber,
+      @Nullable String socialSecurityNumber) {
     public PatientColumns {
       requireField(name, "name");
       requireField(birthDate, "birthDate");

@@ -3,55 +3,37 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
-import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.csv.Mapping.RowAction;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A layout bound to the header of one file. Not thread-safe. */
 final class RowTranslator {
-  private static final Map<String, String> SEXES =
-      Map.of(
-          "1", "male", "m", "male", "male", "male", "2", "female", "f", "female", "female",
-          "female", "o", "other", "other", "other");
-
-  private record ActionColumn(Cell cell, Map<String, RowAction> actionsByValue) {}
-
-  private record RecordVersion(String patientId, String recordId, long revision) {}
-
-  private record PatientCells(List<Cell> name, Cell birthDate, Cell sex, Cell deceasedAt) {}
-
-  private final DateParser dates;
-  private final ZoneId zone;
   private final int columnCount;
   private final Cell patientId;
   private final List<Cell> recordIdParts;
   private final Cell lineId;
-  private final Cell revision;
-  private final Cell revisedAt;
-  private final List<ActionColumn> actionColumns = new ArrayList<>();
+  private final RowOrder order;
+  private final boolean remapped;
   private final List<FactBinding> facts = new ArrayList<>();
-  private final @Nullable PatientCells patient;
+  private final @Nullable PatientBinding patient;
 
   /** Whether a record has one fact, whose id is then the record's own. */
   private final boolean singleFact;
 
-  private @Nullable RecordVersion previousVersion;
+  private RowOrder.@Nullable Version previousVersion;
 
   RowTranslator(
-      Mapping mapping, Mapping.Layout layout, Header header, DateParser dates, ZoneId zone) {
-    this.dates = dates;
-    this.zone = zone;
+      Mapping mapping,
+      Mapping.Layout layout,
+      Header header,
+      DateParser dates,
+      boolean claimsSource) {
     columnCount = header.getColumnCount();
     patientId = header.bindCell(layout.patientId());
     recordIdParts =
@@ -59,20 +41,8 @@ final class RowTranslator {
             .map(header::bindCell)
             .toList();
     lineId = header.bindCell(layout.lineId());
-    revision = header.bindCell(layout.revision());
-    revisedAt = header.bindCell(layout.revisedAt());
-    if (layout.actions() != null) {
-      layout
-          .actions()
-          .forEach((column, actions) -> {
-            Map<String, RowAction> actionsByValue = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-            actionsByValue.putAll(actions);
-            Cell cell = header.bindCell(column);
-            if (cell.index() >= 0) {
-              actionColumns.add(new ActionColumn(cell, actionsByValue));
-            }
-          });
-    }
+    order = new RowOrder(mapping, layout, header, dates, claimsSource);
+    remapped = mapping.version() > 1;
     List<Mapping.FactColumns> factColumns = Objects.requireNonNullElse(layout.facts(), List.of());
     for (Mapping.FactColumns columns : factColumns) {
       for (String number :
@@ -92,14 +62,11 @@ final class RowTranslator {
             && factColumns.size() == 1
             && !factColumns.getFirst().code().contains("#");
     Mapping.PatientColumns columns = layout.patient();
-    patient =
-        columns == null
-            ? null
-            : new PatientCells(
-                columns.name().stream().map(header::bindCell).toList(),
-                header.bindCell(columns.birthDate()),
-                header.bindCell(columns.sex()),
-                header.bindCell(columns.deceasedAt()));
+    patient = columns == null ? null : new PatientBinding(columns, header, dates);
+  }
+
+  boolean hasOnlyPatients() {
+    return facts.isEmpty();
   }
 
   void translateRow(List<String> row, Translation translation) {
@@ -109,25 +76,27 @@ final class RowTranslator {
           "the row has %d fields, but the header has %d".formatted(row.size(), columnCount));
     }
     String patientKey = patientId.requireIdentifier(row);
-    if (patient != null) {
-      String name =
-          patient.name().stream()
-              .map(cell -> cell.readValue(row))
-              .filter(part -> !part.isEmpty())
-              .collect(Collectors.joining(" "));
-      String birthTime = dates.findTime(patient.birthDate(), row);
-      translation.addInstruction(
-          new Instruction.Patient(
-              patientKey,
-              name,
-              birthTime == null || Times.isPartialDate(birthTime)
-                  ? birthTime
-                  : LocalDate.ofInstant(Instant.parse(birthTime), zone).toString(),
-              SEXES.getOrDefault(patient.sex().readValue(row).toLowerCase(Locale.ROOT), "unknown"),
-              dates.findTime(patient.deceasedAt(), row)));
-    }
-    if (!recordIdParts.isEmpty()) {
-      translateFacts(row, patientKey, translation);
+    translation.setSubjectId(patientKey);
+    try {
+      if (patient != null) {
+        translation.addInstruction(
+            new Instruction.Patient(
+                patient.readStatement(row, patientKey, hasOnlyPatients(), order.revisedAt)));
+      }
+      if (hasOnlyPatients()) {
+        translation.setPartTypes(List.of("encounter"));
+      } else {
+        translateFacts(row, patientKey, translation);
+      }
+    } catch (InvalidRecordException e) {
+      List<String> types =
+          hasOnlyPatients()
+              ? List.of("encounter")
+              : facts.stream()
+                  .flatMap(fact -> Optional.ofNullable(fact.findType(row)).stream())
+                  .toList();
+      translation.setPartTypes(types);
+      throw e;
     }
   }
 
@@ -136,13 +105,11 @@ final class RowTranslator {
    * blank. So the result does not depend on whether the original arrives before or after it.
    */
   private void translateFacts(List<String> row, String patientKey, Translation translation) {
-    RowAction action = readAction(row);
-    var version = new RecordVersion(patientKey, readRecordId(row), readRevision(row, action));
+    RowOrder.Version version = order.readVersion(row, patientKey, readRecordId(row));
+    RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;
     boolean continuation = multiLine && version.equals(previousVersion);
-    boolean replacing =
-        action != RowAction.ORIGINAL
-            || (actionColumns.isEmpty() && (revision.index() >= 0 || revisedAt.index() >= 0));
+    boolean replacing = order.isReplacement(version);
     List<Observation> observations = new ArrayList<>(1);
     for (FactBinding fact : facts) {
       if (continuation && !fact.perLine) {
@@ -161,13 +128,16 @@ final class RowTranslator {
                     + (fact.perLine && multiLine ? lineId.readValue(row) + "/" : "")
                     + fact.slot;
         observations.add(
-            present
-                ? fact.readFact(row, patientKey, recordId, version.revision())
-                : Observation.ofRetraction(patientKey, recordId, version.revision()));
+            order.buildObservation(
+                present
+                    ? fact.readFact(row, patientKey, recordId, version.revision())
+                    : Observation.builder(patientKey, recordId, version.revision())
+                        .status("retracted"),
+                version));
       }
     }
     observations.forEach(translation::addObservation);
-    if (multiLine && replacing && !continuation) {
+    if ((multiLine || (remapped && !singleFact)) && replacing && !continuation) {
       // A row does not say which lines the earlier versions had.
       translation.addObservation(
           Observation.ofPrefixRetraction(patientKey, version.recordId() + "/", version.revision()));
@@ -182,37 +152,5 @@ final class RowTranslator {
     return recordIdParts.stream()
         .map(cell -> cell.requireIdentifier(row))
         .collect(Collectors.joining("/"));
-  }
-
-  private RowAction readAction(List<String> row) {
-    RowAction strongest = RowAction.ORIGINAL;
-    for (ActionColumn column : actionColumns) {
-      RowAction action = column.actionsByValue().get(column.cell().readValue(row));
-      if (action == null) {
-        throw column.cell().createError(row, "one of " + column.actionsByValue().keySet());
-      }
-      strongest = action.compareTo(strongest) > 0 ? action : strongest;
-    }
-    return strongest;
-  }
-
-  private long readRevision(List<String> row, RowAction action) {
-    if (revision.index() >= 0) {
-      try {
-        return Long.parseUnsignedLong(revision.readValue(row));
-      } catch (NumberFormatException e) {
-        throw revision.createError(row, "a whole number");
-      }
-    }
-    String time = dates.findTime(revisedAt, row);
-    if (time == null && revisedAt.index() >= 0) {
-      throw new InvalidRecordException(revisedAt.name() + " has no date");
-    }
-    return (time == null ? 0 : Times.toRevisionSecond(time, zone) * 4)
-        + switch (action) {
-          case ORIGINAL -> 1;
-          case ADJUSTMENT -> 2;
-          case CANCELLATION -> 3;
-        };
   }
 }

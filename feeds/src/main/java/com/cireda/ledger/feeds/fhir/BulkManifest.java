@@ -21,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The manifest of a Bulk Data export whose files were downloaded into its directory.
  *
+ * @param baseUrl the server that was asked for the export, or null
  * @param incompleteReason why {@code transactionTime} must not become the watermark, or null
  */
 public record BulkManifest(
     Instant transactionTime,
+    @Nullable String baseUrl,
     List<Path> outputFiles,
     List<Path> deletionFiles,
     @Nullable String incompleteReason) {
@@ -47,11 +49,24 @@ public record BulkManifest(
     } else if (!manifest.path("link").isEmpty()) {
       incompleteReason = "the manifest is one page of several";
     }
+    List<Path> outputFiles = locateFiles(file, manifest.path("output"), charset);
+    for (int index = 0; index < outputFiles.size(); index++) {
+      if (Files.size(outputFiles.get(index)) == 0
+          && !manifest.path("output").path(index).has("count")) {
+        incompleteReason = outputFiles.get(index).getFileName() + " is empty and has no count";
+      }
+    }
     try {
       return Optional.of(
           new BulkManifest(
               OffsetDateTime.parse(manifest.path("transactionTime").asText()).toInstant(),
-              locateFiles(file, manifest.path("output"), charset),
+              manifest.has("request")
+                  ? manifest
+                      .get("request")
+                      .asText()
+                      .replaceFirst("(/Patient|/Group/[^/]+)?/(\\$|%24)export.*", "")
+                  : null,
+              outputFiles,
               locateFiles(file, manifest.path("deleted"), charset),
               incompleteReason));
     } catch (DateTimeParseException e) {
@@ -92,6 +107,7 @@ public record BulkManifest(
       if (files.contains(file)) {
         throw new IOException("the manifest lists two URLs that end in '" + name + "'");
       }
+
       if (item.has("count")) {
         try (BufferedReader text = TextFiles.openText(file, charset)) {
           long lineCount = text.lines().filter(line -> !line.isBlank()).count();

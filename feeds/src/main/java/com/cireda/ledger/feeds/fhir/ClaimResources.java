@@ -31,7 +31,10 @@ final class ClaimResources {
       facts.addUnsupported(status.equals("draft") ? status : use);
       return;
     }
-    boolean active = status.equals("active");
+    // A pharmacy hands over nothing for a claim that was rejected.
+    boolean active =
+        status.equals("active")
+            && !(hasCode(claim, "type", "pharmacy") && "error".equals(findCode(claim, "outcome")));
     long revision = facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED);
     Type period = findChild(claim, "billablePeriod");
     for (String element : List.of("diagnosis", "procedure", "item")) {
@@ -50,8 +53,13 @@ final class ClaimResources {
         }
         Coding coding = ResourceFacts.getCoding(concept);
         boolean fill =
-            hasCode(claim, "type", "pharmacy")
-                && (coding.system().equals(Coding.NDC) || coding.system().equals(Coding.RXNORM));
+            element.equals("item")
+                && hasCode(claim, "type", "pharmacy")
+                && !coding.system().equals(Coding.CPT)
+                && !coding.system().equals(Coding.SNOMED);
+        if (fill && findChild(line, "quantity") instanceof Quantity amount) {
+          MedicationResources.requirePositive(amount);
+        }
         facts.addFact(
             coding
                 .startObservation(

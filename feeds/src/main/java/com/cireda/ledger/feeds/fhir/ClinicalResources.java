@@ -15,6 +15,7 @@ import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.CodeableConcept;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates results, problems, encounters and procedures. */
 final class ClinicalResources {
+  /** The start of a problem that has no date, which FHIR allows. */
+  private static final String UNKNOWN_START = "1900-01-01";
+
   private ClinicalResources() {}
 
   static void translateObservation(
@@ -61,9 +65,8 @@ final class ClinicalResources {
       CodeableConcept code =
           index == 0 ? result.getCode() : result.getComponent().get(index - 1).getCode();
       Observation.Builder fact =
-          ResourceFacts.getCoding(code)
-              .startObservation(
-                  type, facts.patientId, facts.recordId + suffix, facts.getRevision(stage))
+          facts
+              .startFact(type, stage, code, suffix)
               .validFrom(
                   getTime(
                       "effective[x] or issued", result.getEffective(), result.getIssuedElement()));
@@ -112,6 +115,7 @@ final class ClinicalResources {
         new ResourceFacts(condition, condition.getSubject(), translation),
         "condition",
         condition.getCode(),
+        List.of(),
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
         condition.hasAbatement() ? condition.getAbatement() : null,
@@ -121,10 +125,23 @@ final class ClinicalResources {
   }
 
   static void translateAllergy(AllergyIntolerance allergy, Translation translation) {
+    CodeableConcept allergen = allergy.getCode().copy();
+    for (var reaction : allergy.getReaction()) {
+      reaction.getSubstance().getCoding().forEach(allergen::addCoding);
+      if (allergen.isEmpty()) {
+        allergen.setText(reaction.getSubstance().getText());
+      }
+    }
+    boolean nonDrug =
+        allergy.hasCategory()
+            && allergy.getCategory().stream()
+                .allMatch(category ->
+                    "food".equals(category.getCode()) || "environment".equals(category.getCode()));
     translateProblem(
         new ResourceFacts(allergy, allergy.getPatient(), translation),
         "allergy",
-        allergy.getCode(),
+        allergen,
+        nonDrug ? List.of(Qualifiers.NON_DRUG) : List.of(),
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
         null,
@@ -137,6 +154,7 @@ final class ClinicalResources {
       ResourceFacts facts,
       String type,
       CodeableConcept code,
+      List<String> qualifiers,
       CodeableConcept verification,
       CodeableConcept clinicalStatus,
       @Nullable Type abatement,
@@ -165,12 +183,13 @@ final class ClinicalResources {
     boolean ended =
         abatement != null || hasCode(clinicalStatus, "inactive", "remission", "resolved");
     boolean refuted = hasCode(verification, "refuted");
-    String start = getTime("onset[x], recordedDate or meta.lastUpdated", starts);
+    String start = Objects.requireNonNullElse(findTime(starts), UNKNOWN_START);
     Observation.Builder fact =
         facts
-            .startFact(type, ended || refuted ? Stage.AMENDED : Stage.CURRENT, code)
+            .startFact(type, refuted ? Stage.ENDED : ended ? Stage.AMENDED : Stage.CURRENT, code)
             .validFrom(start)
             .negated(refuted);
+    qualifiers.forEach(fact::qualifier);
     if (ended && !refuted) {
       String end = facts.findEnd(start, getEnd(abatement), abatement);
       // It was true once and is not now; with no end on record, only its start is asserted.

@@ -51,12 +51,21 @@ public final class FhirReader implements FeedReader {
     translator = new ResourceTranslator(claimsSource, exportedAt);
   }
 
-  /** The first pass over a file: collects what other resources may refer to. */
-  public void indexReferences(BufferedReader text) throws IOException {
+  /** Also collects the URLs and medications that other resources may refer to. */
+  @Override
+  public void readPatients(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
     readEntries(
         text,
-        line -> line.contains("\"Medication\"") || line.contains("\"fullUrl\""),
-        (_, entry) -> references.addEntry(entry),
+        line ->
+            line.contains("\"Medication\"")
+                || line.contains("\"fullUrl\"")
+                || line.contains("\"Patient\""),
+        (line, entry) -> {
+          references.addEntry(entry);
+          if (entry.path("resource").path("resourceType").asText().equals("Patient")) {
+            consumer.accept(createRecord(line, entry));
+          }
+        },
         _ -> {});
   }
 
@@ -69,10 +78,10 @@ public final class FhirReader implements FeedReader {
   private FeedRecord createRecord(long line, JsonNode entry) {
     if (entry.path("resource") instanceof ObjectNode resource) {
       references.resolveReferences(resource, entry.path("fullUrl").asText());
-      String type = resource.path("resourceType").asText();
+      var outline = ResourceTranslator.Outline.of(resource);
       String json = resource.toString();
       return FeedRecord.of(
-          line, json, translation -> translator.translateResource(type, json, translation));
+          line, json, translation -> translator.translateResource(outline, json, translation));
     }
     ObjectNode bundle = MAPPER.createObjectNode().put("resourceType", "Bundle");
     bundle.putArray("entry").add(entry);

@@ -12,11 +12,13 @@ import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Dosage;
 import org.hl7.fhir.r4.model.MedicationDispense;
 import org.hl7.fhir.r4.model.MedicationRequest;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates orders, fills and reported use. */
 final class MedicationResources {
-  private static final String TOPICAL_ROUTE = "6064005";
+  /** What rules assume for a fill that does not state it. */
+  private static final int DEFAULT_SUPPLY_DAYS = 30;
 
   private MedicationResources() {}
 
@@ -54,8 +57,21 @@ final class MedicationResources {
           request.getMedication(),
           request.getDosageInstruction(),
           getTime("authoredOn or validityPeriod", request.getAuthoredOnElement(), validity, bounds),
-          findTime(getEnd(bounds), getEnd(validity)));
+          findOrderEnd(request, bounds));
     }
+  }
+
+  /** The validity period limits dispensing, and the last fill is taken after it. */
+  private static @Nullable String findOrderEnd(MedicationRequest request, @Nullable Type bounds) {
+    String end = findTime(getEnd(bounds));
+    String lastFill = findTime(getEnd(request.getDispenseRequest().getValidityPeriod()));
+    if (end != null || lastFill == null) {
+      return end;
+    }
+    int supplyDays =
+        Objects.requireNonNullElse(
+            toDays(request.getDispenseRequest().getExpectedSupplyDuration()), DEFAULT_SUPPLY_DAYS);
+    return Times.toInstant(lastFill, null).plus(supplyDays, ChronoUnit.DAYS).toString();
   }
 
   static void translateStatement(MedicationStatement statement, Translation translation) {
@@ -86,23 +102,34 @@ final class MedicationResources {
     switch (status) {
       case "cancelled", "declined", "stopped", "entered-in-error" -> facts.addRetraction("");
       case "preparation", "in-progress", "on-hold" -> facts.addUnsupported(status);
-      default ->
-          facts.addFact(
-              addRoute(
-                      facts.startFact(
-                          "medicationDispense", Stage.CURRENT, dispense.getMedication()),
-                      dispense.getDosageInstruction())
-                  .validFrom(
-                      getTime(
-                          "whenHandedOver or whenPrepared",
-                          dispense.getWhenHandedOverElement(),
-                          dispense.getWhenPreparedElement()))
-                  .daysSupply(toDays(dispense.getDaysSupply())));
+      default -> {
+        requirePositive(dispense.getQuantity());
+        facts.addFact(
+            addRoute(
+                    facts.startFact("medicationDispense", Stage.CURRENT, dispense.getMedication()),
+                    dispense.getDosageInstruction())
+                .validFrom(
+                    getTime(
+                        "whenHandedOver or whenPrepared",
+                        dispense.getWhenHandedOverElement(),
+                        dispense.getWhenPreparedElement()))
+                .daysSupply(toDays(dispense.getDaysSupply())));
+      }
     }
   }
 
+  static void requirePositive(Quantity amount) {
+    if (amount.hasValue() && amount.getValue().signum() <= 0) {
+      throw new InvalidRecordException(
+          "quantity is "
+              + amount.getValue()
+              + ", which may reverse all or part of a fill; send a reversal with status cancelled");
+    }
+  }
+
+  /** Senders write 0 for an unknown supply. */
   static @Nullable Integer toDays(Quantity supply) {
-    if (!supply.hasValue()) {
+    if (!supply.hasValue() || supply.getValue().signum() == 0) {
       return null;
     }
     String unit = Objects.toString(supply.hasCode() ? supply.getCode() : supply.getUnit(), "d");
@@ -140,10 +167,12 @@ final class MedicationResources {
               .min(Comparator.comparing(time -> Times.toInstant(time, ZoneOffset.UTC)))
               .orElse(null);
     }
+    Stage stage =
+        ended && !status.equals("on-hold")
+            ? Stage.ENDED
+            : ended || negated ? Stage.AMENDED : Stage.CURRENT;
     facts.addFact(
-        addRoute(
-                facts.startFact(type, ended || negated ? Stage.AMENDED : Stage.CURRENT, medication),
-                dosages)
+        addRoute(facts.startFact(type, stage, medication), dosages)
             .validFrom(start)
             .validTo(end)
             .negated(negated || (ended && end == null)));
@@ -151,9 +180,16 @@ final class MedicationResources {
 
   private static Observation.Builder addRoute(Observation.Builder fact, List<Dosage> dosages) {
     boolean topical =
-        !dosages.isEmpty()
-            && dosages.stream()
-                .allMatch(dosage -> ResourceFacts.hasCode(dosage.getRoute(), TOPICAL_ROUTE));
+        !dosages.isEmpty() && dosages.stream().allMatch(dosage -> isTopical(dosage.getRoute()));
     return topical ? fact.qualifier(Qualifiers.TOPICAL) : fact;
+  }
+
+  private static boolean isTopical(CodeableConcept route) {
+    return Stream.concat(
+            Stream.of(route.getText()),
+            route.getCoding().stream()
+                .flatMap(coding -> Stream.of(coding.getCode(), coding.getDisplay())))
+        .filter(Objects::nonNull)
+        .anyMatch(Qualifiers::isTopicalRoute);
   }
 }

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
 import org.hl7.fhir.r4.model.BaseDateTimeType;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.IdType;
@@ -26,6 +27,8 @@ final class ResourceFacts {
     PROVISIONAL(0),
     CURRENT(1),
     AMENDED(2),
+    /** Amended in a way that cannot be undone. */
+    ENDED(2),
     RETRACTED(3);
 
     private final int rank;
@@ -38,6 +41,9 @@ final class ResourceFacts {
       return Math.max(0, version) * 4 + rank;
     }
   }
+
+  /** Versions without a time or number have lower revisions, unless their status is final. */
+  private static final long UNDATED_REVISION_LIMIT = 1 << 20;
 
   /** Outranks every version of a resource. */
   static final long FINAL_REVISION =
@@ -56,16 +62,23 @@ final class ResourceFacts {
   }
 
   long getRevision(Stage stage) {
+    long version = getVersion();
+    return stage.toRevision(version)
+        + (version == 0 && stage.compareTo(Stage.ENDED) >= 0 ? UNDATED_REVISION_LIMIT : 0);
+  }
+
+  /** Returns 0 if nothing orders the versions of the resource. */
+  private long getVersion() {
     if (resource.getMeta().hasLastUpdated()) {
-      return stage.toRevision(resource.getMeta().getLastUpdated().toInstant().toEpochMilli());
+      return resource.getMeta().getLastUpdated().toInstant().toEpochMilli();
     }
     if (resource instanceof org.hl7.fhir.r4.model.Observation observation
         && observation.hasIssued()) {
-      return stage.toRevision(observation.getIssued().toInstant().toEpochMilli());
+      return observation.getIssued().toInstant().toEpochMilli();
     }
     // versionId is opaque, but where it is a counter it is the only order left.
     String versionId = String.valueOf(resource.getMeta().getVersionId());
-    return stage.toRevision(versionId.matches("\\d{1,9}") ? Long.parseLong(versionId) : 0);
+    return versionId.matches("\\d{1,9}") ? Long.parseLong(versionId) : 0;
   }
 
   boolean mayHaveEarlierVersion() {
@@ -74,7 +87,23 @@ final class ResourceFacts {
   }
 
   Observation.Builder startFact(String type, Stage stage, @Nullable Type concept) {
-    return getCoding(concept).startObservation(type, patientId, recordId, getRevision(stage));
+    return startFact(type, stage, concept, "");
+  }
+
+  Observation.Builder startFact(
+      String type, Stage stage, @Nullable Type concept, String recordIdSuffix) {
+    // A course can be resumed and a problem can recur, so their statuses have no order.
+    String rule =
+        Set.of("medicationOrder", "medicationStatement", "condition", "allergy").contains(type)
+            ? "arrival"
+            : "newContent";
+    long revision = getRevision(stage);
+    return getCoding(concept)
+        .startObservation(type, patientId, recordId + recordIdSuffix, revision)
+        .tie(
+            getVersion() == 0 && revision < UNDATED_REVISION_LIMIT
+                ? new Observation.Tie(0, UNDATED_REVISION_LIMIT, rule)
+                : null);
   }
 
   void addFact(Observation.Builder fact) {
@@ -124,6 +153,13 @@ final class ResourceFacts {
           "the patient reference '"
               + Objects.toString(patient.getReference(), "")
               + "' is neither Patient/ID nor the fullUrl of a Patient in the import");
+    }
+    if (id.hasBaseUrl()) {
+      throw new InvalidRecordException(
+          "the patient reference '"
+              + patient.getReference()
+              + "' may name another server's patient; if it is this source's own, pass --fhir-base "
+              + id.getBaseUrl());
     }
     return id.getIdPart();
   }
@@ -176,7 +212,7 @@ final class ResourceFacts {
     if (!(value instanceof CodeableConcept concept) || concept.isEmpty()) {
       throw new InvalidRecordException("the code is missing");
     }
-    return Coding.choosePreferred(
+    return Coding.combineCodings(
             concept.getCoding().stream()
                 .filter(coding -> coding.hasCode())
                 .map(coding ->
@@ -185,7 +221,14 @@ final class ResourceFacts {
                         coding.getCode(),
                         coding.hasDisplay() ? coding.getDisplay() : concept.getText()))
                 .toList())
-        .orElseGet(() -> Coding.of("", "uncoded", concept.getText()));
+        .orElseGet(() -> Coding.of("", toCode(concept), concept.getText()));
+  }
+
+  /** A code map can name a concept that has only a text by that text. */
+  private static String toCode(CodeableConcept concept) {
+    return concept.hasText() && concept.getText().matches("\\P{Cc}{1,64}")
+        ? concept.getText()
+        : "uncoded";
   }
 
   static boolean hasCode(CodeableConcept concept, String... codes) {

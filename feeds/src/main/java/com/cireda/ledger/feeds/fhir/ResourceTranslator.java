@@ -5,15 +5,13 @@ import ca.uhn.fhir.context.PerformanceOptionsEnum;
 import ca.uhn.fhir.parser.DataFormatException;
 import ca.uhn.fhir.parser.StrictErrorHandler;
 import com.cireda.ledger.client.api.Observation;
-import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -24,7 +22,6 @@ import org.hl7.fhir.r4.model.Condition;
 import org.hl7.fhir.r4.model.Encounter;
 import org.hl7.fhir.r4.model.ExplanationOfBenefit;
 import org.hl7.fhir.r4.model.Extension;
-import org.hl7.fhir.r4.model.HumanName;
 import org.hl7.fhir.r4.model.IdType;
 import org.hl7.fhir.r4.model.MedicationDispense;
 import org.hl7.fhir.r4.model.MedicationRequest;
@@ -47,7 +44,7 @@ final class ResourceTranslator {
       Arrays.stream(ResourceType.values()).map(Enum::name).collect(Collectors.toSet());
   private static final Map<String, BiConsumer<String, Translation>> TRANSLATORS =
       Map.ofEntries(
-          bindTranslator(Patient.class, ResourceTranslator::translatePatient),
+          bindTranslator(Patient.class, PatientResources::translatePatient),
           bindTranslator(
               org.hl7.fhir.r4.model.Observation.class, ClinicalResources::translateObservation),
           bindTranslator(Condition.class, ClinicalResources::translateCondition),
@@ -60,20 +57,72 @@ final class ResourceTranslator {
           bindTranslator(Claim.class, ClaimResources::translateClaim),
           bindTranslator(ExplanationOfBenefit.class, ClaimResources::translateClaim));
 
-  private final boolean claimsSource;
+  /** The observation types that a resource of each clinical type may state. */
+  private static final Map<String, List<String>> FACT_TYPES =
+      Map.ofEntries(
+          Map.entry("Patient", List.of("encounter")),
+          Map.entry("Observation", List.of("lab", "vital")),
+          Map.entry("Condition", List.of("condition")),
+          Map.entry("AllergyIntolerance", List.of("allergy")),
+          Map.entry("Encounter", List.of("encounter")),
+          Map.entry("Procedure", List.of("procedure")),
+          Map.entry("MedicationRequest", List.of("medicationOrder")),
+          Map.entry("MedicationDispense", List.of("medicationDispense")),
+          Map.entry("MedicationStatement", List.of("medicationStatement")),
+          Map.entry("MedicationAdministration", List.of("medicationStatement")),
+          Map.entry("Claim", List.of("claim", "medicationDispense")),
+          Map.entry("ExplanationOfBenefit", List.of("claim", "medicationDispense")));
 
+  /** What a quarantine item needs, read without HAPI because the resource may be invalid. */
+  record Outline(String type, @Nullable String patientId, List<String> factTypes) {
+    static Outline of(JsonNode resource) {
+      String type = resource.path("resourceType").asText();
+      var patient =
+          new IdType(
+              type.equals("Patient")
+                  ? "Patient/" + resource.path("id").asText()
+                  : resource
+                      .path(resource.has("patient") ? "patient" : "subject")
+                      .path("reference")
+                      .asText());
+      return new Outline(
+          type,
+          "Patient".equals(patient.getResourceType()) && patient.hasIdPart()
+              ? patient.getIdPart()
+              : null,
+          FACT_TYPES.containsKey(type)
+              ? FACT_TYPES.get(type)
+              : resource
+                  .path("contained")
+                  .valueStream()
+                  .map(contained -> contained.path("resourceType").asText())
+                  .filter(contained -> !contained.equals("Patient"))
+                  .flatMap(contained -> FACT_TYPES.getOrDefault(contained, List.of()).stream())
+                  .toList());
+    }
+  }
+
+  private final boolean claimsSource;
   private final long deletionRevision;
+  private final Observation.@Nullable Tie deletionTie;
 
   ResourceTranslator(boolean claimsSource, @Nullable Instant exportedAt) {
-    // A deletion has no time of its own. Outside an export it outranks every version.
+    // A deletion has no time of its own. Outside an export it follows the version that the ledger
+    // has.
     deletionRevision =
-        exportedAt == null
-            ? ResourceFacts.FINAL_REVISION
-            : ResourceFacts.Stage.RETRACTED.toRevision(exportedAt.toEpochMilli());
+        ResourceFacts.Stage.RETRACTED.toRevision(
+            (exportedAt == null ? Instant.now() : exportedAt).toEpochMilli());
+    deletionTie =
+        exportedAt == null ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival") : null;
     this.claimsSource = claimsSource;
   }
 
-  void translateResource(String type, String json, Translation translation) {
+  void translateResource(Outline outline, String json, Translation translation) {
+    String type = outline.type();
+    translation.setPartTypes(outline.factTypes());
+    if (outline.patientId() != null) {
+      translation.setSubjectId(outline.patientId());
+    }
     if (!RESOURCE_TYPES.contains(type)) {
       throw new InvalidRecordException(
           type.isEmpty()
@@ -86,6 +135,11 @@ final class ResourceTranslator {
       } else if (type.equals("Bundle")) {
         // A bundle gets here without entries; parsing tells an empty one from a malformed one.
         CONTEXT.newJsonParser().parseResource(json);
+      } else if (!outline.factTypes().isEmpty()) {
+        throw new InvalidRecordException(
+            type
+                + " is not read, but may state facts of type "
+                + String.join(", ", outline.factTypes()));
       } else if (!type.equals("Medication")) {
         translation.addUnsupported(type);
       }
@@ -115,53 +169,16 @@ final class ResourceTranslator {
               + " names no patient; replay it as the resource with status entered-in-error");
     }
     String recordId = type + "/" + id.getIdPart();
-    translation.addObservation(
-        Observation.ofRetraction(DELETED_PATIENT_ID, recordId, deletionRevision));
+    translation.addObservation(startDeletion(recordId).build());
     if (type.equals("Observation")) {
-      translation.addObservation(
-          Observation.ofPrefixRetraction(DELETED_PATIENT_ID, recordId + "#", deletionRevision));
+      translation.addObservation(startDeletion(recordId + "#").prefix().build());
     }
   }
 
-  private static void translatePatient(Patient patient, Translation translation) {
-    String patientId = ResourceFacts.getId(patient);
-    HumanName name =
-        patient.getName().stream()
-            .filter(candidate -> candidate.getUse() == HumanName.NameUse.OFFICIAL)
-            .findFirst()
-            .orElseGet(patient::getNameFirstRep);
-    String fullName =
-        name.hasFamily() || name.hasGiven()
-            ? (name.getGivenAsSingleString() + " " + Objects.toString(name.getFamily(), "")).strip()
-            : Objects.toString(name.getText(), "");
-    String deceasedAt = ResourceFacts.findTime(patient.getDeceased());
-    if (patient.hasDeceasedBooleanType() && patient.getDeceasedBooleanType().booleanValue()) {
-      // The death is undated, but not later than either time. Enrolment keeps the first date.
-      deceasedAt =
-          Objects.requireNonNullElseGet(
-              ResourceFacts.findTime(patient.getMeta().getLastUpdatedElement()),
-              () -> Instant.now().truncatedTo(ChronoUnit.SECONDS).toString());
-    }
-    translation.addInstruction(
-        new Instruction.Patient(
-            patientId,
-            fullName,
-            ResourceFacts.findTime(patient.getBirthDateElement()),
-            patient.hasGender() ? patient.getGender().toCode() : "unknown",
-            deceasedAt));
-    for (Patient.PatientLinkComponent link : patient.getLink()) {
-      boolean survives = link.getType() == Patient.LinkType.REPLACES;
-      if (survives || link.getType() == Patient.LinkType.REPLACEDBY) {
-        String otherId = ResourceFacts.getPatientId(link.getOther());
-        translation.addInstruction(
-            new Instruction.IdentityEvent(
-                Instruction.IdentityEvent.Kind.MERGE,
-                survives ? patientId : otherId,
-                survives ? otherId : patientId,
-                null,
-                0));
-      }
-    }
+  private Observation.Builder startDeletion(String recordId) {
+    return Observation.builder(DELETED_PATIENT_ID, recordId, deletionRevision)
+        .status("retracted")
+        .tie(deletionTie);
   }
 
   private static <T extends Resource>

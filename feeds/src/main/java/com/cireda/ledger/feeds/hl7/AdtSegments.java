@@ -4,16 +4,25 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Qualifiers;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Translates the visit, allergies, diagnoses and procedures of an ADT message. */
 final class AdtSegments {
   private static final Map<String, String> ENCOUNTER_CLASSES =
       Map.of("I", "IMP", "E", "EMER", "O", "AMB", "R", "AMB", "P", "PRENC");
+
+  private static final Pattern VISIT_EVENTS = Pattern.compile("A(0[1-46-8]|11|13)");
+
+  /** SNOMED CT's codes for no known allergy and no known drug allergy, and their usual names. */
+  private static final Pattern NO_KNOWN_ALLERGY =
+      Pattern.compile("(?i)716186003|409137002|160244002|NKD?A|no known (drug )?allerg(y|ies)");
 
   private AdtSegments() {}
 
@@ -51,10 +60,18 @@ final class AdtSegments {
   /** A blank PV1-45 means "unchanged", so a message without it ranks below every discharge. */
   private static void translateVisit(Hl7Segment visit, MessageContext context) {
     String event = context.getEvent();
-    if (Set.of("A05", "A28", "A31", "A60").contains(event) || visit.getCode(2).equals("N")) {
-      return; // These describe the person or a planned visit.
+    if (!VISIT_EVENTS.matcher(event).matches() || visit.getCode(2).equals("N")) {
+      return; // The others describe the person, a plan or a move within a stay.
     }
     String visitId = getVisitId(visit, context.getSegment("PID"), context.getPatientId());
+    boolean hasStart = event.equals("A01") || event.equals("A04") || !visit.getText(44).isEmpty();
+    boolean changesEnd = event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty();
+    boolean isOutpatient = Set.of("O", "R", "P").contains(visit.getCode(2));
+    if (!event.equals("A11")
+        && (hasStart ? isOutpatient && visitId.isEmpty() : isOutpatient || !changesEnd)) {
+      context.translation.addUnsupported("PV1 that neither starts nor ends a stay");
+      return;
+    }
     if (visitId.isEmpty()) {
       throw new InvalidRecordException(
           "PV1-19, PID-18 and PV1-44 are blank, so the visit cannot be identified");
@@ -111,7 +128,12 @@ final class AdtSegments {
       UnaryOperator<String> scopeOfPatient,
       int timeField,
       String action) {
-    Coding coding = segment.getCoding(3);
+    boolean isAllergy = type.equals("allergy");
+    Coding coding =
+        isAllergy
+            ? segment.getCoding(3)
+            : segment.getCoding(3, segment.getText(2), segment.getText(4));
+    String listPrefix = type + "/" + context.getPatientId() + "/";
     UnaryOperator<String> recordIdFormatter =
         patientId ->
             String.join("/", type, patientId, scopeOfPatient.apply(patientId), coding.code());
@@ -130,16 +152,36 @@ final class AdtSegments {
       return;
     }
 
+    // Only an ADT message has the whole list.
+    if (isAllergy
+        && !inactive
+        && context.getSegment("MSH").getCode(9).equals("ADT")
+        && Stream.of(segment.getText(3), segment.getText(3, 2))
+            .anyMatch(NO_KNOWN_ALLERGY.asMatchPredicate())) {
+      context.translation.addObservation(
+          Observation.ofPrefixRetraction(
+              context.getPatientId(), listPrefix, context.toRevision(1, recordedAt, 0)));
+      return;
+    }
     long revision =
         action.isEmpty()
             ? MessageContext.TIER - 1 - context.toSecond(recordedAt)
             : context.toRevision(1, recordedAt, 0);
-    context.translation.addObservation(
+    Observation.Builder fact =
         coding
             .startObservation(type, context.getPatientId(), recordId, revision)
             .validFrom(segment.findTime(timeField).orElse(recordedAt))
-            .validTo(inactive ? recordedAt : null)
-            .build());
+            .validTo(inactive ? recordedAt : null);
+    if (action.isEmpty()) {
+      fact.restatementRevision(context.toRevision(1, recordedAt, 1));
+    }
+    if (isAllergy) {
+      fact.groupPrefix(listPrefix);
+      if (Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2))) {
+        fact.qualifier(Qualifiers.NON_DRUG);
+      }
+    }
+    context.translation.addObservation(fact.build());
   }
 
   private static String getVisitId(Hl7Segment visit, Hl7Segment patient, String patientId) {

@@ -5,10 +5,13 @@ import ca.uhn.hl7v2.model.Segment;
 import ca.uhn.hl7v2.util.Terser;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Times;
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
@@ -20,7 +23,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of a segment. An absent field, and the HL7 null, read as an empty string. */
-record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
+record Hl7Segment(String name, @Nullable Segment segment, @Nullable ZoneId zone) {
+  private static final String NULL = "\"\"";
   private static final Pattern TIME =
       Pattern.compile(
           "(\\d{4})(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\d\\d)?(\\.\\d{1,6})?([+-]\\d{4})?");
@@ -34,13 +38,26 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
   }
 
   String getText(int field, int repetition, int component) {
+    return getText(field, repetition, component, 1);
+  }
+
+  String getText(int field, int repetition, int component, int subcomponent) {
+    String value = getRawText(field, repetition, component, subcomponent);
+    return value.equals(NULL) ? "" : value;
+  }
+
+  /** Whether the field tells the receiver to delete its value. */
+  boolean isNull(int field) {
+    return getRawText(field, 0, 1, 1).equals(NULL);
+  }
+
+  private String getRawText(int field, int repetition, int component, int subcomponent) {
     if (segment == null || repetition >= countRepetitions(field)) {
       return "";
     }
     try {
-      String value =
-          Objects.toString(Terser.get(segment, field, repetition, component, 1), "").strip();
-      return value.equals("\"\"") ? "" : value;
+      return Objects.toString(Terser.get(segment, field, repetition, component, subcomponent), "")
+          .strip();
     } catch (HL7Exception e) {
       throw new InvalidRecordException(name + "-" + field + ": " + e.getMessage());
     }
@@ -73,28 +90,66 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
     return value;
   }
 
-  /** Chooses between the primary and the alternate code of a CE or CWE field. */
   Coding getCoding(int field) {
-    return Coding.choosePreferred(
-            IntStream.of(1, 4)
+    return getCoding(field, "", "");
+  }
+
+  /** Reads the codings of a CE or CWE field, which older versions describe in other fields. */
+  Coding getCoding(int field, String defaultSystem, String defaultText) {
+    String text =
+        MessageContext.getFirstNonEmpty(
+            getText(field, 2), getText(field, 5), getText(field, 9), defaultText);
+    return Coding.combineCodings(
+            IntStream.of(1, 4, 10)
                 .filter(first -> !getText(field, first).isEmpty())
                 .mapToObj(first ->
                     Coding.of(
-                        getText(field, first + 2),
+                        MessageContext.getFirstNonEmpty(
+                            getText(field, first + 2), first == 1 ? defaultSystem : ""),
                         getText(field, first),
                         getText(field, first + 1)))
                 .toList())
         .orElseGet(() -> {
-          if (getText(field, 2).isEmpty()) {
+          if (text.isEmpty()) {
             throw new InvalidRecordException(name + "-" + field + " has no code");
           }
-          return Coding.of("", getText(field, 2), getText(field, 2));
+          return Coding.of("", text, text);
         });
   }
 
-  /** Returns an RFC 3339 time or a partial date. A time without an offset is in {@code zone}. */
+  /** Returns the issuer of an EI field's number, or an empty string. */
+  String getNamespace(int field) {
+    return MessageContext.getFirstNonEmpty(getText(field, 2), getText(field, 3))
+        .toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the assigning authority of a CX field, or an empty string. */
+  String getAuthority(int field, int repetition) {
+    return MessageContext.getFirstNonEmpty(
+            getText(field, repetition, 4),
+            getText(field, repetition, 4, 2),
+            getText(field, repetition, 6))
+        .toUpperCase(Locale.ROOT);
+  }
+
+  /** Returns the calendar date of a time, which a conversion to UTC could change. */
+  Optional<String> findDate(int field) {
+    return new Hl7Segment(name, segment, ZoneOffset.UTC)
+        .findTime(field)
+        .map(time ->
+            Times.isPartialDate(time)
+                ? time
+                : LocalDate.parse(getText(field).substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE)
+                    .toString());
+  }
+
   Optional<String> findTime(int field) {
-    String text = getText(field);
+    return findTime(field, 1);
+  }
+
+  /** Returns an RFC 3339 time or a partial date. A time without an offset is in {@code zone}. */
+  Optional<String> findTime(int field, int component) {
+    String text = getText(field, component);
     if (text.isEmpty()) {
       return Optional.empty();
     }
@@ -119,7 +174,10 @@ record Hl7Segment(String name, @Nullable Segment segment, ZoneId zone) {
                   .collect(Collectors.joining("-")));
         }
         return Optional.of(
-            time.atZone(parts.group(8) == null ? zone : ZoneOffset.of(parts.group(8)))
+            time.atZone(
+                    parts.group(8) == null
+                        ? Times.requireZone(zone, name + "-" + field)
+                        : ZoneOffset.of(parts.group(8)))
                 .toInstant()
                 .toString());
       }

@@ -1,16 +1,19 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.client.api.PatientStatement.PatientNumber;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent.Kind;
 import com.cireda.ledger.feeds.InvalidRecordException;
-import com.cireda.ledger.feeds.Times;
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
+import com.cireda.ledger.feeds.Translation;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates PID segments and the events that relate two patient ids. */
 final class IdentitySegments {
@@ -29,33 +32,75 @@ final class IdentitySegments {
   private static final Map<String, String> SEXES =
       Map.of("F", "female", "M", "male", "O", "other", "A", "other");
 
+  /** The types of table 0203 that name one person, unlike an account or a policy. */
+  private static final Set<String> PERSON_ID_TYPES =
+      Set.of("", "MR", "MRN", "MRT", "PI", "PT", "PN", "PE", "EPI", "MPI", "RRI");
+
+  private static final int OTHER_ID_COUNT_MAX = 8;
+
   private IdentitySegments() {}
 
   static boolean isIdentityEvent(String event) {
     return KINDS.containsKey(event);
   }
 
-  static Instruction.Patient readPatient(Hl7Segment patient, MessageContext context) {
-    // The birth date is a calendar date; converting its time of day to UTC could change it.
-    String birthDate =
-        patient
-            .findTime(7)
-            .map(time ->
-                Times.isPartialDate(time)
-                    ? time
-                    : LocalDate.parse(
-                            patient.getText(7).substring(0, 8), DateTimeFormatter.BASIC_ISO_DATE)
-                        .toString())
-            .orElse(null);
-    return new Instruction.Patient(
-        patient.requireText(3, "patient identifier"),
-        (patient.getText(5, 2) + " " + patient.getText(5)).strip(),
-        birthDate,
-        SEXES.getOrDefault(patient.getCode(8), "unknown"),
-        // PID-30 may state a death without its date, which then precedes the message.
-        patient
-            .findTime(29)
-            .orElseGet(() -> patient.getCode(30).equals("Y") ? context.getRecordedTime() : null));
+  /** Reads the first identifier of a PID or MRG segment. */
+  static PatientNumber readNumber(Hl7Segment segment) {
+    int field = getIdField(segment);
+    return new PatientNumber(
+        segment.requireText(field, "patient identifier"),
+        toNullable(segment.getAuthority(field, 0)));
+  }
+
+  /** Names the patients of a message that is not loaded, and changes none of them. */
+  static void addLookups(List<Hl7Segment> segments, Translation translation) {
+    listPatientSegments(segments).stream()
+        .filter(segment -> !segment.getText(getIdField(segment)).isEmpty())
+        .forEach(segment ->
+            translation.addInstruction(
+                new Instruction.Patient(PatientStatement.of(readNumber(segment), "lookup"))));
+  }
+
+  static void translatePatient(Hl7Segment patient, MessageContext context) {
+    PatientNumber number = readNumber(patient);
+    List<PatientNumber> otherIds =
+        IntStream.range(1, patient.countRepetitions(3))
+            .filter(index ->
+                !patient.getText(3, index, 1).isEmpty()
+                    && PERSON_ID_TYPES.contains(getIdType(patient, index)))
+            .mapToObj(index ->
+                new PatientNumber(
+                    patient.getText(3, index, 1), toNullable(patient.getAuthority(3, index))))
+            .limit(OTHER_ID_COUNT_MAX)
+            .toList();
+    boolean updates = Set.of("A08", "A31").contains(context.getEvent());
+    String deceasedAt = patient.findTime(29).orElse(null);
+    String vitalStatus = null;
+    if (patient.getCode(30).equals("N")) {
+      // A sender that reverses a death may leave its date behind.
+      vitalStatus = "alive";
+      deceasedAt = null;
+    } else if (deceasedAt != null || patient.getCode(30).equals("Y")) {
+      vitalStatus = "deceased";
+    } else if (patient.isNull(29) || patient.isNull(30)) {
+      vitalStatus = "alive";
+    }
+    context.translation.addInstruction(
+        new Instruction.Patient(
+            new PatientStatement(
+                number.patientId(),
+                number.authority(),
+                otherIds,
+                updates ? "update" : "reference",
+                toNullable((patient.getText(5, 2) + " " + patient.getText(5)).strip()),
+                patient.findDate(7).orElse(null),
+                SEXES.get(patient.getCode(8)),
+                vitalStatus,
+                deceasedAt,
+                updates || vitalStatus != null ? context.findRecordedTime().orElse(null) : null,
+                toNullable(findId(patient, "MC")),
+                toNullable(
+                    MessageContext.getFirstNonEmpty(findId(patient, "SS"), patient.getText(19))))));
   }
 
   /** Links pair two PID segments. Merges and changes pair each PID with the MRG that follows it. */
@@ -63,11 +108,7 @@ final class IdentitySegments {
     Kind kind = Objects.requireNonNull(KINDS.get(context.getEvent()));
     boolean pairsPatients = kind == Kind.LINK || kind == Kind.UNLINK;
     String otherName = pairsPatients ? "PID" : "MRG";
-    List<Hl7Segment> pairs =
-        segments.stream()
-            .filter(segment -> segment.name().equals("PID") || segment.name().equals("MRG"))
-            .toList();
-    List<Instruction> instructions = new ArrayList<>();
+    List<Hl7Segment> pairs = listPatientSegments(segments);
     for (int index = 0; index < pairs.size(); index += 2) {
       if (index + 1 == pairs.size()
           || !pairs.get(index).name().equals("PID")
@@ -75,21 +116,45 @@ final class IdentitySegments {
         throw new InvalidRecordException(
             context.getEvent() + " needs pairs of a PID and a following " + otherName + " segment");
       }
-      Instruction.Patient patient = readPatient(pairs.get(index), context);
-      String otherId =
-          pairs.get(index + 1).requireText(pairsPatients ? 3 : 1, "patient identifier");
-      if (kind == Kind.LINK) {
-        instructions.add(patient);
-        instructions.add(readPatient(pairs.get(index + 1), context));
+      translatePatient(pairs.get(index), context);
+      Hl7Segment other = pairs.get(index + 1);
+      if (pairsPatients) {
+        translatePatient(other, context);
+      } else {
+        addLookups(List.of(other), context.translation);
       }
-      instructions.add(
+      context.translation.addInstruction(
           new IdentityEvent(
               kind,
-              patient.patientId(),
-              otherId,
-              patient,
+              context.translation.resolvePatientId(readNumber(pairs.get(index))),
+              context.translation.resolvePatientId(readNumber(other)),
               context.toSecond(context.getRecordedTime())));
     }
-    instructions.forEach(context.translation::addInstruction);
+  }
+
+  private static List<Hl7Segment> listPatientSegments(List<Hl7Segment> segments) {
+    return segments.stream()
+        .filter(segment -> segment.name().equals("PID") || segment.name().equals("MRG"))
+        .toList();
+  }
+
+  private static int getIdField(Hl7Segment segment) {
+    return segment.name().equals("MRG") ? 1 : 3;
+  }
+
+  private static String getIdType(Hl7Segment patient, int repetition) {
+    return patient.getText(3, repetition, 5).toUpperCase(Locale.ROOT);
+  }
+
+  private static String findId(Hl7Segment patient, String type) {
+    return IntStream.range(0, patient.countRepetitions(3))
+        .filter(index -> getIdType(patient, index).equals(type))
+        .mapToObj(index -> patient.getText(3, index, 1))
+        .findFirst()
+        .orElse("");
+  }
+
+  private static @Nullable String toNullable(String text) {
+    return text.isEmpty() ? null : text;
   }
 }

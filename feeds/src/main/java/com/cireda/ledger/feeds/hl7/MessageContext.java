@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
@@ -9,6 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The segments in force at one position of a message, which give a later segment its meaning. */
 final class MessageContext {
@@ -16,21 +20,27 @@ final class MessageContext {
   static final long TIER = 2_000_000_000_000L;
 
   final Translation translation;
-  private final ZoneId zone;
+  private final @Nullable ZoneId zone;
   private final Map<String, Hl7Segment> latestByName = new HashMap<>();
 
-  MessageContext(ZoneId zone, Translation translation) {
+  MessageContext(@Nullable ZoneId zone, Translation translation) {
     this.zone = zone;
     this.translation = translation;
   }
 
   /** Makes {@code segment} current and ends the groups that it closes. */
   void enterSegment(Hl7Segment segment) {
-    switch (segment.name()) {
-      case "PID" -> List.of("PV1", "ORC", "OBR", "TQ1", "RXR").forEach(latestByName::remove);
-      case "ORC" -> List.of("OBR", "TQ1", "RXR").forEach(latestByName::remove);
-      default -> {}
-    }
+    // In OUL^R22 to R24 an ORC follows its OBR, and in R22 and R23 a specimen precedes its orders.
+    List<String> closed =
+        switch (segment.name()) {
+          case "PID" -> List.of("PV1", "ORC", "OBR", "TQ1", "RXR", "SPM");
+          case "ORC" -> isSpecimenOriented() ? List.of() : List.of("OBR", "TQ1", "RXR");
+          case "OBR" -> isSpecimenOriented() ? List.of("ORC") : List.of();
+          case "SPM" ->
+              isSpecimenOriented() && !getEvent().equals("R24") ? List.of("OBR", "ORC") : List.of();
+          default -> List.of();
+        };
+    closed.forEach(latestByName::remove);
     latestByName.put(segment.name(), segment);
   }
 
@@ -48,16 +58,34 @@ final class MessageContext {
     return event.isEmpty() ? getSegment("EVN").getCode(1) : event.toUpperCase(Locale.ROOT);
   }
 
+  /** Whether a specimen precedes its results. */
+  boolean isSpecimenOriented() {
+    return Set.of("R22", "R23", "R24").contains(getEvent());
+  }
+
   String getPatientId() {
-    return getSegment("PID").requireText(3, "patient identifier");
+    return translation.resolvePatientId(IdentitySegments.readNumber(getSegment("PID")));
+  }
+
+  /**
+   * Returns {@code stated} as the namespace of a number or, if it is empty, the sending facility.
+   */
+  Observation.@Nullable Namespace getNamespace(String stated) {
+    String name =
+        getFirstNonEmpty(stated, getSegment("MSH").getCode(4), getSegment("MSH").getText(4, 2));
+    return name.isEmpty()
+        ? null
+        : new Observation.Namespace(name, stated.isEmpty() ? "implied" : "exact");
   }
 
   /** Returns when the sender recorded the event, which survives a resend, or else MSH-7. */
   String getRecordedTime() {
-    return getSegment("EVN")
-        .findTime(2)
-        .or(() -> getSegment("MSH").findTime(7))
+    return findRecordedTime()
         .orElseThrow(() -> new InvalidRecordException("MSH-7 (message time) is blank"));
+  }
+
+  Optional<String> findRecordedTime() {
+    return getSegment("EVN").findTime(2).or(() -> getSegment("MSH").findTime(7));
   }
 
   long toSecond(String time) {

@@ -1,95 +1,158 @@
 package com.cireda.ledger.feeds.hl7;
 
-import ca.uhn.hl7v2.DefaultHapiContext;
-import ca.uhn.hl7v2.HL7Exception;
-import ca.uhn.hl7v2.HapiContext;
-import ca.uhn.hl7v2.model.GenericMessage;
-import ca.uhn.hl7v2.model.GenericSegment;
-import ca.uhn.hl7v2.parser.EncodingCharacters;
-import ca.uhn.hl7v2.parser.GenericModelClassFactory;
-import ca.uhn.hl7v2.parser.PipeParser;
-import ca.uhn.hl7v2.validation.impl.ValidationContextFactory;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import java.time.ZoneId;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Walks the segments of a message in order. HAPI parses each as a generic segment, because the
- * fields read here have kept their positions from version 2.3 to 2.8 while the grammars have not.
- */
+/** Decides whether a message is loaded, and walks its segments in order. */
 final class MessageTranslator {
-  private static final Pattern HEADER = Pattern.compile("MSH([^\\w\\s]|\\t)([^\\w\\s]{4})#?\\1");
-  private static final Set<String> ADT_EVENTS =
-      Set.of(
-          "A01", "A02", "A03", "A04", "A05", "A06", "A07", "A08", "A11", "A13", "A24", "A28", "A31",
-          "A34", "A37", "A40", "A47", "A60");
+  /** The message types that are read, each with the segment that it must have. */
+  private static final Map<String, String> REQUIRED_SEGMENTS =
+      Map.of("ADT", "PID", "ORU", "OBR", "OUL", "OBR", "RDS", "RXD", "RDE", "ORC");
 
-  private final PipeParser parser;
-  private final ZoneId zone;
+  /** Acknowledgements, queries, schedules, master files and application management. */
+  private static final Pattern ADMINISTRATIVE_TYPES =
+      Pattern.compile("(ACK|QRY|QBP|SIU|MFN|PMU|NMD)\\^.*|ADT\\^A20");
 
-  MessageTranslator(ZoneId zone) {
-    this.zone = zone;
-    HapiContext context = new DefaultHapiContext(new GenericModelClassFactory());
-    context.setValidationContext(ValidationContextFactory.noValidation());
-    parser = context.getPipeParser();
+  /** ADT events that move or delete data in ways that the ledger cannot repeat. */
+  private static final Pattern STEWARD_EVENTS =
+      Pattern.compile("A(18|23|29|30|35|36|39|4[1-689]|5[01])");
+
+  private static final List<String> MEDICATION_TYPES =
+      List.of("medicationOrder", "medicationDispense");
+  private static final Map<String, List<String>> TYPES_BY_SEGMENT =
+      Map.of(
+          "OBR",
+          List.of("lab"),
+          "OBX",
+          List.of("lab", "vital"),
+          "AL1",
+          List.of("allergy"),
+          "IAM",
+          List.of("allergy"),
+          "DG1",
+          List.of("condition"),
+          "PRB",
+          List.of("condition"),
+          "PR1",
+          List.of("procedure"));
+  private static final List<String> VISIT_TYPES = List.of("encounter");
+
+  private final MessageParser parser;
+
+  MessageTranslator(@Nullable ZoneId zone) {
+    parser = new MessageParser(zone);
   }
 
   void translateMessage(String message, Translation translation) {
-    List<Hl7Segment> segments = parseSegments(message);
-    var context = new MessageContext(zone, translation);
-    segments.stream()
-        .filter(segment -> segment.name().equals("MSH") || segment.name().equals("EVN"))
-        .forEach(context::enterSegment);
-    String type = segments.getFirst().requireText(9, "message type").toUpperCase(Locale.ROOT);
-    String event = context.getEvent();
-    if (type.equals("ADT")
-        && Set.of("A18", "A30", "A36", "A39", "A43", "A44", "A45").contains(event)) {
-      throw new InvalidRecordException(
-          "ADT^" + event + " moves data between patients and needs a steward's merge or split");
+    List<Hl7Segment> segments = parser.parseSegments(message);
+    List<String> types =
+        segments.stream().flatMap(segment -> listTypes(segment).stream()).distinct().toList();
+    try {
+      var context = new MessageContext(segments.getFirst().zone(), translation);
+      segments.stream()
+          .filter(segment -> segment.name().equals("MSH") || segment.name().equals("EVN"))
+          .forEach(context::enterSegment);
+      translateContent(segments, context, !types.isEmpty());
+      segments.stream()
+          .filter(segment -> segment.name().equals("ZWM"))
+          .forEach(segment -> translateWatermark(segment, translation));
+    } catch (InvalidRecordException e) {
+      translation.discardEffects();
+      translation.getInstructions().clear();
+      IdentitySegments.addLookups(segments, translation);
+      throw e;
+    } finally {
+      translation.setPartTypes(types.isEmpty() ? VISIT_TYPES : types);
     }
-    if (!type.matches("[A-Z]\\w\\w") || (type.equals("ADT") && event.isEmpty())) {
+  }
+
+  private static void translateContent(
+      List<Hl7Segment> segments, MessageContext context, boolean isClinical) {
+    Hl7Segment header = segments.getFirst();
+    String type = header.requireText(9, "message type").toUpperCase(Locale.ROOT);
+    String event = context.getEvent();
+    if (!type.matches("[A-Z]\\w\\w") || (type.equals("ADT") && !event.matches("A\\d\\d"))) {
       throw new InvalidRecordException("MSH-9 '" + type + "' is not a message type with an event");
     }
-    if (!(type.equals("ORU")
-        || type.equals("RDS")
-        || (type.equals("ADT") && ADT_EVENTS.contains(event)))) {
-      translation.addUnsupported(type + "^" + event);
+    if (Set.of("D", "N", "T", "V").contains(header.getCode(11))) {
+      throw new InvalidRecordException(
+          "MSH-11 '"
+              + header.getCode(11)
+              + "' marks test data; only production messages (P) are loaded");
+    }
+    if (!isClinical && ADMINISTRATIVE_TYPES.matcher(type + "^" + event).matches()) {
+      if (!hasSegment(segments, "ZWM")) {
+        context.translation.addUnsupported(type + "^" + event);
+      }
       return;
     }
-    requireSegment(segments, "PID");
-    if (Set.of("D", "N", "T", "V").contains(context.getSegment("MSH").getCode(11))) {
-      translation.addInstruction(
-          new Instruction.Warning("messages whose MSH-11 marks them as training or test data"));
+    String requiredSegment = REQUIRED_SEGMENTS.get(type);
+    if (requiredSegment == null) {
+      throw new InvalidRecordException(
+          type
+              + "^"
+              + event
+              + " may have clinical content, but only "
+              + new TreeSet<>(REQUIRED_SEGMENTS.keySet())
+              + " are read");
+    }
+    if (STEWARD_EVENTS.matcher(event).matches()) {
+      throw new InvalidRecordException(
+          "ADT^" + event + " moves or deletes a patient's data and needs a steward");
+    }
+    for (String name : List.of("PID", requiredSegment)) {
+      if (!hasSegment(segments, name)) {
+        throw new InvalidRecordException("the message has no " + name + " segment");
+      }
     }
     if (IdentitySegments.isIdentityEvent(event)) {
       IdentitySegments.translateEvent(segments, context);
-      return;
+    } else {
+      translateSegments(type, segments, context);
     }
-    if (!type.equals("ADT")) {
-      requireSegment(segments, type.equals("ORU") ? "OBR" : "RXD");
-    }
-    var results = new ResultSegments(context, type.equals("ORU") ? "lab" : "vital");
+  }
+
+  private static void translateSegments(
+      String type, List<Hl7Segment> segments, MessageContext context) {
+    var results =
+        new ResultSegments(context, type.equals("ORU") || type.equals("OUL") ? "lab" : "vital");
     for (int index = 0; index < segments.size(); index++) {
       Hl7Segment segment = segments.get(index);
       List<Hl7Segment> following = segments.subList(index + 1, segments.size());
       context.enterSegment(segment);
-      translation.translatePart(
+      if (segment.name().equals("PID")) {
+        // Nothing may be loaded for a patient who cannot be checked.
+        IdentitySegments.translatePatient(segment, context);
+      }
+      context.translation.setPartTypes(
+          segment.name().equals("PV1")
+              ? VISIT_TYPES
+              : segment.name().equals("ORC") ? MEDICATION_TYPES : listTypes(segment));
+      context.translation.translatePart(
           "segment " + (index + 1),
           () -> {
             switch (segment.name()) {
-              case "PID" ->
-                  translation.addInstruction(IdentitySegments.readPatient(segment, context));
               case "OBR" -> results.translateOrder(segment);
               case "OBX" -> results.translateResult(segment, following);
-              case "RXD" -> DispenseSegments.translateDispense(segment, following, context);
-              case "PV1", "AL1", "IAM", "DG1", "PR1" -> {
+              case "RXD" -> PharmacySegments.translateDispense(segment, following, context);
+              case "ORC" -> {
+                if (type.equals("RDE")) {
+                  PharmacySegments.translateOrder(segment, following, context);
+                }
+              }
+              case "AL1", "IAM" -> AdtSegments.translateSegment(segment, context);
+              // With an order or a result, these give its reason, which may only be suspected.
+              case "PV1", "DG1", "PR1" -> {
                 if (type.equals("ADT")) {
                   AdtSegments.translateSegment(segment, context);
                 }
@@ -100,47 +163,20 @@ final class MessageTranslator {
     }
   }
 
-  private static void requireSegment(List<Hl7Segment> segments, String name) {
-    if (segments.stream().noneMatch(segment -> segment.name().equals(name))) {
-      throw new InvalidRecordException("the message has no " + name + " segment");
-    }
+  private static void translateWatermark(Hl7Segment segment, Translation translation) {
+    segment.requireText(1, "complete through");
+    translation.addInstruction(
+        new Instruction.Watermark(
+            Times.toInstant(segment.findTime(1).orElseThrow(), segment.zone())));
   }
 
-  private List<Hl7Segment> parseSegments(String message) {
-    Matcher header = HEADER.matcher(message);
-    if (!header.lookingAt()) {
-      throw new InvalidRecordException(
-          "the message must start with MSH in upper case, a field separator and four encoding characters");
-    }
-    char separator = header.group(1).charAt(0);
-    var encoding = new EncodingCharacters(separator, header.group(2));
-    var parent = new GenericMessage.V251(parser.getFactory());
-    parent.setParser(parser);
-    List<Hl7Segment> segments = new ArrayList<>();
-    // An ADD segment continues the one before it.
-    for (String line : message.replace("\rADD" + separator, "").lines().toList()) {
-      if (line.equals("ADD")) {
-        throw new InvalidRecordException(
-            "segment " + segments.size() + " continues in another message; join the fragments");
-      }
-      String name = line.substring(0, Math.min(3, line.length()));
-      if (!name.matches("[A-Z][A-Z0-9]{2}") || (line.length() > 3 && line.charAt(3) != separator)) {
-        throw new InvalidRecordException(
-            "segment "
-                + (segments.size() + 1)
-                + " does not start with an upper-case segment name and '"
-                + separator
-                + "'");
-      }
-      var segment = new GenericSegment(parent, name);
-      try {
-        parser.parse(segment, line, encoding);
-      } catch (HL7Exception e) {
-        throw new InvalidRecordException(
-            "segment " + (segments.size() + 1) + ": " + e.getMessage());
-      }
-      segments.add(new Hl7Segment(name, segment, zone));
-    }
-    return segments;
+  private static List<String> listTypes(Hl7Segment segment) {
+    return segment.name().startsWith("RX")
+        ? MEDICATION_TYPES
+        : TYPES_BY_SEGMENT.getOrDefault(segment.name(), List.of());
+  }
+
+  private static boolean hasSegment(List<Hl7Segment> segments, String name) {
+    return segments.stream().anyMatch(segment -> segment.name().equals(name));
   }
 }

@@ -14,10 +14,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the OBR and OBX segments of one message. */
 final class ResultSegments {
   private static final Set<String> FINAL_STATUSES = Set.of("F", "U", "V", "B");
+
+  private record OrderNumber(String value, Observation.@Nullable Namespace namespace) {}
 
   private final MessageContext context;
   private final String factType;
@@ -32,8 +35,11 @@ final class ResultSegments {
   void translateOrder(Hl7Segment order) {
     if (order.getCode(25).equals("X")) {
       context.translation.addObservation(
-          Observation.ofPrefixRetraction(
-              context.getPatientId(), getOrderPrefix(), getRevision("X")));
+          Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
+              .status("retracted")
+              .prefix()
+              .namespace(getOrderNumber().namespace())
+              .build());
     }
   }
 
@@ -66,9 +72,9 @@ final class ResultSegments {
     long revision = getRevision(status);
     if (Set.of("D", "W", "X").contains(status)) {
       context.translation.addObservation(
-          status.equals("W")
-              ? Observation.ofWrongPatient(context.getPatientId(), recordId, revision)
-              : Observation.ofRetraction(context.getPatientId(), recordId, revision));
+          addOrder(Observation.builder(context.getPatientId(), recordId, revision))
+              .status(status.equals("W") ? "reassigned" : "retracted")
+              .build());
       return;
     }
     boolean pending = status.equals("I");
@@ -80,6 +86,10 @@ final class ResultSegments {
                     .findTime(14)
                     .or(() -> context.getSegment("OBR").findTime(7))
                     .or(() ->
+                        streamSpecimens(following)
+                            .flatMap(specimen -> specimen.findTime(17).stream())
+                            .findFirst())
+                    .or(() ->
                         pending || !context.hasSegment("OBR")
                             ? Optional.of(context.getRecordedTime())
                             : Optional.empty())
@@ -89,14 +99,9 @@ final class ResultSegments {
     if (pending) {
       fact.qualifier(Qualifiers.PENDING);
     } else {
-      readValue(result, valueType)
-          .ifPresent(value ->
-              value.applyTo(
-                  fact, MessageContext.getFirstNonEmpty(result.getText(6), result.getText(6, 2))));
+      readValue(result, valueType).ifPresent(value -> value.applyTo(fact, readUnit(result)));
     }
-    if (context.hasSegment("OBR")) {
-      fact.groupPrefix(getOrderPrefix());
-    }
+    addOrder(fact);
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
     }
@@ -130,19 +135,37 @@ final class ResultSegments {
     return FINAL_STATUSES.contains(status) && context.getSegment("OBR").findTime(22).isEmpty();
   }
 
+  private Observation.Builder addOrder(Observation.Builder fact) {
+    return context.hasSegment("OBR")
+        ? fact.groupPrefix(getOrderPrefix()).namespace(getOrderNumber().namespace())
+        : fact;
+  }
+
+  /** One accession number may cover several panels, which are cancelled separately. */
   private String getOrderPrefix() {
-    Hl7Segment order = context.getSegment("OBR");
-    String orderId =
-        MessageContext.getFirstNonEmpty(
-            order.getText(3),
-            context.getSegment("ORC").getText(3),
-            order.getText(2),
-            context.getSegment("ORC").getText(2));
-    if (orderId.isEmpty()) {
-      throw new InvalidRecordException("OBR-3 and OBR-2 (order number) are blank");
+    return "OBX/" + getOrderNumber().value() + "/" + context.getSegment("OBR").getText(4) + "/";
+  }
+
+  private OrderNumber getOrderNumber() {
+    for (int field : new int[] {3, 2}) {
+      for (String name : List.of("OBR", "ORC")) {
+        Hl7Segment order = context.getSegment(name);
+        if (!order.getText(field).isEmpty()) {
+          return new OrderNumber(
+              order.getText(field), context.getNamespace(order.getNamespace(field)));
+        }
+      }
     }
-    // One accession number may cover several panels, which are cancelled separately.
-    return "OBX/" + orderId + "/" + order.getText(4) + "/";
+    throw new InvalidRecordException("OBR-3 and OBR-2 (order number) are blank");
+  }
+
+  /** The unescaped caret of an exponent, as in m^2, splits the unit into two components. */
+  private static String readUnit(Hl7Segment result) {
+    String code = result.getText(6);
+    String text = result.getText(6, 2);
+    return !code.isEmpty() && text.matches("\\d(/.*)?") && result.getText(6, 3).isEmpty()
+        ? code + "^" + text
+        : MessageContext.getFirstNonEmpty(code, text);
   }
 
   private String formatResultKey(Hl7Segment result, Coding coding) {
@@ -197,7 +220,7 @@ final class ResultSegments {
   }
 
   /** Reads the comments on this result and the condition of its order's specimen. */
-  private static boolean isHemolyzed(Hl7Segment result, List<Hl7Segment> following) {
+  private boolean isHemolyzed(Hl7Segment result, List<Hl7Segment> following) {
     return following.stream()
             .takeWhile(segment ->
                 segment.name().equals("NTE")
@@ -206,11 +229,17 @@ final class ResultSegments {
                         && segment.getText(3).equals(result.getText(3))))
             .flatMap(ResultSegments::streamComments)
             .anyMatch(Qualifiers::mentionsHemolysis)
-        || following.stream()
-            .takeWhile(segment -> !Set.of("OBR", "ORC", "PID").contains(segment.name()))
-            .filter(segment -> segment.name().equals("SPM"))
+        || streamSpecimens(following)
             .flatMap(specimen -> specimen.streamRepetitions(24))
             .anyMatch("HEM"::equalsIgnoreCase);
+  }
+
+  private Stream<Hl7Segment> streamSpecimens(List<Hl7Segment> following) {
+    return context.isSpecimenOriented()
+        ? Stream.of(context.getSegment("SPM"))
+        : following.stream()
+            .takeWhile(segment -> !Set.of("OBR", "ORC", "PID").contains(segment.name()))
+            .filter(segment -> segment.name().equals("SPM"));
   }
 
   /** A coded comment has its text in the second component. */

@@ -1,10 +1,9 @@
 package com.cireda.ledger.feeds.load;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,29 @@ import org.jspecify.annotations.Nullable;
  * @param notes why a manifest promises nothing
  */
 public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, List<String> notes) {
-  /** {@code lineDelimited} marks FHIR NDJSON; {@code exportedAt} is its manifest's time. */
+  private static final int TAIL_SIZE_BYTES = 512;
+
+  /**
+   * A line break (also in the other byte order of UTF-16), an end mark, a batch trailer or OBX-11.
+   */
+  private static final Pattern COMPLETE_END =
+      Pattern.compile(
+          "([\\r\\n\\x1a\\x1c\\x{a00}\\x{d00}]\\s*|[\\r\\n]([BF]TS(\\W\\d*)?|OBX(\\|[^|\\r\\n]*){10}\\|[A-Z]))\\z");
+
+  /** {@code lineDelimited} marks FHIR NDJSON; {@code manifest} lists the file. */
   public record InputFile(
-      Path path, Format format, boolean lineDelimited, @Nullable Instant exportedAt) {}
+      Path path, Format format, boolean lineDelimited, @Nullable BulkManifest manifest) {
+    /** Whether the file ends inside a line whose syntax does not show that it is complete. */
+    boolean isUnterminated(Charset charset) throws IOException {
+      if (format == Format.FHIR) {
+        return false;
+      }
+      try (InputStream input = Files.newInputStream(path)) {
+        input.skipNBytes(Math.max(0, Files.size(path) - TAIL_SIZE_BYTES));
+        return !COMPLETE_END.matcher(new String(input.readAllBytes(), charset)).find();
+      }
+    }
+  }
 
   /** Checks every path, so that a mistyped one stops the import before it saves anything. */
   public static ImportPlan create(List<Path> paths, @Nullable Format format, Charset charset)
@@ -52,9 +72,7 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
           Stream.concat(
                   manifest.get().outputFiles().stream(), manifest.get().deletionFiles().stream())
               .toList()) {
-        files.put(
-            listed.toRealPath(),
-            new InputFile(listed, Format.FHIR, true, manifest.get().transactionTime()));
+        files.put(listed.toRealPath(), new InputFile(listed, Format.FHIR, true, manifest.get()));
       }
       watermarks.add(manifest.get().transactionTime());
       if (manifest.get().incompleteReason() != null) {
@@ -68,29 +86,6 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
         List.copyOf(files.values()),
         notes.isEmpty() ? watermarks.stream().max(Comparator.naturalOrder()).orElse(null) : null,
         notes);
-  }
-
-  /** Returns the kind of source that sends the first file, or empty if there is no file. */
-  public Optional<String> inferSourceKind() {
-    return files.stream()
-        .findFirst()
-        .map(file ->
-            switch (file.format()) {
-              case FHIR -> "clinic";
-              case CSV -> "claims";
-              case HL7V2 -> inferHl7SourceKind(file.path());
-            });
-  }
-
-  private static String inferHl7SourceKind(Path path) {
-    try (Stream<String> lines = Files.lines(path, ISO_8859_1)) {
-      String header = lines.filter(line -> line.contains("MSH")).findFirst().orElse("");
-      return header.matches(".*\\WADT\\W+A\\d\\d.*")
-          ? "adt"
-          : header.matches(".*\\WRD[SE]\\W+O\\d\\d.*") ? "pharmacy" : "lab";
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static InputFile describeFile(Path path, @Nullable Format format) throws IOException {

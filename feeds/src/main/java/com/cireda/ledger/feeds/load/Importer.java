@@ -1,15 +1,14 @@
 package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.api.QuarantineItem;
-import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.TextFiles;
-import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import org.apache.commons.io.input.BoundedInputStream;
 
@@ -41,27 +40,33 @@ public final class Importer {
     this.options = options;
     this.checkpoint = checkpoint;
     this.messages = messages;
-    loader = new Loader(session, options.enroll(), counts, this::printQuarantined);
+    loader = new Loader(session, options, counts, this::printQuarantined);
   }
 
   public LoadCounts getCounts() {
     return counts;
   }
 
-  /** Returns how many files could not be read to their end. The other files are still loaded. */
-  public int importFiles(ImportPlan plan) throws IOException {
+  /**
+   * Returns how many files could not be read to their end. The other files are still loaded.
+   *
+   * @param setsWatermark whether a file that may be truncated counts as failed
+   */
+  public int importFiles(ImportPlan plan, boolean setsWatermark) throws IOException {
     resumedCount = checkpoint.readCompletedCount();
     if (resumedCount > 0) {
       messages.println(
           "Resuming after " + resumedCount + " records that an interrupted import saved");
     }
-    plan.files().forEach(this::indexReferences);
+    plan.files().forEach(this::previewPatients);
+    loader.flushPreviews();
 
     for (InputFile file : plan.files()) {
       try {
-        importFile(file);
+        importFile(file, setsWatermark);
       } catch (IOException | UncheckedIOException e) {
-        messages.println(file.path() + ": " + TextFiles.describeFailure(e, options.charset()));
+        messages.println(
+            file.path() + ": " + TextFiles.describeFailure(e, options.getCharset(file.format())));
         failedFileCount++;
       }
     }
@@ -70,24 +75,31 @@ public final class Importer {
     return failedFileCount;
   }
 
-  private void indexReferences(InputFile file) {
-    if (createReader(file) instanceof FhirReader reader) {
-      try (BufferedReader text = TextFiles.openText(file.path(), options.charset())) {
-        reader.indexReferences(text);
-      } catch (IOException _) {
-        // The second pass stops at the same position and reports it.
-      }
+  private void previewPatients(InputFile file) {
+    try (BufferedReader text = TextFiles.openText(file.path(), options.getCharset(file.format()))) {
+      options
+          .createReader(file, session, references, false)
+          .readPatients(
+              text,
+              record ->
+                  loader.previewPatient(
+                      LoadItem.translateRecord(file.path().toString(), file.format(), record)));
+    } catch (IOException | UncheckedIOException _) {
+      // The second pass stops at the same position and reports it.
     }
   }
 
-  private void importFile(InputFile file) throws IOException {
+  private void importFile(InputFile file, boolean setsWatermark) throws IOException {
+    Charset charset = options.getCharset(file.format());
+    boolean unterminated = file.isUnterminated(charset);
     fileRecordCount = 0;
     fileErrorCount = 0;
     long fileSize = Files.size(file.path());
     String name = file.path().toString();
     try (var input = BoundedInputStream.builder().setPath(file.path()).get();
-        BufferedReader text = TextFiles.openText(input, options.charset())) {
-      createReader(file)
+        BufferedReader text = TextFiles.openText(input, charset)) {
+      options
+          .createReader(file, session, references, unterminated && setsWatermark)
           .readRecords(
               text,
               record -> {
@@ -100,9 +112,17 @@ public final class Importer {
                 }
               });
     }
-    // An export may have no resources of a type, but a bundle is never empty.
-    if (fileRecordCount == 0 && file.format() == Format.FHIR && !file.lineDelimited()) {
+    // Only a manifest can say that an export has no resources of a type.
+    if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
       throw new IOException("the file is empty");
+    }
+    if (unterminated) {
+      String problem = "the last line has no line break, so the file may be truncated";
+      if (setsWatermark) {
+        throw new IOException(
+            problem + "; if it is complete, add one or send --watermark without files");
+      }
+      messages.println(name + ": warning: " + problem);
     }
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
@@ -131,11 +151,6 @@ public final class Importer {
       throw new UncheckedIOException(e);
     }
     messages.println(name + ": " + percent + "% read; saved " + counts.formatTotals());
-  }
-
-  private FeedReader createReader(InputFile file) {
-    return options.createReader(
-        file.format(), session, references, file.lineDelimited(), file.exportedAt());
   }
 
   private void printQuarantined(QuarantineItem item) {

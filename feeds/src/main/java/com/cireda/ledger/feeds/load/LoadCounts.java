@@ -2,11 +2,14 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Instruction;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an import has saved so far. Counts include records that the ledger already had. */
 public final class LoadCounts {
@@ -16,6 +19,7 @@ public final class LoadCounts {
   long enrolledCount;
   long identityChangeCount;
   long quarantinedCount;
+  private @Nullable Instant watermark;
   private final Map<String, Long> unsupportedCounts = new TreeMap<>();
   private final Map<String, Long> warningCounts = new TreeMap<>();
 
@@ -30,10 +34,24 @@ public final class LoadCounts {
         retractionCount++;
       }
     }
+    for (Instruction.Watermark stated : item.listInstructions(Instruction.Watermark.class)) {
+      if (watermark == null || stated.time().isAfter(watermark)) {
+        watermark = stated.time();
+      }
+    }
     item.listInstructions(Instruction.Unsupported.class)
         .forEach(unsupported -> unsupportedCounts.merge(unsupported.type(), 1L, Long::sum));
     item.listInstructions(Instruction.Warning.class)
         .forEach(warning -> warningCounts.merge(warning.text(), 1L, Long::sum));
+  }
+
+  /** Returns the highest watermark that a record stated. */
+  public Optional<Instant> findWatermark() {
+    return Optional.ofNullable(watermark);
+  }
+
+  public long getFactCount() {
+    return factCount;
   }
 
   public long getQuarantinedCount() {

@@ -11,15 +11,29 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 
-/** A record with its origin and its translation. */
-record LoadItem(String file, Format format, FeedRecord record, Translation translation) {
+/**
+ * A record with its origin and its translation.
+ *
+ * @param disputesPatient whether it contradicts the member of a patient that other records refer to
+ */
+record LoadItem(
+    String file,
+    Format format,
+    FeedRecord record,
+    Translation translation,
+    boolean disputesPatient) {
+  /** Starts the quarantine id of such a record. */
+  static final String DISPUTE_PREFIX = "patient-";
+
+  private static final int PATIENT_COUNT_MAX = 8;
+
   /** At three bytes a character, this is within the cluster's limit of 1 MiB. */
   private static final int CONTENT_LENGTH_MAX = 340_000;
 
   private static final int CAUSE_LENGTH_MAX = 2000;
 
   static LoadItem translateRecord(String file, Format format, FeedRecord record) {
-    return new LoadItem(file, format, record, record.translate());
+    return new LoadItem(file, format, record, record.translate(), false);
   }
 
   boolean hasErrors() {
@@ -36,14 +50,20 @@ record LoadItem(String file, Format format, FeedRecord record, Translation trans
   QuarantineItem toQuarantineItem() {
     String content = record.content().get();
     String cause = String.join("; ", translation.getErrors());
+    List<String> patientIds = translation.listPatientIds();
+    boolean namesPatients = !patientIds.isEmpty() && patientIds.size() <= PATIENT_COUNT_MAX;
     // A truncated record could be replayed as a different one, so none of it is kept.
     return new QuarantineItem(
-        computeDigest(content),
+        (disputesPatient ? DISPUTE_PREFIX : "") + computeDigest(content),
         file,
         record.line(),
         toWellFormed(cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH_MAX))),
         format.getName(),
-        content.length() <= CONTENT_LENGTH_MAX ? toWellFormed(content) : "");
+        content.length() <= CONTENT_LENGTH_MAX ? toWellFormed(content) : "",
+        namesPatients ? patientIds : null,
+        namesPatients && !translation.getFailedTypes().isEmpty()
+            ? translation.getFailedTypes()
+            : null);
   }
 
   static String computeDigest(String text) {

@@ -1,36 +1,46 @@
 package com.cireda.ledger.feeds.load;
 
+import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
-import com.cireda.ledger.feeds.InvalidRecordException;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Commits records in bounded batches, several at a time. Revisions make the order of facts
- * irrelevant; identity events alone are applied in input order. Not thread-safe.
+ * irrelevant; patients, identity events and tied revisions are applied in input order. Not
+ * thread-safe.
  */
 final class Loader {
   private static final int BATCH_ROW_COUNT = 5000;
   private static final int BATCH_SIZE_BYTES = 4 << 20;
   private static final int IN_FLIGHT_BATCH_COUNT_MAX = 12;
 
-  private record Batch(List<LoadItem> items, CompletableFuture<Void> task) {}
+  private record Batch(
+      List<LoadItem> items,
+      List<Observation> facts,
+      boolean hasTie,
+      CompletableFuture<Void> task) {}
 
   private final SourceSession session;
   private final LoadCounts counts;
   private final Consumer<QuarantineItem> onQuarantined;
-  private final @Nullable Enrolment enrolment;
-  private final IdentityEvents identityEvents;
+  private final ReadOptions options;
+  private final PatientRegistrar registrar;
+  private final List<LoadItem> previewedItems = new ArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private List<LoadItem> openItems = new ArrayList<>();
   private int openRowCount;
@@ -39,24 +49,41 @@ final class Loader {
 
   Loader(
       SourceSession session,
-      boolean enroll,
+      ReadOptions options,
       LoadCounts counts,
       Consumer<QuarantineItem> onQuarantined) {
     this.session = session;
     this.counts = counts;
     this.onQuarantined = onQuarantined;
-    enrolment = enroll ? new Enrolment(session, counts) : null;
-    identityEvents = new IdentityEvents(session, enroll);
+    this.options = options;
+    registrar = new PatientRegistrar(session, options, counts);
+  }
+
+  /** Checks a patient ahead of the records that refer to it. The item must still be added. */
+  void previewPatient(LoadItem item) {
+    previewedItems.add(item);
+    if (previewedItems.size() == PatientClient.MAX_STATEMENT_COUNT) {
+      flushPreviews();
+    }
+  }
+
+  void flushPreviews() {
+    registrar.registerPatients(previewedItems, options.enroll());
+    previewedItems.clear();
   }
 
   void addItem(LoadItem item) {
     List<IdentityEvent> events = item.listInstructions(IdentityEvent.class);
     if (!events.isEmpty()) {
       sendOpenBatch();
-      applyIdentityEvents(item, events);
+      var items = new ArrayList<>(List.of(item));
+      // A changed id joins the member of the old one.
+      registrar.registerPatients(
+          items, options.enroll() && events.getFirst().kind() != IdentityEvent.Kind.RENAME);
+      applyIdentityEvents(items.getFirst());
+      startBatch(items);
+      return;
     }
-    item.listInstructions(MergedIdRetraction.class)
-        .forEach(retraction -> addRetractions(item, retraction));
     openItems.add(item);
     openRowCount += Math.max(1, item.translation().getObservations().size());
     openSizeBytes += item.record().sizeBytes();
@@ -78,15 +105,19 @@ final class Loader {
     return completedCount;
   }
 
-  private void applyIdentityEvents(LoadItem item, List<IdentityEvent> events) {
-    if (enrolment != null) {
-      enrolment.enrollPatients(List.of(item));
-    }
-    for (IdentityEvent event : events) {
+  private void applyIdentityEvents(LoadItem item) {
+    for (IdentityEvent event : item.listInstructions(IdentityEvent.class)) {
       try {
-        counts.identityChangeCount += identityEvents.applyEvent(event) ? 1 : 0;
-      } catch (InvalidRecordException e) {
-        item.translation().addError(e.getMessage());
+        boolean changed =
+            session
+                .getPatientClient(options)
+                .sendIdentityEvent(
+                    event.kind().name().toLowerCase(Locale.ROOT),
+                    event.patientId(),
+                    event.otherPatientId(),
+                    Instant.ofEpochSecond(event.eventSecond()),
+                    options.enroll());
+        counts.identityChangeCount += changed ? 1 : 0;
       } catch (ApiException e) {
         if (!SourceSession.isRefusal(e)) {
           throw e;
@@ -94,11 +125,13 @@ final class Loader {
         item.translation().addError("the identity change was refused: " + e.getMessage());
       }
     }
+    registrar.clearCache();
   }
 
   private void addRetractions(LoadItem item, MergedIdRetraction retraction) {
     try {
-      for (String mergedId : identityEvents.listMergedIds(retraction.patientId())) {
+      for (String mergedId :
+          session.getPatientClient(options).listMergedIds(retraction.patientId())) {
         item.translation()
             .addObservation(
                 Observation.ofRetraction(
@@ -122,8 +155,30 @@ final class Loader {
     openItems = new ArrayList<>();
     openRowCount = 0;
     openSizeBytes = 0;
-    if (enrolment != null) {
-      enrolment.enrollPatients(items);
+    registrar.registerPatients(items, options.enroll());
+    for (LoadItem item : items) {
+      for (MergedIdRetraction retraction : item.listInstructions(MergedIdRetraction.class)) {
+        addRetractions(item, retraction);
+      }
+    }
+    startBatch(items);
+  }
+
+  /** Arrival breaks ties, so a batch waits for those with which it may have one. */
+  private void startBatch(List<LoadItem> items) {
+    List<Observation> facts =
+        session.isClaims()
+            ? List.of()
+            : items.stream()
+                .flatMap(item -> item.translation().getObservations().stream())
+                .toList();
+    boolean hasTie = facts.stream().anyMatch(fact -> fact.tie() != null);
+    if (hasTie || inFlight.stream().anyMatch(Batch::hasTie)) {
+      Set<String> recordIds = facts.stream().map(Observation::recordId).collect(Collectors.toSet());
+      inFlight.stream()
+          .filter(batch ->
+              batch.facts().stream().map(Observation::recordId).anyMatch(recordIds::contains))
+          .forEach(batch -> Tasks.joinTask(batch.task()));
     }
     while (inFlight.size() >= IN_FLIGHT_BATCH_COUNT_MAX
         || (!inFlight.isEmpty() && inFlight.getFirst().task().isDone())) {
@@ -132,6 +187,8 @@ final class Loader {
     inFlight.add(
         new Batch(
             items,
+            facts,
+            hasTie,
             Tasks.startTask(() ->
                 Tasks.sendIsolatingRefusals(items, this::sendItems, this::isolateRefusedFacts))));
   }
@@ -158,13 +215,30 @@ final class Loader {
         facts -> session.feed().sendBatch(ObservationBatch.of(facts, null)),
         (fact, refusal) -> {
           observations.remove(fact);
+          item.translation().setPartTypes(Optional.ofNullable(fact.type()).stream().toList());
           item.translation().addError("refused by the cluster: " + refusal.getMessage());
         });
     if (item.hasErrors()) {
-      session
-          .feed()
-          .sendBatch(new ObservationBatch(List.of(), null, List.of(item.toQuarantineItem()), null));
+      QuarantineItem named = item.toQuarantineItem();
+      // The patient id may be what the cluster refuses.
+      Tasks.sendIsolatingRefusals(
+          List.of(named),
+          this::sendQuarantined,
+          (_, _) ->
+              sendQuarantined(
+                  List.of(
+                      new QuarantineItem(
+                          named.quarantineId(),
+                          named.file(),
+                          named.line(),
+                          named.cause(),
+                          named.format(),
+                          named.content()))));
     }
+  }
+
+  private void sendQuarantined(List<QuarantineItem> items) {
+    session.feed().sendBatch(new ObservationBatch(List.of(), null, items, null));
   }
 
   private void finishOldestBatch() {

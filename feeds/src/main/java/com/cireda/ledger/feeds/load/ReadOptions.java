@@ -3,32 +3,57 @@ package com.cireda.ledger.feeds.load;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
+import com.cireda.ledger.feeds.fhir.BulkManifest;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
+import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
 import java.nio.charset.Charset;
-import java.time.Instant;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How to read a source's input.
  *
+ * @param encoding null for UTF-8, or for what an HL7 message declares
+ * @param fhirBase the base URL of the source's own FHIR server
  * @param enroll whether to create a member for each unknown patient
+ * @param confirmPatient whether a steward vouches for demographics that contradict the member's
  */
 public record ReadOptions(
-    Charset charset, Mapping mapping, @Nullable String dateFormat, boolean enroll) {
+    @Nullable Charset encoding,
+    Mapping mapping,
+    @Nullable String dateFormat,
+    @Nullable String fhirBase,
+    boolean enroll,
+    boolean confirmPatient) {
+  /** Returns the charset in which to open input for {@link #createReader}. */
+  public Charset getCharset(Format format) {
+    return encoding != null
+        ? encoding
+        : format == Format.HL7V2 ? StandardCharsets.ISO_8859_1 : StandardCharsets.UTF_8;
+  }
+
+  ReadOptions withEncoding(Charset charset) {
+    return new ReadOptions(charset, mapping, dateFormat, fhirBase, enroll, confirmPatient);
+  }
+
   FeedReader createReader(
-      Format format,
-      SourceSession session,
-      References references,
-      boolean lineDelimited,
-      @Nullable Instant exportedAt) {
-    return switch (format) {
+      InputFile file, SourceSession session, References references, boolean mayBeTruncated) {
+    BulkManifest manifest = file.manifest();
+    return switch (file.format()) {
       case FHIR ->
           new FhirReader(
-              references, lineDelimited, session.source().kind().equals("claims"), exportedAt);
-      case HL7V2 -> new Hl7Reader(session.getZone());
-      case CSV -> new DelimitedReader(mapping, dateFormat, session.getZone());
+              references
+                  .addBaseUrl(fhirBase)
+                  .addBaseUrl(manifest == null ? null : manifest.baseUrl()),
+              file.lineDelimited(),
+              session.isClaims(),
+              manifest == null ? null : manifest.transactionTime());
+      case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null);
+      case CSV ->
+          new DelimitedReader(
+              mapping, dateFormat, session.getZone(), session.isClaims(), mayBeTruncated);
     };
   }
 }

@@ -2,9 +2,8 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.FeedClient;
-import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.ApiException;
@@ -12,54 +11,88 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A source with the clients that act for it. */
-public record SourceSession(String sourceId, Source source, AdminClient admin, FeedClient feed) {
-  /** Opens an existing source, or creates it from {@code ifMissing}. */
+public record SourceSession(
+    String sourceId,
+    Source source,
+    AdminClient api,
+    FeedClient feed,
+    PatientClient patients,
+    PatientClient privilegedPatients) {
+  /** {@code adminToken}, if there is one, does what the source may not do itself. */
   public static SourceSession open(
-      Transport transport, AdminClient admin, String sourceId, Supplier<Source> ifMissing) {
-    // Registering a source again with its own configuration changes nothing and returns its token.
-    Source source = admin.findSource(sourceId).orElseGet(ifMissing);
+      Transport transport, String sourceId, String token, @Nullable String adminToken) {
+    String privilegedToken = adminToken != null ? adminToken : token;
+    var api = new AdminClient(transport, privilegedToken);
     return new SourceSession(
         sourceId,
-        source,
-        admin,
-        new FeedClient(transport, sourceId, admin.putSource(sourceId, source)));
+        api.findSource(sourceId)
+            .orElseThrow(
+                () -> new IllegalArgumentException("source '" + sourceId + "' does not exist")),
+        api,
+        new FeedClient(transport, sourceId, token),
+        new PatientClient(transport, sourceId, token),
+        new PatientClient(transport, sourceId, privilegedToken));
   }
 
-  public ZoneId getZone() {
-    return source.timeZone() == null ? ZoneOffset.UTC : ZoneId.of(source.timeZone());
+  public @Nullable ZoneId getZone() {
+    return source.timeZone() == null ? null : ZoneId.of(source.timeZone());
   }
 
-  Identifier toIdentifier(String patientId) {
-    return new Identifier(sourceId, patientId);
+  boolean isClaims() {
+    return source.kind().equals("claims");
   }
 
-  Optional<Member> findMember(String memberId) {
-    return admin
-        .find(Request.formatPath("/v1/members/%s", memberId))
-        .map(member -> Json.MAPPER.convertValue(member, Member.class));
+  PatientClient getPatientClient(ReadOptions options) {
+    return options.enroll() || options.confirmPatient() ? privilegedPatients : patients;
   }
 
+  /** Returns the open items in the order in which they can be replayed. */
   public List<QuarantineItem> listQuarantine() {
-    return admin
-        .getAllPages(Request.formatPath("/v1/sources/%s/quarantine", sourceId), "items")
-        .stream()
-        .map(item -> Json.MAPPER.convertValue(item, QuarantineItem.class))
+    return streamQuarantine("")
+        .sorted(
+            Comparator.comparing((QuarantineItem item) -> !isDispute(item))
+                .thenComparing(QuarantineItem::file)
+                .thenComparingLong(QuarantineItem::line))
         .toList();
   }
 
-  /** Returns the source's entry in {@code GET /v1/sources}. */
+  /** Returns the patients whose own record is quarantined for contradicting their member. */
+  Set<String> readDisputedIds() {
+    // The cursor skips the items of other records, whose ids are hexadecimal.
+    return streamQuarantine("?cursor=" + LoadItem.DISPUTE_PREFIX)
+        .filter(SourceSession::isDispute)
+        .flatMap(item -> Objects.requireNonNullElse(item.patientIds(), List.<String>of()).stream())
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
   public JsonNode getStatus() {
-    return admin.getAllPages("/v1/sources", "sources").stream()
-        .filter(entry -> entry.path("sourceId").asText().equals(sourceId))
-        .findFirst()
-        .orElseThrow();
+    return api.get(Request.formatPath("/v1/sources/%s", sourceId));
+  }
+
+  /** Returns a note on the patients that no member has, from the first page of their list. */
+  public Optional<String> describeUnlinkedPatients() {
+    String path = Request.formatPath("/v1/sources/%s/unlinked-patients", sourceId);
+    JsonNode page = api.get(path + "?limit=100");
+    return page.path("patients").isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "Warning: "
+                + (page.has("next") ? "at least " : "")
+                + page.path("patients").size()
+                + " patients have facts but no member (see GET "
+                + path
+                + ")");
   }
 
   public long countQuarantined() {
@@ -69,5 +102,16 @@ public record SourceSession(String sourceId, Source source, AdminClient admin, F
   /** Whether the cluster refused the content of a request, as opposed to failing to serve it. */
   static boolean isRefusal(ApiException exception) {
     return Set.of(400, 404, 409, 413, 422).contains(exception.getStatus());
+  }
+
+  private Stream<QuarantineItem> streamQuarantine(String query) {
+    return api
+        .getAllPages(Request.formatPath("/v1/sources/%s/quarantine", sourceId) + query, "items")
+        .stream()
+        .map(item -> Json.MAPPER.convertValue(item, QuarantineItem.class));
+  }
+
+  private static boolean isDispute(QuarantineItem item) {
+    return item.quarantineId().startsWith(LoadItem.DISPUTE_PREFIX);
   }
 }

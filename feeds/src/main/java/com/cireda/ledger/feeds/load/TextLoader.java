@@ -7,13 +7,15 @@ import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.References;
-import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Commits short texts one at a time: MLLP frames and quarantined records. Thread-safe. */
 public final class TextLoader {
@@ -29,11 +31,7 @@ public final class TextLoader {
   public List<String> commitFrame(byte[] frame, Consumer<LoadCounts> onCommitted) {
     List<LoadItem> items;
     try {
-      items =
-          readItems(
-              "mllp",
-              Format.HL7V2,
-              TextFiles.openText(new ByteArrayInputStream(frame), options.charset()));
+      items = readItems("mllp", Format.HL7V2, frame, options);
     } catch (IOException e) {
       // ISO 8859-1 keeps every byte.
       items =
@@ -44,28 +42,36 @@ public final class TextLoader {
                   FeedRecord.ofInvalid(
                       1,
                       new String(frame, ISO_8859_1),
-                      TextFiles.describeFailure(e, options.charset()))));
+                      TextFiles.describeFailure(e, options.getCharset(Format.HL7V2)))));
     }
     var counts = new LoadCounts();
     List<QuarantineItem> quarantined = commitItems(items, counts);
+    counts.findWatermark().ifPresent(session.feed()::sendWatermark);
     onCommitted.accept(counts);
     return quarantined.stream().map(QuarantineItem::cause).toList();
   }
 
   /**
-   * Loads {@code content} in place of a quarantined record and resolves the item, which happens
-   * only after the facts are saved. Returns the causes for which it stays open, if any.
+   * Loads a quarantined record, or {@code correction} in its place, and resolves the item, which
+   * happens only after the facts are saved. Returns the causes for which it stays open, if any.
    */
-  public List<String> replayItem(QuarantineItem item, BufferedReader content) {
+  public List<String> replayItem(QuarantineItem item, byte @Nullable [] correction) {
     Optional<Format> format = Format.findByName(item.format());
     if (format.isEmpty()) {
       return List.of("the item has no FHIR, HL7 v2 or CSV content: " + item.cause());
     }
     List<LoadItem> items;
     try {
-      items = readItems(item.file(), format.get(), content);
+      items =
+          correction == null
+              ? readItems(
+                  item.file(),
+                  format.get(),
+                  item.content().getBytes(StandardCharsets.UTF_8),
+                  options.withEncoding(StandardCharsets.UTF_8))
+              : readItems(item.file(), format.get(), correction, options);
     } catch (IOException e) {
-      return List.of(TextFiles.describeFailure(e, options.charset()));
+      return List.of(TextFiles.describeFailure(e, options.getCharset(format.get())));
     }
     List<String> errors =
         items.stream().flatMap(read -> read.translation().getErrors().stream()).toList();
@@ -81,12 +87,19 @@ public final class TextLoader {
     return quarantined.stream().map(QuarantineItem::cause).toList();
   }
 
-  private List<LoadItem> readItems(String file, Format format, BufferedReader text)
-      throws IOException {
+  private List<LoadItem> readItems(
+      String file, Format format, byte[] content, ReadOptions contentOptions) throws IOException {
     List<LoadItem> items = new ArrayList<>();
-    options
-        .createReader(format, session, new References(), false, null)
-        .readRecords(text, record -> items.add(LoadItem.translateRecord(file, format, record)));
+    contentOptions
+        .createReader(
+            new ImportPlan.InputFile(Path.of(""), format, false, null),
+            session,
+            new References(),
+            false)
+        .readRecords(
+            TextFiles.openText(
+                new ByteArrayInputStream(content), contentOptions.getCharset(format)),
+            record -> items.add(LoadItem.translateRecord(file, format, record)));
     if (items.isEmpty()) {
       throw new IOException("there is no record to load");
     }
@@ -95,7 +108,7 @@ public final class TextLoader {
 
   private List<QuarantineItem> commitItems(List<LoadItem> items, LoadCounts counts) {
     List<QuarantineItem> quarantined = new ArrayList<>();
-    var loader = new Loader(session, options.enroll(), counts, quarantined::add);
+    var loader = new Loader(session, options, counts, quarantined::add);
     items.forEach(loader::addItem);
     loader.flush();
     return quarantined;

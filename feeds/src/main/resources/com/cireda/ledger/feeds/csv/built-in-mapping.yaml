@@ -22,16 +22,20 @@ layouts:
         unit: $unit?
         comparator: $comparator?
         daysSupply: $daysSupply?
+        quantity: $quantity?
+        route: $route?
         negated: $negated?
         qualifiers: $qualifiers?
 
   - name: rif-beneficiary
     patientId: $BENE_ID
+    revisedAt: $RFRNC_YR?
     patient:
       name: [$BENE_GVN_NAME, $BENE_SRNM_NAME]
       birthDate: $BENE_BIRTH_DT
       sex: $BENE_SEX_IDENT_CD
       deceasedAt: $DEATH_DT?
+      medicareNumber: $MBI_NUM?
 
   # PD_DT is optional in this file, so the action alone orders the versions of an event.
   - name: rif-pde

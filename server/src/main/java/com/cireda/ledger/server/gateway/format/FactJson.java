@@ -59,6 +59,9 @@ public final class FactJson {
             || fact.getRecordId().equals(fact.getGroupPrefix()))) {
       reader.failField("groupPrefix", "must be a proper prefix of recordId, and excludes prefix");
     }
+    if (fact.getStatus() != Fact.Status.ACTIVE && fact.getFiling().getRestatementRevision() != 0) {
+      reader.failField("restatementRevision", "requires status active");
+    }
     if (hasValidFrom && fact.hasValidTo() && fact.getValidTo() < fact.getValidFrom()) {
       reader.failField("validTo", "must not precede validFrom");
     }
@@ -76,6 +79,10 @@ public final class FactJson {
       case "prefix" -> fact.setPrefix(reader.getBoolean());
       case "groupPrefix" ->
           fact.setGroupPrefix(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
+      case "namespace" -> FilingJson.readNamespace(reader, fact.getFilingBuilder());
+      case "tie" -> FilingJson.readTie(reader, fact.getFilingBuilder());
+      case "restatementRevision" ->
+          fact.getFilingBuilder().setRestatementRevision(reader.getLong(1, Long.MAX_VALUE));
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));
       case "type" -> fact.setType(TYPES.parse(reader.getString()));
       case "system" -> fact.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));

@@ -1,0 +1,65 @@
+package com.cireda.ledger.client;
+
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.client.transport.Transport;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/** Resolves, checks and merges the patients of one source, with its token or a steward's. */
+public final class PatientClient {
+  public static final int MAX_STATEMENT_COUNT = 1000;
+
+  private record Outcomes(List<PatientStatement.Outcome> patients) {}
+
+  private final AdminClient api;
+  private final String sourcePath;
+
+  public PatientClient(Transport transport, String sourceId, String token) {
+    api = new AdminClient(transport, token);
+    sourcePath = Request.formatPath("/v1/sources/%s", sourceId);
+  }
+
+  /** Returns one outcome per statement. */
+  public List<PatientStatement.Outcome> registerPatients(
+      List<PatientStatement> statements, boolean enroll, boolean confirm) {
+    return Json.MAPPER
+        .convertValue(
+            api.post(
+                sourcePath + "/patients",
+                Map.of("patients", statements, "enroll", enroll, "confirm", confirm)),
+            Outcomes.class)
+        .patients();
+  }
+
+  /** Returns whether the ledger changed. {@code kind} is merge, rename, link or unlink. */
+  public boolean sendIdentityEvent(
+      String kind, String patientId, String otherPatientId, Instant occurredAt, boolean enroll) {
+    return api.post(
+            sourcePath + "/identity-events",
+            Map.of(
+                "kind",
+                kind,
+                "patientId",
+                patientId,
+                "otherPatientId",
+                otherPatientId,
+                "occurredAt",
+                occurredAt,
+                "enroll",
+                enroll))
+        .required("changed")
+        .asBoolean();
+  }
+
+  public List<String> listMergedIds(String patientId) {
+    return api.get(sourcePath + Request.formatPath("/patients/%s/merged-ids", patientId))
+        .required("patientIds")
+        .valueStream()
+        .map(JsonNode::asText)
+        .toList();
+  }
+}

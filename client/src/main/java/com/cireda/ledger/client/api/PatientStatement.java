@@ -1,0 +1,57 @@
+package com.cireda.ledger.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one record of a source says about its patient. Null fields are not stated.
+ *
+ * @param purpose lookup, reference (the default) or update, which may correct the member
+ * @param vitalStatus alive, deceased, or unknown, which withdraws the source's own report of a
+ *     death
+ */
+public record PatientStatement(
+    String patientId,
+    @Nullable String authority,
+    @Nullable List<PatientNumber> otherIds,
+    @Nullable String purpose,
+    @Nullable String name,
+    @Nullable String birthDate,
+    @Nullable String sex,
+    @Nullable String vitalStatus,
+    @Nullable String deceasedAt,
+    @Nullable String statedAt,
+    @Nullable String medicareNumber,
+    @Nullable String socialSecurityNumber) {
+  /** A patient id as it was sent, with its assigning authority. */
+  public record PatientNumber(String patientId, @Nullable String authority) {}
+
+  /**
+   * The ledger's answer.
+   *
+   * @param patientId the id for the patient's observations
+   * @param cause why the record belongs in quarantine
+   */
+  public record Outcome(String patientId, String status, @Nullable String cause) {}
+
+  /** Creates a statement without demographics. */
+  public static PatientStatement of(PatientNumber number, String purpose) {
+    return new PatientStatement(
+        number.patientId(),
+        number.authority(),
+        null,
+        purpose,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  public PatientNumber toNumber() {
+    return new PatientNumber(patientId, authority);
+  }
+}

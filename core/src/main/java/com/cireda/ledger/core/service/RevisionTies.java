@@ -1,0 +1,178 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.QuarantineItem;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+
+/**
+ * Orders by arrival the revisions that a source cannot order, such as a fill that is billed,
+ * reversed and billed again on one day. A later row is stored just above the record's highest
+ * revision.
+ */
+final class RevisionTies {
+  private static final Comparator<Fact> PRECEDENCE =
+      Comparator.comparingLong(Fact::getRevision).thenComparing(RevisionTies::isActive);
+
+  /** The stored revisions of one record, followed by the batch's so far. */
+  private final List<Fact> revisions;
+
+  private final Proposal proposal;
+
+  /** Whether every row of the batch repeats a stored revision, as in a resend. */
+  private final boolean isRepeat;
+
+  private int remainingRowCount;
+
+  private RevisionTies(List<Fact> stored, List<Fact> rows, Proposal proposal) {
+    this.proposal = proposal;
+    revisions = new ArrayList<>(stored);
+    isRepeat =
+        stored.stream()
+            .map(RevisionTies::getContent)
+            .collect(Collectors.toSet())
+            .containsAll(rows.stream().map(RevisionTies::getContent).toList());
+    remainingRowCount = rows.size();
+  }
+
+  /**
+   * Returns {@code facts} with their final revisions, and without the tied rows that change
+   * nothing.
+   */
+  static List<Fact> breakTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+    if (facts.stream().noneMatch(RevisionTies::hasTie)) {
+      return facts;
+    }
+    Map<String, List<Fact>> contested =
+        facts.stream()
+            .filter(fact -> !fact.getPrefix())
+            .collect(
+                Collectors.groupingBy(Fact::getRecordId, LinkedHashMap::new, Collectors.toList()));
+    contested
+        .values()
+        .removeIf(rows ->
+            rows.stream()
+                .noneMatch(row -> hasTie(row) && (rows.size() > 1 || isContested(row, entries))));
+    Map<String, List<Fact>> stored =
+        entries.readRevisions(contested.keySet()).stream()
+            .collect(Collectors.groupingBy(Fact::getRecordId));
+    var records = new HashMap<String, RevisionTies>();
+    contested.forEach((id, rows) ->
+        records.put(id, new RevisionTies(stored.getOrDefault(id, List.of()), rows, proposal)));
+    var result = new ArrayList<Fact>(facts.size());
+    OptionalLong revision = OptionalLong.of(facts.getFirst().getRevision());
+    for (Fact fact : facts) {
+      RevisionTies record = records.get(fact.getRecordId());
+      // A tied prefix retraction belongs to the row before it, and shares its outcome.
+      if (!(fact.getPrefix() && hasTie(fact))) {
+        revision =
+            record == null || fact.getPrefix()
+                ? OptionalLong.of(fact.getRevision())
+                : record.addRow(fact);
+      }
+      revision.ifPresent(value ->
+          result.add(
+              value == fact.getRevision() ? fact : fact.toBuilder().setRevision(value).build()));
+    }
+    return result;
+  }
+
+  private OptionalLong addRow(Fact row) {
+    remainingRowCount--;
+    OptionalLong revision =
+        revisions.stream()
+            .max(PRECEDENCE)
+            .filter(current -> isTied(row, current.getRevision()))
+            .map(current -> chooseRevision(row, current))
+            .orElse(OptionalLong.of(row.getRevision()));
+    revision.ifPresent(value -> revisions.add(row.toBuilder().setRevision(value).build()));
+    return revision;
+  }
+
+  private OptionalLong chooseRevision(Fact row, Fact current) {
+    if ((isRepeat && remainingRowCount > 0) || getContent(row).equals(getContent(current))) {
+      return OptionalLong.empty();
+    }
+    if (isRepeat && isActive(row) != isActive(current)) {
+      proposeQuarantine(row, current);
+      return OptionalLong.empty();
+    }
+    if (row.getFiling().getTieRule() == Filing.TieRule.ARRIVAL) {
+      return OptionalLong.of(current.getRevision() + 1);
+    }
+    if (isRepeat) {
+      return OptionalLong.empty();
+    }
+    // Until something has been withdrawn, a lower revision is an original that arrives late.
+    boolean wasWithdrawn =
+        revisions.stream().anyMatch(RevisionTies::isActive)
+            && revisions.stream()
+                .anyMatch(other ->
+                    !isActive(other) && other.getRevision() >= row.getFiling().getTieFrom());
+    return OptionalLong.of(
+        wasWithdrawn ? Math.max(row.getRevision(), current.getRevision() + 1) : row.getRevision());
+  }
+
+  private void proposeQuarantine(Fact row, Fact current) {
+    Fact active = isActive(row) ? row : current;
+    proposal
+        .editCatalog()
+        .getProgressBuilder()
+        .setSourceId(row.getSourceId())
+        .addQuarantined(
+            QuarantineItem.newBuilder()
+                .setQuarantineId(
+                    "tie-"
+                        + Long.toHexString(
+                            ClaimKeys.hashRecord(row.getSourceId(), row.getRecordId()))
+                        + "-"
+                        + current.getRevision())
+                .addPatientIds(active.getPatientId())
+                .addTypes(active.getType())
+                .setCause(
+                    "record '"
+                        + row.getRecordId()
+                        + (isActive(row)
+                            ? "' was sent again after its retraction"
+                            : "' was retracted again after its reissue")
+                        + ", with no time that tells a change from a resend. Send a change with a later time; for a resend, resolve this item"));
+  }
+
+  private static boolean isContested(Fact row, RecordEntries entries) {
+    return RecordEntries.findHighestRevision(entries.getEntry(row.getRecordId())).stream()
+        .anyMatch(highest -> isTied(row, highest));
+  }
+
+  private static boolean isTied(Fact row, long revision) {
+    return revision != row.getRevision()
+        && row.getFiling().getTieFrom() <= revision
+        && revision < row.getFiling().getTieTo();
+  }
+
+  private static boolean hasTie(Fact fact) {
+    return fact.getFiling().getTieTo() != 0;
+  }
+
+  private static boolean isActive(Fact fact) {
+    return fact.getStatus() == Fact.Status.ACTIVE;
+  }
+
+  /** Every withdrawal has the same effect. */
+  private static Fact getContent(Fact fact) {
+    return isActive(fact)
+        ? fact.toBuilder()
+            .clearRevision()
+            .clearSystemTime()
+            .clearFiling()
+            .clearGroupPrefix()
+            .build()
+        : Fact.getDefaultInstance();
+  }
+}

@@ -1,0 +1,100 @@
+package com.cireda.ledger.feeds.hl7;
+
+import ca.uhn.hl7v2.DefaultHapiContext;
+import ca.uhn.hl7v2.HL7Exception;
+import ca.uhn.hl7v2.HapiContext;
+import ca.uhn.hl7v2.model.GenericMessage;
+import ca.uhn.hl7v2.model.GenericSegment;
+import ca.uhn.hl7v2.parser.EncodingCharacters;
+import ca.uhn.hl7v2.parser.GenericModelClassFactory;
+import ca.uhn.hl7v2.parser.PipeParser;
+import ca.uhn.hl7v2.validation.impl.ValidationContextFactory;
+import com.cireda.ledger.feeds.InvalidRecordException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a message into segments. HAPI parses each as a generic segment, because the fields read
+ * here have kept their positions from version 2.3 to 2.8 while the grammars have not.
+ */
+final class MessageParser {
+  private static final Pattern HEADER = Pattern.compile("MSH([^\\w\\s]|\\t)([^\\w\\s]{4})#?\\1");
+
+  private static final Pattern OFFSET = Pattern.compile("\\d{10}[\\d.]*([+-]\\d{4})");
+
+  private final PipeParser parser;
+  private final @Nullable ZoneId sourceZone;
+
+  MessageParser(@Nullable ZoneId sourceZone) {
+    this.sourceZone = sourceZone;
+    HapiContext context = new DefaultHapiContext(new GenericModelClassFactory());
+    context.setValidationContext(ValidationContextFactory.noValidation());
+    parser = context.getPipeParser();
+  }
+
+  List<Hl7Segment> parseSegments(String message) {
+    Matcher header = HEADER.matcher(message);
+    if (!header.lookingAt()) {
+      throw new InvalidRecordException(
+          "the message must start with MSH in upper case, a field separator and four encoding characters");
+    }
+    char separator = header.group(1).charAt(0);
+    var encoding = new EncodingCharacters(separator, header.group(2));
+    var parent = new GenericMessage.V251(parser.getFactory());
+    parent.setParser(parser);
+    List<Hl7Segment> segments = new ArrayList<>();
+    // An ADD segment continues the one before it.
+    for (String line : message.replace("\rADD" + separator, "").lines().toList()) {
+      if (line.equals("ADD")) {
+        throw new InvalidRecordException(
+            "segment " + segments.size() + " continues in another message; join the fragments");
+      }
+      String name = line.substring(0, Math.min(3, line.length()));
+      if (!name.matches("[A-Z][A-Z0-9]{2}") || (line.length() > 3 && line.charAt(3) != separator)) {
+        throw new InvalidRecordException(
+            "segment "
+                + (segments.size() + 1)
+                + " does not start with an upper-case segment name and '"
+                + separator
+                + "'");
+      }
+      var segment = new GenericSegment(parent, name);
+      try {
+        parser.parse(segment, line, encoding);
+      } catch (HL7Exception e) {
+        throw new InvalidRecordException(
+            "segment " + (segments.size() + 1) + ": " + e.getMessage());
+      }
+      segments.add(
+          new Hl7Segment(
+              name,
+              segment,
+              segments.isEmpty()
+                  ? findZone(new Hl7Segment(name, segment, null))
+                  : segments.getFirst().zone()));
+    }
+    return segments;
+  }
+
+  /** An offset in MSH-7 is the default of the whole message (HL7 v2.5.1, section 2.15.9.7). */
+  private @Nullable ZoneId findZone(Hl7Segment header) {
+    Matcher time = OFFSET.matcher(header.getText(7));
+    if (!time.matches()) {
+      return sourceZone;
+    }
+    Instant sentAt = Instant.parse(header.findTime(7).orElseThrow());
+    ZoneOffset offset = ZoneOffset.of(time.group(1));
+    // A zone also knows daylight saving time, and an interface engine may stamp MSH-7 in UTC.
+    return sourceZone != null
+            && (offset.equals(ZoneOffset.UTC)
+                || sourceZone.getRules().getOffset(sentAt).equals(offset))
+        ? sourceZone
+        : offset;
+  }
+}

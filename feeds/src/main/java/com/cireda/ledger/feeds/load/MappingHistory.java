@@ -1,0 +1,67 @@
+package com.cireda.ledger.feeds.load;
+
+import com.cireda.ledger.client.AtomicFiles;
+import com.cireda.ledger.feeds.csv.Mapping;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Remembers the mapping with which each delimited file was imported. The same revisions under
+ * another mapping would contradict the stored facts instead of replacing them.
+ */
+public final class MappingHistory {
+  private static final int FINGERPRINT_SIZE_BYTES = 1 << 16;
+
+  private final Map<Path, Path> entriesByFile = new LinkedHashMap<>();
+  private final int version;
+  private final String entry;
+
+  public MappingHistory(Path directory, String sourceId, ImportPlan plan, ReadOptions options)
+      throws IOException {
+    version = options.mapping().version();
+    entry =
+        version
+            + " "
+            + LoadItem.computeDigest(options.mapping().describeFacts(options.dateFormat()));
+    // Without a date format, the built-in mapping reads only what is unambiguous.
+    boolean isCustom = !options.mapping().equals(Mapping.readBuiltIn());
+    for (ImportPlan.InputFile file : plan.files()) {
+      if (file.format() == Format.CSV && (isCustom || options.dateFormat() != null)) {
+        try (InputStream input = Files.newInputStream(file.path())) {
+          String start =
+              new String(input.readNBytes(FINGERPRINT_SIZE_BYTES), StandardCharsets.ISO_8859_1);
+          entriesByFile.put(
+              file.path(),
+              directory.resolve(
+                  LoadItem.computeDigest(sourceId + "\n" + Files.size(file.path()) + "\n" + start)
+                      + ".mapping"));
+        }
+      }
+    }
+  }
+
+  public void requireSameOrNewerMapping() throws IOException {
+    for (var file : entriesByFile.entrySet()) {
+      String earlier = Files.exists(file.getValue()) ? Files.readString(file.getValue()) : entry;
+      int earlierVersion = Integer.parseInt(earlier.substring(0, earlier.indexOf(' ')));
+      if (!earlier.equals(entry) && version <= earlierVersion) {
+        throw new IOException(
+            file.getKey()
+                + " was imported with another mapping or date format. To replace its facts, set 'version: "
+                + (earlierVersion + 1)
+                + "' in the mapping and import all of the source's files again; to add to them, pass --restart");
+      }
+    }
+  }
+
+  public void recordMapping() throws IOException {
+    for (Path file : entriesByFile.values()) {
+      AtomicFiles.writeFile(file, entry.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+}
