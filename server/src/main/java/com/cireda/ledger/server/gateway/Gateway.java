@@ -4,8 +4,7 @@ import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.server.cluster.LoadSignals;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
-import com.cireda.ledger.server.gateway.admission.Lane;
-import com.cireda.ledger.server.gateway.admission.LaneLimits;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
@@ -17,19 +16,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Wires the routes, admission and worker threads to a node, and serves them. */
 public final class Gateway implements AutoCloseable {
   /** Beyond this lag a new sync would only lengthen the wait of those already in the log. */
   private static final long MAX_APPLY_LAG_MILLIS = 2000;
 
-  private static final Duration MAX_IDLE_APPLY_LAG = Duration.ofMillis(1);
-
   private final ExecutorService virtualThreads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("gateway").factory());
 
   // A virtual thread is never preempted, so parsing a large batch on one would hold a carrier
-  // thread that syncs need. The backfill lane's limit bounds this pool.
+  // thread that syncs need. The backfill's slots bound this pool.
   private final ExecutorService backfillThreads =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().name("gateway-backfill-", 0).daemon().factory());
@@ -42,10 +40,10 @@ public final class Gateway implements AutoCloseable {
     Runtime jvm = Runtime.getRuntime();
     Admission admission =
         new Admission(
-            lane -> LaneLimits.forNode(lane, jvm.availableProcessors(), jvm.maxMemory()),
-            lane -> lane == Lane.BACKFILL ? backfillThreads : virtualThreads,
+            priority -> priority.computeLimits(jvm.availableProcessors(), jvm.maxMemory()),
             new NodeBackpressure(runtime),
             System::nanoTime);
+    runtime.publishSyncWait(admission::getSyncWait);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     NodeMetrics.registerMeters(meters, runtime, admission);
     server =
@@ -55,12 +53,13 @@ public final class Gateway implements AutoCloseable {
                 config.node().httpPort(),
                 config.tls().certFile(),
                 config.tls().keyFile()),
-            RoutingTable.createRoutes(config, runtime, ledger, tokens, meters),
+            RoutingTable.createRoutes(config, runtime, ledger, tokens, meters, admission),
             new ExchangeContext(
                 tokens,
                 ledger.getAccess()::authenticatePrincipal,
                 runtime::isReady,
                 admission,
+                priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
                 meters));
   }
 
@@ -79,23 +78,19 @@ public final class Gateway implements AutoCloseable {
   private record NodeBackpressure(NodeRuntime runtime) implements Admission.Backpressure {
     @Override
     public boolean isNodeImpaired() {
-      return runtime.isImpaired();
+      // While the log stands still, as in an election, the other nodes are no faster.
+      return runtime.isImpaired() && runtime.isLogAdvancing();
     }
 
     @Override
-    public boolean isLogAdvancing() {
-      return runtime.isLogAdvancing();
+    public @Nullable Duration findPeerSyncWait() {
+      return runtime.findPeerSyncWait();
     }
 
     @Override
-    public boolean hasApplyBacklog() {
-      return runtime.getLocalApplyLag().compareTo(MAX_IDLE_APPLY_LAG) > 0;
-    }
-
-    @Override
-    public boolean allowsStart(Lane lane, long runningBytes) {
+    public boolean allowsStart(Priority priority, long runningBytes) {
       LoadSignals load = runtime.getLoad();
-      return switch (lane) {
+      return switch (priority) {
         case STATUS, INTERACTIVE -> true;
         case SYNC, IDENTITY, LIVE_FEED -> load.applyLagMillis() <= MAX_APPLY_LAG_MILLIS;
         case BACKFILL -> runningBytes < load.bulkCreditBytes();

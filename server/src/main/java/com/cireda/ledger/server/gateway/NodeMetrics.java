@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway;
 
 import com.cireda.ledger.server.gateway.admission.Admission;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
@@ -72,13 +72,13 @@ final class NodeMetrics {
                         .getOpenCount()
                     : Double.NaN)
         .register(meters);
-    for (Lane lane : Lane.values()) {
+    for (Priority priority : Priority.values()) {
       Map.<String, Supplier<Number>>of(
-              "cireda.admission.running", () -> admission.getOccupancy(lane).runningCount(),
-              "cireda.admission.queued", () -> admission.getOccupancy(lane).queuedCount(),
-              "cireda.admission.bytes", () -> admission.getOccupancy(lane).bytes())
+              "cireda.admission.running", () -> admission.getOccupancy(priority).runningCount(),
+              "cireda.admission.queued", () -> admission.getOccupancy(priority).queuedCount(),
+              "cireda.admission.bytes", () -> admission.getOccupancy(priority).bytes())
           .forEach((name, value) ->
-              Gauge.builder(name, value).tag("lane", EnumNames.format(lane)).register(meters));
+              Gauge.builder(name, value).tag("lane", EnumNames.format(priority)).register(meters));
     }
   }
 }

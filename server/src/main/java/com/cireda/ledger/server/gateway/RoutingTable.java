@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway;
 
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
@@ -35,7 +36,8 @@ final class RoutingTable {
       NodeRuntime runtime,
       Ledger ledger,
       Tokens tokens,
-      PrometheusMeterRegistry meters) {
+      PrometheusMeterRegistry meters,
+      Admission admission) {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
     VersionCache versionCache = new VersionCache(runtime::getDivergenceCount);
     // The router tries routes in order, so the busiest come first.
@@ -51,7 +53,7 @@ final class RoutingTable {
             new ReviewRoutes(ledger).getRoutes(),
             new RuleRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),
-            new NodeRoutes(runtime, meters).getRoutes(),
+            new NodeRoutes(runtime, meters, admission).getRoutes(),
             new OperationsRoutes(runtime.getMembership(), runtime.getBackups()).getRoutes(),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)

@@ -29,7 +29,6 @@ import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.server.replica.StorageMaintenance;
@@ -52,7 +51,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Wires and schedules everything between the log and the gateway. */
 final class NodeServices implements NodeRuntime {
@@ -79,6 +80,7 @@ final class NodeServices implements NodeRuntime {
   private final Backups backups;
   private final NodeHealth health;
   private final ExecutorService compactionThread;
+  private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
 
   /** Starts the services and adds what must be closed to {@code resources}. */
   NodeServices(NodeConfig config, DataDirectory data, ReplicatedLog log, Resources resources)
@@ -177,6 +179,7 @@ final class NodeServices implements NodeRuntime {
         NodeReport.newBuilder()
             .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
+            .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setDivergenceCount(audit.getDivergenceCount())
             .setStoragePressure(storage.getPressure())
             .setCpuLoad(cpuLoad.getShare())
@@ -239,13 +242,22 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
-  public Duration getLocalApplyLag() {
-    return Duration.ofNanos(
-        replicas.listPartitions().stream()
-            .filter(PartitionReplica::isServing)
-            .mapToLong(PartitionReplica::getLagNanos)
-            .max()
-            .orElse(0));
+  public void publishSyncWait(Supplier<Duration> source) {
+    syncWaitSource = source;
+  }
+
+  @Override
+  public @Nullable Duration findPeerSyncWait() {
+    List<Long> waits =
+        replicas.getTopology().members().stream()
+            .map(Topology.Member::id)
+            .filter(id -> !id.equals(config.node().id()) && reports.isReachable(id))
+            .map(reports::getLast)
+            .filter(NodeReport::getReady)
+            .map(NodeReport::getSyncWaitMillis)
+            .sorted()
+            .toList();
+    return waits.isEmpty() ? null : Duration.ofMillis(waits.get(waits.size() / 2));
   }
 
   @Override

@@ -5,6 +5,8 @@ import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.LoadSignals;
 import com.cireda.ledger.server.cluster.Membership;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the gateway needs from its node. Every method is thread-safe. */
 public interface NodeRuntime {
@@ -38,8 +40,11 @@ public interface NodeRuntime {
   /** Returns the current load. Does not block. */
   LoadSignals getLoad();
 
-  /** Returns how long the oldest unapplied slice on this node has waited, as of now. */
-  Duration getLocalApplyLag();
+  /** Sets the source of the wait that this node reports to its peers. It must not block. */
+  void publishSyncWait(Supplier<Duration> source);
+
+  /** Returns the median that the other ready nodes report, or null without any. Does not block. */
+  @Nullable Duration findPeerSyncWait();
 
   /** Flushes and fully compacts this node's replicas. Blocks until that is done. */
   void compactStores();

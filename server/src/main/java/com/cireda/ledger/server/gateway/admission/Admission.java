@@ -2,193 +2,295 @@ package com.cireda.ledger.server.gateway.admission;
 
 import com.cireda.ledger.server.gateway.admission.Ticket.Phase;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Executor;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which requests execute and when. Every refusal happens before the request reaches the
- * log, so 429 and 503 guarantee that nothing was applied. A request occupies a worker only between
- * its upload and its download; see journal/admission.md.
+ * Decides which requests execute and when, by priority and queue delay. Every refusal happens
+ * before the request reaches the log, so 429 and 503 guarantee that nothing was applied. A request
+ * occupies a slot only between its upload and its download; see journal/admission.md.
  */
 public final class Admission {
-  /** Syncs arrive milliseconds apart in a storm; the backfill keeps yielding between them. */
-  static final Duration SYNC_ACTIVITY_WINDOW = Duration.ofMillis(100);
+  /** The delay between calls of {@link #handleTick}. */
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(20);
 
-  static final Duration MAX_BACKFILL_DEFERRAL = Duration.ofMillis(200);
+  /** The shortest {@code Retry-After}: below it, waiting in the queue is the faster way. */
+  static final Duration MAX_QUEUE_DELAY = Duration.ofSeconds(1);
 
-  static final Duration BACKFILL_DEFERRAL_IN_CONGESTION = Duration.ofSeconds(1);
+  /** A shorter wait is a burst or a pause, and says nothing about load. */
+  static final Duration TOLERATED_DELAY = Duration.ofMillis(50);
 
-  /**
-   * Ticks run on an event loop, so a longer gap means that connections are waiting for it. Every
-   * lane then yields the CPU to the loops, or clients would hedge before admission has seen them.
-   */
-  static final Duration MAX_TICK_GAP = Duration.ofMillis(100);
+  static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Long enough for a batch that was just acknowledged to reach the apply queues. */
-  static final Duration MIN_BACKFILL_DEFERRAL = Duration.ofMillis(1);
+  /** An upload that takes longer must reserve its whole body, and is then never refused memory. */
+  static final Duration FAST_UPLOAD_DURATION = Duration.ofMillis(500);
 
-  /** The cluster's capacity for more log entries. */
+  /** How long a transfer may stand still, and how long while memory is scarce. */
+  static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
+
+  static final Duration SCARCE_STALL_TIMEOUT = Duration.ofSeconds(15);
+
+  /** What admission needs to know of the cluster. No method blocks. */
   public interface Backpressure {
-    /**
-     * Returns whether {@code lane} may start a request concurrently with {@code runningBytes} of
-     * others.
-     */
-    boolean allowsStart(Lane lane, long runningBytes);
+    /** Whether a request of {@code priority} may start beside {@code runningBytes} of others. */
+    boolean allowsStart(Priority priority, long runningBytes);
 
-    /** Returns whether a sync that started now would queue behind entries on this node. */
-    default boolean hasApplyBacklog() {
-      return false;
-    }
-
-    /** Returns whether an entry has reached this node just now. */
-    default boolean isLogAdvancing() {
-      return true;
-    }
-
-    /** Returns whether this node is cut off or behind the others, whatever the cluster's load. */
+    /** Whether this node applies the log later than the others, whatever the cluster's load. */
     default boolean isNodeImpaired() {
       return false;
     }
+
+    /** Returns the typical {@link #getSyncWait} of the other ready nodes, or null without any. */
+    default @Nullable Duration findPeerSyncWait() {
+      return null;
+    }
   }
 
-  /** A lane's occupancy, for metrics. */
+  /** The requests of one priority, for metrics. */
   public record Occupancy(int runningCount, int queuedCount, long bytes) {}
 
-  private final Map<Lane, LaneState> lanes = new EnumMap<>(Lane.class);
-  private final Function<Lane, Executor> executors;
+  private static final class Level {
+    final Priority.Limits limits;
+    final TurnQueue queue;
+    final MemoryBudget memory;
+    int runningCount;
+    long runningBytes;
+
+    Level(Priority.Limits limits, LongSupplier nanoClock) {
+      this.limits = limits;
+      queue = new TurnQueue(nanoClock);
+      memory = new MemoryBudget(limits.memoryBytes());
+    }
+  }
+
+  private final Map<Priority, Level> levels = new EnumMap<>(Priority.class);
+  private final Set<Ticket> transfers = new LinkedHashSet<>();
+  private final SequencedSet<Ticket> unansweredSyncs = new LinkedHashSet<>();
   private final Backpressure backpressure;
-  private final SyncShedder syncShedder;
   private final LongSupplier nanoClock;
-  private long syncActiveUntilNanos;
-  private long backfillFinishedNanos;
-  private long lastTickNanos;
+  private volatile Duration syncWait = Duration.ZERO;
 
   public Admission(
-      Function<Lane, LaneLimits> limits,
-      Function<Lane, Executor> executors,
+      Function<Priority, Priority.Limits> limits,
       Backpressure backpressure,
       LongSupplier nanoClock) {
-    for (Lane lane : Lane.values()) {
-      lanes.put(
-          lane,
-          new LaneState(
-              lane, limits.apply(lane), backpressure::isNodeImpaired, nanoClock.getAsLong()));
+    for (Priority priority : Priority.values()) {
+      levels.put(priority, new Level(limits.apply(priority), nanoClock));
     }
-    syncShedder = new SyncShedder(getState(Lane.SYNC), backpressure, nanoClock.getAsLong());
-    this.executors = executors;
     this.backpressure = backpressure;
     this.nanoClock = nanoClock;
-    this.syncActiveUntilNanos = nanoClock.getAsLong();
-    this.lastTickNanos = syncActiveUntilNanos;
-    this.backfillFinishedNanos = syncActiveUntilNanos - MAX_BACKFILL_DEFERRAL.toNanos();
   }
 
   /**
    * Admits a request whose body has not been read, or throws a 429 or 503 problem. {@code
-   * declaredBytes} is checked but not reserved: a client is charged only for the bytes that it has
-   * sent.
+   * declaredBytes} is checked but not yet reserved.
    */
   public synchronized Ticket openTicket(
-      Lane lane, Object client, long declaredBytes, Ticket.Task task) {
+      Priority priority, Object client, long declaredBytes, Ticket.Task task) {
     long now = nanoClock.getAsLong();
-    if (lane == Lane.SYNC) {
-      syncShedder.checkArrival(task.prefersFailFast(), now);
+    Level level = getLevel(priority);
+    var ticket = new Ticket(priority, client, declaredBytes, task, now);
+    if (level.queue.hasWaitedLongerThan(TOLERATED_DELAY, now)
+        && level.queue.estimateDelayNanos(client, now) > MAX_QUEUE_DELAY.toNanos()) {
+      throw refuseForLoad(ticket, "The request would wait longer than " + MAX_QUEUE_DELAY, now);
     }
-    return getState(lane).openTicket(client, task, declaredBytes, now);
-  }
 
-  /** Reserves memory for a request body, or throws a 503 problem. */
-  public synchronized void reserveBytes(Ticket ticket, long byteCount) {
-    checkNotReleased(ticket);
-    ticket.lane.reserveBytes(ticket, byteCount, nanoClock.getAsLong());
-  }
-
-  /** Queues a request whose body is complete, or throws a 429 or 503 problem. */
-  public synchronized void enqueueTicket(Ticket ticket) {
-    checkNotReleased(ticket);
-    ticket.lane.checkQueueSpace(ticket.client, nanoClock.getAsLong());
-    ticket.lane.setPhase(ticket, Phase.QUEUED, nanoClock.getAsLong());
-    dispatchTickets();
+    if (!level.memory.isWithinShare(client, declaredBytes)) {
+      throw Problem.TOO_MANY_REQUESTS.toException(
+          "This client's requests in progress use its share of the node's memory");
+    }
+    if (!level.memory.tryOpen(ticket)) {
+      throw refuseForMemory(ticket, now);
+    }
+    transfers.add(ticket);
+    return ticket;
   }
 
   /**
-   * Frees the worker slot of a request that has executed. Its reply is counted even beyond the
-   * budget, since the request may have committed; later requests are refused instead.
+   * Reserves memory for a request body of {@code bodyBytes} in all, or throws a 429 or 503 problem.
+   */
+  public synchronized void reserveBytes(Ticket ticket, long bodyBytes) {
+    checkNotReleased(ticket);
+    recordProgress(ticket);
+    Level level = getLevel(ticket.priority);
+    long previousBytes = ticket.chargedBytes;
+    if (!level.memory.tryReserve(ticket, bodyBytes)) {
+      throw refuseForMemory(ticket, ticket.progressNanos);
+    }
+    level.runningBytes += ticket.phase == Phase.RUNNING ? ticket.chargedBytes - previousBytes : 0;
+  }
+
+  /** Records that bytes of the request or its reply have moved. */
+  public synchronized void recordProgress(Ticket ticket) {
+    ticket.progressNanos = nanoClock.getAsLong();
+  }
+
+  /** Queues a request whose body is complete, or throws a 503 problem if it was aborted. */
+  public synchronized void enqueueTicket(Ticket ticket) {
+    checkNotReleased(ticket);
+    long now = nanoClock.getAsLong();
+    transfers.remove(ticket);
+    ticket.phase = Phase.QUEUED;
+    ticket.arrivalNanos = now;
+    getLevel(ticket.priority).queue.addTicket(ticket, now);
+    if (ticket.priority == Priority.SYNC) {
+      unansweredSyncs.add(ticket);
+    }
+    dispatchTickets(now);
+  }
+
+  /**
+   * Frees the slot of a request that has executed. Its reply is counted even beyond the budget,
+   * since the request may have committed; later requests are refused instead.
    */
   public synchronized void finishTicket(Ticket ticket, long replyBytes) {
-    ticket.lane.setPhase(ticket, Phase.DOWNLOADING, nanoClock.getAsLong());
-    ticket.lane.addBytes(ticket, replyBytes - ticket.bytes);
-    if (ticket.lane.lane == Lane.BACKFILL) {
-      backfillFinishedNanos = nanoClock.getAsLong();
-    }
-    dispatchTickets();
+    Level level = getLevel(ticket.priority);
+    level.runningCount--;
+    level.runningBytes -= ticket.chargedBytes;
+    level.memory.chargeTicket(ticket, replyBytes);
+    ticket.phase = Phase.DOWNLOADING;
+    unansweredSyncs.remove(ticket);
+    transfers.add(ticket);
+    recordProgress(ticket);
+    dispatchTickets(ticket.progressNanos);
   }
 
   /** Frees everything that {@code ticket} holds. Has no effect while its request executes. */
   public synchronized void releaseTicket(Ticket ticket) {
     if (ticket.phase != Phase.RUNNING) {
-      ticket.lane.setPhase(ticket, Phase.RELEASED, nanoClock.getAsLong());
+      Level level = getLevel(ticket.priority);
+      ticket.phase = Phase.RELEASED;
+      transfers.remove(ticket);
+      unansweredSyncs.remove(ticket);
+      level.queue.removeTicket(ticket);
+      level.memory.releaseTicket(ticket);
     }
   }
 
-  /** Enforces timeouts and starts the requests that were waiting for credits. */
+  /** Enforces timeouts and starts the requests that backpressure had held. */
   public synchronized void handleTick() {
     long now = nanoClock.getAsLong();
-    lastTickNanos = now;
-    syncShedder.handleTick(now);
-    lanes.values().forEach(lane -> lane.expireTickets(now));
-    dispatchTickets();
-  }
-
-  public synchronized Occupancy getOccupancy(Lane lane) {
-    LaneState state = getState(lane);
-    return new Occupancy(state.getRunningCount(), state.queue.size(), state.totalBytes);
-  }
-
-  private void dispatchTickets() {
-    long now = nanoClock.getAsLong();
-    boolean isHigherLaneWaiting = now - lastTickNanos > MAX_TICK_GAP.toNanos();
-    for (LaneState state : lanes.values()) {
-      boolean isYielding =
-          isHigherLaneWaiting || (state.lane == Lane.BACKFILL && now - syncActiveUntilNanos < 0);
-      int maxRunning =
-          isYielding ? state.limits.maxRunningWhenYielding() : state.limits.maxRunning();
-      while (state.queue.size() > 0
-          && state.getRunningCount() < maxRunning
-          && !(state.lane == Lane.BACKFILL && isYielding && defersBackfill(now))
-          && backpressure.allowsStart(state.lane, state.runningBytes)) {
-        Ticket ticket = state.queue.removeNext();
-        state.setPhase(ticket, Phase.RUNNING, now);
-        if (state.lane == Lane.SYNC) {
-          syncActiveUntilNanos = now + SYNC_ACTIVITY_WINDOW.toNanos();
-        }
-        executors.apply(state.lane).execute(ticket.task::run);
+    for (Level level : levels.values()) {
+      while (level.queue.hasWaitedLongerThan(QUEUE_TIMEOUT, now)) {
+        Ticket oldest = Objects.requireNonNull(level.queue.getOldest());
+        revokeTicket(
+            oldest, refuseForLoad(oldest, "The request was queued for " + QUEUE_TIMEOUT, now));
       }
-      // STATUS needs no token, so its queue must not be able to slow the other lanes.
-      isHigherLaneWaiting |= state.lane != Lane.STATUS && state.queue.size() > 0;
     }
+    List.copyOf(transfers).forEach(transfer -> checkTransfer(transfer, now));
+    dispatchTickets(now);
+    // The median, because a single sync may be slow for its size or its members.
+    syncWait =
+        unansweredSyncs.stream()
+            .skip(unansweredSyncs.size() / 2 + 2L)
+            .findFirst()
+            .map(ticket -> Duration.ofNanos(now - ticket.arrivalNanos))
+            .orElse(Duration.ZERO);
+  }
+
+  /** Returns for how long most of this node's unanswered syncs have waited. */
+  public Duration getSyncWait() {
+    return syncWait;
+  }
+
+  /** Whether a request would be answered much sooner by another node. */
+  public boolean isBehindPeers() {
+    return backpressure.isNodeImpaired() || isSlowerThanPeers();
+  }
+
+  /** Whether syncs wait much longer here than on other nodes, as just after a restart. */
+  public boolean isSlowerThanPeers() {
+    if (syncWait.compareTo(TOLERATED_DELAY) <= 0) {
+      return false;
+    }
+    Duration peerWait = backpressure.findPeerSyncWait();
+    return peerWait != null
+        && syncWait.compareTo(TOLERATED_DELAY.plus(peerWait.multipliedBy(4))) > 0;
+  }
+
+  public synchronized Occupancy getOccupancy(Priority priority) {
+    Level level = getLevel(priority);
+    return new Occupancy(level.runningCount, level.queue.size(), level.memory.getUsedBytes());
+  }
+
+  private void dispatchTickets(long now) {
+    int higherCount = 0;
+    for (var entry : levels.entrySet()) {
+      Level level = entry.getValue();
+      int maxCount =
+          Math.max(level.limits.slotCount() - higherCount, level.limits.getReservedSlotCount());
+      while (level.queue.size() > 0
+          && level.runningCount < maxCount
+          && backpressure.allowsStart(entry.getKey(), level.runningBytes)) {
+        Ticket ticket = level.queue.takeNext(now);
+        ticket.phase = Phase.RUNNING;
+        level.runningCount++;
+        level.runningBytes += ticket.chargedBytes;
+        ticket.task.start();
+      }
+      higherCount += level.runningCount;
+    }
+  }
+
+  private void checkTransfer(Ticket ticket, long now) {
+    MemoryBudget memory = getLevel(ticket.priority).memory;
+    Duration timeout = memory.isScarce() ? SCARCE_STALL_TIMEOUT : STALL_TIMEOUT;
+    if (now - ticket.progressNanos > timeout.toNanos()) {
+      revokeTicket(
+          ticket, Problem.REQUEST_TIMEOUT.toException("No byte was transferred for " + timeout));
+    } else if (ticket.phase == Phase.UPLOADING
+        && now - ticket.arrivalNanos > FAST_UPLOAD_DURATION.toNanos()
+        && !memory.tryReserveSlow(ticket)) {
+      revokeTicket(ticket, refuseForMemory(ticket, now));
+    }
+  }
+
+  private ProblemException refuseForMemory(Ticket ticket, long now) {
+    return refuseForLoad(
+        ticket, "The node's memory for " + ticket.priority + " requests is in use", now);
   }
 
   /**
-   * A batch is acknowledged before it is applied, so without this the backfill keeps the apply
-   * queues full and each sync waits behind them. The deferral is bounded, so it never starves.
+   * A refusal still costs a TLS handshake, so it is a 429, which keeps the client from the other
+   * nodes too, until its turn. A slow node's queue says nothing about the others, so its refusal is
+   * a 503.
    */
-  private boolean defersBackfill(long now) {
-    long idleNanos = now - backfillFinishedNanos;
-    if (syncShedder.isCongested(now)) {
-      return idleNanos < BACKFILL_DEFERRAL_IN_CONGESTION.toNanos();
+  private ProblemException refuseForLoad(Ticket ticket, String detail, long now) {
+    if (isBehindPeers()) {
+      return Problem.OVERLOADED.toException(detail + ", and the node is behind the cluster");
     }
-    return idleNanos < MIN_BACKFILL_DEFERRAL.toNanos()
-        || (idleNanos < MAX_BACKFILL_DEFERRAL.toNanos() && backpressure.hasApplyBacklog());
+    TurnQueue queue = getLevel(ticket.priority).queue;
+    // Backing off bounds the handshakes of a client whose estimate proves too short.
+    long backoffNanos = queue.keepTurn(ticket.client, now) / 4;
+    long delayNanos = Math.max(backoffNanos, queue.estimateDelayNanos(ticket.client, now));
+    // Rounded down, because clients add jitter.
+    return Problem.QUEUE_FULL
+        .toException(detail)
+        .withRetryAfter(
+            Math.clamp(
+                TimeUnit.NANOSECONDS.toSeconds(delayNanos),
+                1,
+                TurnQueue.MAX_RETRY_AFTER.toSeconds()));
   }
 
-  private LaneState getState(Lane lane) {
-    return Objects.requireNonNull(lanes.get(lane));
+  private void revokeTicket(Ticket ticket, ProblemException problem) {
+    releaseTicket(ticket);
+    ticket.task.abort(problem);
+  }
+
+  private Level getLevel(Priority priority) {
+    return Objects.requireNonNull(levels.get(priority));
   }
 
   private static void checkNotReleased(Ticket ticket) {

@@ -2,22 +2,14 @@ package com.cireda.ledger.server.gateway.admission;
 
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 
-/** One admitted request's share of a lane. Its state is guarded by the {@link Admission}'s lock. */
+/** One admitted request. Its state is guarded by the {@link Admission}'s lock. */
 public final class Ticket {
-  /** The request behind a ticket. */
+  /** The request behind a ticket. It is called under that lock, so it must only schedule work. */
   public interface Task {
-    /** Executes the request on a worker thread. */
-    void run();
+    /** Executes the request, and then calls {@link Admission#finishTicket}. */
+    void start();
 
-    /** Whether the client would rather try another node than wait at a busy one. */
-    default boolean prefersFailFast() {
-      return false;
-    }
-
-    /**
-     * Ends a request whose ticket was revoked while uploading, queued or downloading, never while
-     * executing. Called under the admission lock, so it must only schedule work.
-     */
+    /** Ends a request whose ticket was revoked, which never happens while it executes. */
     void abort(ProblemException problem);
   }
 
@@ -29,16 +21,28 @@ public final class Ticket {
     RELEASED
   }
 
-  final LaneState lane;
+  final Priority priority;
   final Object client;
   final Task task;
   Phase phase = Phase.UPLOADING;
-  long phaseStartNanos;
-  long bytes;
 
-  Ticket(LaneState lane, Object client, Task task) {
-    this.lane = lane;
+  /** When the headers arrived, and later when the ticket was queued. */
+  long arrivalNanos;
+
+  /** When a byte of its body or reply last moved. */
+  long progressNanos;
+
+  /** The size of the body by its headers, or 0. */
+  final long declaredBytes;
+
+  long chargedBytes;
+
+  Ticket(Priority priority, Object client, long declaredBytes, Task task, long nowNanos) {
+    this.priority = priority;
     this.client = client;
+    this.declaredBytes = declaredBytes;
     this.task = task;
+    arrivalNanos = nowNanos;
+    progressNanos = nowNanos;
   }
 }

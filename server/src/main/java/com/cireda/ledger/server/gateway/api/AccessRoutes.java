@@ -8,7 +8,7 @@ import com.cireda.ledger.core.service.AccessService;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.SourcePatch;
 import com.cireda.ledger.core.view.Page;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.format.SourceJson;
@@ -44,7 +44,7 @@ public final class AccessRoutes {
         Route.get("/v1/devices", Access.ANY_USER, this::listDevices),
         Route.post("/v1/users", Access.ADMIN, this::putUser),
         Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
-            .withLane(Lane.IDENTITY),
+            .withPriority(Priority.IDENTITY),
         Route.post("/v1/admin/signing-keys", Access.ADMIN, this::rotateSigningKeys),
         Route.get("/v1/audit", Access.ADMIN_OR_AUDITOR, this::listAudit));
   }

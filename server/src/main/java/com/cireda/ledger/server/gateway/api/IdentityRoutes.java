@@ -4,7 +4,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.IdentityService;
 import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.IdentityJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
@@ -31,12 +31,12 @@ public final class IdentityRoutes {
                 "/v1/identity/merges",
                 access,
                 request -> commitChange(request, IdentityJson::readMerge))
-            .withLane(Lane.IDENTITY),
+            .withPriority(Priority.IDENTITY),
         Route.post(
                 "/v1/identity/splits",
                 access,
                 request -> commitChange(request, IdentityJson::readSplit))
-            .withLane(Lane.IDENTITY),
+            .withPriority(Priority.IDENTITY),
         Route.post("/v1/identity/splits/preview", access, this::previewSplit),
         Route.post("/v1/identity/lookups", Access.ANY_USER, this::lookUpLinks)
             .withMaxBodyBytes(Route.MAX_BATCH_BYTES),

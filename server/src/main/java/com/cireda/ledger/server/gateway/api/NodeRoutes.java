@@ -2,10 +2,12 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Admission;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -15,20 +17,29 @@ import java.util.List;
 public final class NodeRoutes {
   private final NodeRuntime runtime;
   private final PrometheusMeterRegistry meters;
+  private final Admission admission;
 
-  public NodeRoutes(NodeRuntime runtime, PrometheusMeterRegistry meters) {
+  public NodeRoutes(NodeRuntime runtime, PrometheusMeterRegistry meters, Admission admission) {
     this.runtime = runtime;
     this.meters = meters;
+    this.admission = admission;
   }
 
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/health", Access.PUBLIC, _ -> Reply.ofJson(json -> json.put("status", "up"))),
-        Route.get("/ready", Access.PUBLIC, _ -> Reply.ofJson(json -> json.put("ready", true)))
-            .requireReadyNode(),
+        Route.get("/ready", Access.PUBLIC, _ -> getReadiness()).requireReadyNode(),
         Route.get("/metrics", Access.PUBLIC, _ -> getMetrics()),
-        Route.get("/v1/status", Access.ANY_USER, _ -> getStatus()).withLane(Lane.STATUS),
+        Route.get("/v1/status", Access.ANY_USER, _ -> getStatus()).withPriority(Priority.STATUS),
         Route.post("/v1/admin/compact", Access.ADMIN, _ -> compactStores()));
+  }
+
+  private Reply getReadiness() {
+    if (admission.isSlowerThanPeers()) {
+      throw Problem.OVERLOADED.toException(
+          "Syncs wait much longer on this node than on the others");
+    }
+    return Reply.ofJson(json -> json.put("ready", true));
   }
 
   private Reply getMetrics() {

@@ -3,7 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.Membership;
 import com.cireda.ledger.server.config.NodeAddress;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
@@ -33,7 +33,8 @@ public final class OperationsRoutes {
         Route.of(HttpMethod.DELETE, NODE_PATH, Access.ADMIN, this::removeNode),
         Route.post(NODE_PATH + "/drain", Access.ADMIN, this::drainNode),
         // A node that needs this is not ready.
-        Route.post("/v1/admin/vouch", Access.ADMIN, _ -> vouchForDisk()).withLane(Lane.STATUS),
+        Route.post("/v1/admin/vouch", Access.ADMIN, _ -> vouchForDisk())
+            .withPriority(Priority.STATUS),
         Route.of(HttpMethod.PUT, BACKUP_PATH, Access.ADMIN, this::startBackup),
         Route.get(BACKUP_PATH, Access.ADMIN, this::getBackup));
   }

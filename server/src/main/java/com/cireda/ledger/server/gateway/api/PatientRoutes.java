@@ -5,7 +5,7 @@ import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.PatientService;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -34,7 +34,8 @@ public final class PatientRoutes {
     Access access = Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE);
     return List.of(
         Route.postBatch(source + "/patients", access, this::registerPatients),
-        Route.post(source + "/identity-events", access, this::applyEvent).withLane(Lane.IDENTITY),
+        Route.post(source + "/identity-events", access, this::applyEvent)
+            .withPriority(Priority.IDENTITY),
         Route.get(source + "/patients/{patientId}/merged-ids", access, this::listMergedIds),
         Route.get(source + "/unlinked-patients", access, this::listUnlinkedPatients),
         Route.get(source + "/token", Access.ADMIN, this::getToken),

@@ -6,7 +6,7 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.RuleService;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
@@ -33,7 +33,8 @@ public final class RuleRoutes {
         Route.get("/v1/rules", Access.ANY_USER, this::getActive),
         Route.post("/v1/rules/validate", Access.ADMIN, this::validateBundle),
         // A preview evaluates up to 50,000 members on this node, so it runs as bulk work.
-        Route.post("/v1/rules/preview", Access.ADMIN, this::previewBundle).withLane(Lane.BACKFILL),
+        Route.post("/v1/rules/preview", Access.ADMIN, this::previewBundle)
+            .withPriority(Priority.BACKFILL),
         Route.post("/v1/rules/activate", Access.ADMIN, this::activateBundle));
   }
 

@@ -3,7 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
@@ -38,9 +38,10 @@ public final class SyncRoutes {
     Access device = Access.of(Role.DEVICE);
     return List.of(
         Route.post("/v1/devices/{deviceId}/sync", device, this::syncDevice)
-            .withLane(Lane.SYNC)
+            .withPriority(Priority.SYNC)
             .withMaxBodyBytes(MAX_SYNC_BYTES),
-        Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess),
+        Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess)
+            .withPriority(Priority.SYNC),
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet()).requireReadyNode());
   }
 

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.admission.Admission;
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
@@ -81,9 +81,14 @@ final class Exchange implements Ticket.Task {
     if (route.needsReadyNode() && !endpoint.node().readiness().getAsBoolean()) {
       throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
     }
-    Lane lane = route.lane() == Lane.LIVE_FEED && !body.isSmall() ? Lane.BACKFILL : route.lane();
+    if (route.priority() == Priority.SYNC
+        && request.headers().contains("Prefer", "fail-fast", true)
+        && admission.isBehindPeers()) {
+      throw Problem.OVERLOADED.toException(
+          "Other nodes are faster, and the request prefers fail-fast");
+    }
     Object client = caller != null ? caller : request.remoteAddress().hostAddress();
-    Ticket admitted = admission.openTicket(lane, client, body.getDeclaredBytes(), this);
+    Ticket admitted = admission.openTicket(getPriority(), client, body.getDeclaredBytes(), this);
     ticket = admitted;
     endpoint.connections().markBusy(request.connection());
     request
@@ -100,18 +105,26 @@ final class Exchange implements Ticket.Task {
   }
 
   @Override
-  public boolean prefersFailFast() {
-    return request.headers().contains("Prefer", "fail-fast", true);
+  public void start() {
+    endpoint.node().workers().apply(getPriority()).execute(this::run);
   }
 
-  @Override
-  public void run() {
+  private Priority getPriority() {
+    return route.priority() == Priority.LIVE_FEED && !body.isSmall()
+        ? Priority.BACKFILL
+        : route.priority();
+  }
+
+  private void run() {
     hasStarted = true;
     ReplyEncoder.Encoded reply = executeHandler();
     admission.finishTicket(getTicket(), reply.body().length);
     eventLoop.runOnContext(_ -> {
       endpoint.metrics().recordResponse(reply.reply().status(), System.nanoTime() - startNanos);
-      endpoint.responder().sendReply(request, reply).onComplete(_ -> releaseTicket());
+      endpoint
+          .responder()
+          .sendReply(request, reply, () -> admission.recordProgress(getTicket()))
+          .onComplete(_ -> releaseTicket());
     });
   }
 

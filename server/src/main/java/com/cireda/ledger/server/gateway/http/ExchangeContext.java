@@ -3,8 +3,10 @@ package com.cireda.ledger.server.gateway.http;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.admission.Admission;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -18,4 +20,5 @@ public record ExchangeContext(
     Function<Principal, Credential> authenticator,
     BooleanSupplier readiness,
     Admission admission,
+    Function<Priority, Executor> workers,
     MeterRegistry meters) {}

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
+import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import io.micrometer.core.instrument.Gauge;
@@ -34,7 +35,6 @@ import org.slf4j.LoggerFactory;
 public final class HttpsServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpsServer.class);
   private static final int MAX_CONNECTION_COUNT = 16_384;
-  private static final long ADMISSION_TICK_MILLIS = 5;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
   private final Vertx vertx;
@@ -74,7 +74,7 @@ public final class HttpsServer implements AutoCloseable {
           "Cannot serve HTTPS on " + binding.host() + ":" + binding.port() + ": " + e.getMessage(),
           e);
     }
-    vertx.setPeriodic(ADMISSION_TICK_MILLIS, _ -> node.admission().handleTick());
+    vertx.setPeriodic(Admission.TICK_INTERVAL.toMillis(), _ -> node.admission().handleTick());
     Gauge.builder("cireda.http.connections", connections::getCount).register(node.meters());
   }
 
@@ -137,7 +137,7 @@ public final class HttpsServer implements AutoCloseable {
             Problem.INVALID_REQUEST.toException(
                 "The request line or headers are malformed or too long: "
                     + request.decoderResult().cause().getMessage()));
-    responder.sendReply(request, encoder.encodeReply(reply, ContentCoding.IDENTITY));
+    responder.sendReply(request, encoder.encodeReply(reply, ContentCoding.IDENTITY), () -> {});
   }
 
   private static HttpServerOptions createOptions(Binding binding) throws IOException {

@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
 
 /** Accumulates a request body, reserving memory as the bytes arrive. */
 final class RequestBody {
-  private static final int INITIAL_CAPACITY = 64 * 1024;
+  private static final int INITIAL_CAPACITY = 16 * 1024;
   private static final int MAX_SMALL_BYTES = 128 * 1024;
   private static final int TYPICAL_COMPRESSION_RATIO = 16;
 
@@ -43,10 +43,13 @@ final class RequestBody {
   void appendChunk(Buffer chunk, LongConsumer reserve) {
     int newLength = length + chunk.length();
     checkSize(newLength);
-    if (newLength > bytes.length) {
-      int preferredCapacity = Math.max(newLength, Math.max(INITIAL_CAPACITY, 2 * bytes.length));
-      int capacity = (int) Math.min(preferredCapacity, isChunked ? maxBytes : declaredBytes);
-      reserve.accept(capacity - bytes.length);
+    int capacity = bytes.length;
+    if (newLength > capacity) {
+      int preferredCapacity = Math.max(newLength, Math.max(INITIAL_CAPACITY, 2 * capacity));
+      capacity = (int) Math.min(preferredCapacity, isChunked ? maxBytes : declaredBytes);
+    }
+    reserve.accept(capacity);
+    if (capacity > bytes.length) {
       bytes = Arrays.copyOf(bytes, capacity);
     }
     chunk.getBytes(bytes, length);
@@ -59,7 +62,7 @@ final class RequestBody {
     discard();
     byte[] decoded = coding.decode(received, maxBytes);
     if (decoded.length > received.length) {
-      reserve.accept(decoded.length - received.length);
+      reserve.accept(decoded.length);
     }
     return decoded;
   }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -15,7 +16,9 @@ final class Responder {
    * How long the body of a refused request is read and discarded. Many clients read the reply only
    * after sending everything, and closing at once would turn a clear refusal into a reset.
    */
-  private static final long DRAIN_TIMEOUT_MILLIS = 10_000;
+  private static final long DRAIN_TIMEOUT_MILLIS = 60_000;
+
+  private static final int TLS_RECORD_BYTES = 16 << 10;
 
   private final Vertx vertx;
   private final ReplyEncoder encoder;
@@ -26,7 +29,8 @@ final class Responder {
   }
 
   /** The result completes when the kernel has taken the last byte or the connection has closed. */
-  Future<Void> sendReply(HttpServerRequest request, ReplyEncoder.Encoded encoded) {
+  Future<Void> sendReply(
+      HttpServerRequest request, ReplyEncoder.Encoded encoded, Runnable onProgress) {
     HttpServerResponse response = request.response();
     if (response.closed()) {
       return Future.succeededFuture();
@@ -38,7 +42,14 @@ final class Responder {
       response.putHeader(HttpHeaders.CONTENT_ENCODING, encoded.coding().getToken());
       response.putHeader(HttpHeaders.VARY, HttpHeaders.ACCEPT_ENCODING);
     }
-    return response.end(BufferInternal.buffer(Unpooled.wrappedBuffer(encoded.body())));
+    ByteBuf body = Unpooled.wrappedBuffer(encoded.body());
+    response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(body.readableBytes()));
+    while (body.readableBytes() > TLS_RECORD_BYTES) {
+      response
+          .write(BufferInternal.buffer(body.readSlice(TLS_RECORD_BYTES)))
+          .onSuccess(_ -> onProgress.run());
+    }
+    return response.end(BufferInternal.buffer(body.slice()));
   }
 
   /** Answers with {@code problem}, whether or not the body has been read. */
@@ -57,7 +68,8 @@ final class Responder {
             request,
             encoder.encodeReply(
                 mustClose ? reply.withHeader("Connection", "close") : reply,
-                ContentCoding.IDENTITY));
+                ContentCoding.IDENTITY),
+            () -> {});
     if (mustClose) {
       sent.onComplete(_ -> request.connection().close());
     }

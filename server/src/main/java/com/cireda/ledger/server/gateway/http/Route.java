@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
-import com.cireda.ledger.server.gateway.admission.Lane;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import io.vertx.core.http.HttpMethod;
 import java.util.List;
@@ -9,14 +9,14 @@ import java.util.List;
  * One row of the routing table.
  *
  * @param path an OpenAPI path template, such as {@code /v1/members/{memberId}}
- * @param lane large bodies move from {@link Lane#LIVE_FEED} to {@link Lane#BACKFILL}
+ * @param priority large bodies move from {@link Priority#LIVE_FEED} to {@link Priority#BACKFILL}
  * @param maxBodyBytes applies both before and after decompression
  */
 public record Route(
     HttpMethod method,
     String path,
     Access access,
-    Lane lane,
+    Priority priority,
     int maxBodyBytes,
     boolean needsReadyNode,
     Handler handler) {
@@ -29,9 +29,9 @@ public record Route(
   }
 
   public static Route of(HttpMethod method, String path, Access access, Handler handler) {
-    Lane lane = access.isPublic() ? Lane.STATUS : Lane.INTERACTIVE;
+    Priority priority = access.isPublic() ? Priority.STATUS : Priority.INTERACTIVE;
     int maxBodyBytes = method.equals(HttpMethod.GET) ? 0 : DEFAULT_MAX_BODY_BYTES;
-    return new Route(method, path, access, lane, maxBodyBytes, !access.isPublic(), handler);
+    return new Route(method, path, access, priority, maxBodyBytes, !access.isPublic(), handler);
   }
 
   public static Route get(String path, Access access, Handler handler) {
@@ -44,21 +44,24 @@ public record Route(
 
   /** Returns a POST route for batches of rows, which yield to other requests. */
   public static Route postBatch(String path, Access access, Handler handler) {
-    return post(path, access, handler).withLane(Lane.LIVE_FEED).withMaxBodyBytes(MAX_BATCH_BYTES);
+    return post(path, access, handler)
+        .withPriority(Priority.LIVE_FEED)
+        .withMaxBodyBytes(MAX_BATCH_BYTES);
   }
 
   /** Refuses a public route too while the node is not ready, as its state may be outdated. */
   public Route requireReadyNode() {
-    return new Route(method, path, access, lane, maxBodyBytes, true, handler);
+    return new Route(method, path, access, priority, maxBodyBytes, true, handler);
   }
 
-  /** A route that moves to {@link Lane#STATUS} is also served while the node is not ready. */
-  public Route withLane(Lane newLane) {
-    return new Route(method, path, access, newLane, maxBodyBytes, newLane != Lane.STATUS, handler);
+  /** A route that moves to {@link Priority#STATUS} is also served while the node is not ready. */
+  public Route withPriority(Priority newPriority) {
+    return new Route(
+        method, path, access, newPriority, maxBodyBytes, newPriority != Priority.STATUS, handler);
   }
 
   public Route withMaxBodyBytes(int byteCount) {
-    return new Route(method, path, access, lane, byteCount, needsReadyNode, handler);
+    return new Route(method, path, access, priority, byteCount, needsReadyNode, handler);
   }
 
   List<HttpMethod> listAcceptedMethods() {

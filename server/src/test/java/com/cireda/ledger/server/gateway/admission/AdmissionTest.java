@@ -1,363 +1,310 @@
 package com.cireda.ledger.server.gateway.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
-  private static final LaneLimits LIMITS = new LaneLimits(2, 1, 8, 8, 1000, Duration.ofSeconds(5));
+  private static final int SLOT_COUNT = 8;
+  private static final int MEMORY_BYTES = 64 << 20;
+  private static final Duration TICK = Admission.TICK_INTERVAL;
 
-  private final List<FakeRequest> started = new ArrayList<>();
+  private final Deque<TestRequest> running = new ArrayDeque<>();
   private long nowNanos;
-  private boolean hasCredits = true;
-  private boolean hasApplyBacklog;
-  private boolean isNodeImpaired;
-  private boolean isLogAdvancing = true;
-  private boolean prefersFailFast;
+  private boolean allowsStart = true;
+  private Duration peerSyncWait;
+
   private final Admission admission =
       new Admission(
-          _ -> LIMITS,
-          _ -> Runnable::run,
+          _ -> new Priority.Limits(SLOT_COUNT, MEMORY_BYTES),
           new Admission.Backpressure() {
             @Override
-            public boolean allowsStart(Lane lane, long runningBytes) {
-              return hasCredits || lane != Lane.BACKFILL;
+            public boolean allowsStart(Priority priority, long runningBytes) {
+              return allowsStart;
             }
 
             @Override
-            public boolean hasApplyBacklog() {
-              return hasApplyBacklog;
-            }
-
-            @Override
-            public boolean isLogAdvancing() {
-              return isLogAdvancing;
-            }
-
-            @Override
-            public boolean isNodeImpaired() {
-              return isNodeImpaired;
+            public Duration findPeerSyncWait() {
+              return peerSyncWait;
             }
           },
           () -> nowNanos);
 
-  private final class FakeRequest implements Ticket.Task {
-    final String client;
-    final Ticket ticket;
-    ProblemException abortCause;
+  private final class TestRequest implements Ticket.Task {
+    final Object client;
+    final int bodyBytes;
+    Ticket ticket;
+    ProblemException problem;
+    int sentBytes;
+    int startCount;
 
-    FakeRequest(Lane lane, String client, long declaredBytes) {
+    TestRequest(Priority priority, Object client, int bodyBytes) {
       this.client = client;
-      this.ticket = admission.openTicket(lane, client, declaredBytes, this);
+      this.bodyBytes = bodyBytes;
+      try {
+        ticket = admission.openTicket(priority, client, bodyBytes, this);
+      } catch (ProblemException e) {
+        problem = e;
+      }
+    }
+
+    boolean isUploading() {
+      return problem == null && sentBytes < bodyBytes;
+    }
+
+    TestRequest sendBytes(int byteCount) {
+      if (isUploading()) {
+        sentBytes = Math.min(bodyBytes, sentBytes + byteCount);
+        try {
+          admission.reserveBytes(ticket, sentBytes);
+          if (sentBytes == bodyBytes) {
+            admission.enqueueTicket(ticket);
+          }
+        } catch (ProblemException e) {
+          problem = e;
+          admission.releaseTicket(ticket);
+        }
+      }
+      return this;
     }
 
     @Override
-    public void run() {
-      started.add(this);
+    public void start() {
+      startCount++;
+      running.add(this);
     }
 
     @Override
-    public boolean prefersFailFast() {
-      return prefersFailFast;
-    }
-
-    @Override
-    public void abort(ProblemException problem) {
-      abortCause = problem;
-    }
-
-    void complete() {
-      admission.finishTicket(ticket, 0);
-      admission.releaseTicket(ticket);
+    public void abort(ProblemException cause) {
+      problem = cause;
     }
   }
 
   @Test
   void servesClientsRoundRobin() {
-    Stream.of("busy", "busy", "busy", "busy", "busy", "light")
-        .forEach(client -> submitRequest(Lane.LIVE_FEED, client));
-    for (int index = 0; index < started.size(); index++) {
-      started.get(index).complete();
-    }
-    assertThat(started)
+    allowsStart = false;
+    List.of("a", "a", "a", "b", "b", "c")
+        .forEach(client -> sendRequest(Priority.LIVE_FEED, client));
+
+    allowsStart = true;
+    advanceClock(TICK);
+
+    assertThat(running)
         .extracting(request -> request.client)
-        .containsExactly("busy", "busy", "busy", "light", "busy", "busy");
+        .containsExactly("a", "b", "c", "a", "b", "a");
   }
 
   @Test
-  void fullQueueOfAnImpairedNodeDoesNotKeepClientsFromOtherNodes() {
-    hasCredits = false;
-    IntStream.range(0, 8).forEach(index -> submitRequest(Lane.BACKFILL, "client-" + index));
-    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
+  void lowerPriorityNeitherDelaysAHigherOneNorStarves() {
+    sendRequests(Priority.BACKFILL, 100);
+    sendRequests(Priority.SYNC, 100);
+    assertThat(admission.getOccupancy(Priority.SYNC).runningCount()).isEqualTo(SLOT_COUNT);
 
-    isNodeImpaired = true;
-    assertRefused(503, () -> submitRequest(Lane.BACKFILL, "late"));
+    IntStream.range(0, 50).forEach(_ -> finishNext());
+
+    assertThat(admission.getOccupancy(Priority.SYNC).runningCount()).isEqualTo(SLOT_COUNT);
+    assertThat(admission.getOccupancy(Priority.BACKFILL).runningCount()).isEqualTo(1);
+    assertThat(sendRequest(Priority.INTERACTIVE, "auditor").startCount).isEqualTo(1);
   }
 
   @Test
-  void busyNodeSendsOnlyFailFastSyncsElsewhereAndOnlyWhileTheLogAdvances() {
-    prefersFailFast = true;
-    submitRequest(Lane.SYNC, "first");
-    submitRequest(Lane.SYNC, "second");
-    assertRefused(503, () -> submitRequest(Lane.SYNC, "third"));
+  void refusedClientKeepsItsTurn() {
+    sendRequests(Priority.SYNC, SLOT_COUNT + 1);
+    advanceClock(Duration.ofMillis(2500));
+    ProblemException refusal = sendRequest(Priority.SYNC, "refused").problem;
+    assertThat(refusal.getCode()).isEqualTo("queueFull");
+    assertThat(refusal.getRetryAfterSeconds()).isEqualTo(2);
+    finishNext();
+    advanceClock(Duration.ofSeconds(2));
+    TestRequest newcomer = sendRequest(Priority.SYNC, "newcomer");
 
-    isLogAdvancing = false;
-    submitRequest(Lane.SYNC, "during-election");
-    isLogAdvancing = true;
-    prefersFailFast = false;
-    submitRequest(Lane.SYNC, "retry");
-    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(2);
+    TestRequest returned = sendRequest(Priority.SYNC, "refused");
+    finishNext();
+
+    assertThat(returned.startCount).isEqualTo(1);
+    assertThat(newcomer.startCount).isZero();
   }
 
-  @Test
-  void burstAfterAnElectionIsQueuedAndNotSentElsewhere() {
-    for (int index = 0; index < 10 * SyncShedder.SYNCS_PER_CONCURRENCY_STEP; index++) {
-      submitRequest(Lane.SYNC, "warm-up");
-      started.getLast().complete();
-    }
-    prefersFailFast = true;
-    isLogAdvancing = false;
-    advanceClock(SyncShedder.MIN_LOG_STALL.multipliedBy(2));
-    isLogAdvancing = true;
-    IntStream.range(0, 4).forEach(index -> submitRequest(Lane.SYNC, "device-" + index));
-    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(2);
-
-    nowNanos += SyncShedder.BURST_DURATION.toNanos();
-    assertRefused(503, () -> submitRequest(Lane.SYNC, "late"));
-  }
-
-  @Test
-  void overloadKeepsTheSyncQueueShortUntilTheRefusalsEnd() {
-    IntStream.range(0, 10).forEach(index -> submitRequest(Lane.SYNC, "device-" + index));
-    assertRefused(429, () -> submitRequest(Lane.SYNC, "late"));
-    started.getFirst().complete();
-    advanceClock(SyncShedder.MAX_QUEUE_DELAY_IN_OVERLOAD);
-    assertRefused(429, () -> submitRequest(Lane.SYNC, "late"));
-
-    advanceClock(LaneState.OVERLOAD_DURATION);
-    submitRequest(Lane.SYNC, "late");
-    assertThat(admission.getOccupancy(Lane.SYNC).queuedCount()).isEqualTo(8);
-  }
-
-  @Test
-  void syncsYieldWhileTheEventLoopIsLate() {
-    nowNanos += 2 * Admission.MAX_TICK_GAP.toNanos();
-    submitRequest(Lane.SYNC, "first");
-    submitRequest(Lane.SYNC, "second");
-    assertThat(started).hasSize(1);
-
-    admission.handleTick();
-    assertThat(started).hasSize(2);
-  }
-
-  @Test
-  void oneClientCannotFillTheQueue() {
-    hasCredits = false;
-    IntStream.range(0, 4).forEach(_ -> submitRequest(Lane.BACKFILL, "busy"));
-    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "busy"));
-
-    IntStream.range(0, 4).forEach(index -> submitRequest(Lane.BACKFILL, "light-" + index));
-    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
-  }
-
-  @Test
-  void oneClientCannotFillTheMemoryBudget() {
-    admission.reserveBytes(new FakeRequest(Lane.BACKFILL, "busy", 400).ticket, 400);
-    assertRefused(429, () -> new FakeRequest(Lane.BACKFILL, "busy", 400));
-
-    admission.reserveBytes(new FakeRequest(Lane.BACKFILL, "light", 400).ticket, 400);
-    assertRefused(503, () -> new FakeRequest(Lane.BACKFILL, "late", 400));
-  }
-
-  @Test
-  void fullBackfillLaneDoesNotDelaySyncs() {
-    IntStream.range(0, 10).forEach(index -> submitRequest(Lane.BACKFILL, "source-" + index));
-    assertRefused(429, () -> submitRequest(Lane.BACKFILL, "late"));
-    assertThat(started).hasSize(2);
-
-    FakeRequest sync = submitRequest(Lane.SYNC, "device");
-    assertThat(started).endsWith(sync);
-  }
-
-  @Test
-  void backfillYieldsWhileSyncsArriveWithoutStarving() {
-    submitRequest(Lane.SYNC, "device").complete();
-    submitRequest(Lane.BACKFILL, "source");
-    submitRequest(Lane.BACKFILL, "source");
-    assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(1);
-
-    advanceClock(Admission.SYNC_ACTIVITY_WINDOW);
-    assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(2);
-  }
-
-  @Test
-  void backfillWaitsForApplyWhileSyncsArriveWithoutStarving() {
-    hasApplyBacklog = true;
-    submitRequest(Lane.SYNC, "device").complete();
-    submitRequest(Lane.BACKFILL, "source").complete();
-    submitRequest(Lane.BACKFILL, "source");
-    for (int i = 0; i < 4; i++) {
-      assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isZero();
-      submitRequest(Lane.SYNC, "device").complete();
-      advanceClock(Admission.MAX_BACKFILL_DEFERRAL.dividedBy(4));
-    }
-    assertThat(admission.getOccupancy(Lane.BACKFILL).runningCount()).isEqualTo(1);
-  }
-
-  @Test
-  void laneYieldsToHigherLaneThatHasQueuedRequests() {
-    IntStream.range(0, 3).forEach(index -> submitRequest(Lane.IDENTITY, "steward-" + index));
-    submitRequest(Lane.LIVE_FEED, "source");
-    submitRequest(Lane.LIVE_FEED, "source");
-    assertThat(admission.getOccupancy(Lane.LIVE_FEED).runningCount()).isEqualTo(1);
-
-    started.getFirst().complete();
-    assertThat(admission.getOccupancy(Lane.LIVE_FEED).runningCount()).isEqualTo(2);
-  }
-
-  @Test
-  void backfillWaitsForCredits() {
-    hasCredits = false;
-    FakeRequest batch = submitRequest(Lane.BACKFILL, "source");
-    advanceClock(Duration.ofSeconds(1));
-    assertThat(started).isEmpty();
-
-    hasCredits = true;
-    admission.handleTick();
-    assertThat(started).containsExactly(batch);
-    assertThat(batch.abortCause).isNull();
-  }
-
-  @Test
-  void requestRefusedAfterQueueTimeoutNeverRuns() {
-    hasCredits = false;
-    FakeRequest batch = submitRequest(Lane.BACKFILL, "source");
-    advanceClock(LIMITS.queueTimeout());
-    hasCredits = true;
-    admission.handleTick();
-
-    assertThat(batch.abortCause.getStatus()).isEqualTo(429);
-    assertThat(started).isEmpty();
-  }
-
-  @Test
-  void declaredLengthReservesNothing() {
-    IntStream.range(0, 100).forEach(index -> new FakeRequest(Lane.SYNC, "stalled-" + index, 1000));
-    assertThat(admission.getOccupancy(Lane.SYNC)).isEqualTo(new Admission.Occupancy(0, 0, 0));
-    FakeRequest sync = submitRequest(Lane.SYNC, "device");
-    assertThat(started).containsExactly(sync);
-  }
-
-  @Test
-  void slowUploadIsAbortedOnlyWhenItsMemoryIsNeeded() {
-    FakeRequest slow = new FakeRequest(Lane.SYNC, "slow", 1000);
-    admission.reserveBytes(slow.ticket, 900);
-    advanceClock(LaneState.SLOW_TRANSFER_AGE);
-    admission.reserveBytes(new FakeRequest(Lane.SYNC, "small", 100).ticket, 100);
-    assertThat(slow.abortCause).isNull();
-
-    admission.reserveBytes(new FakeRequest(Lane.SYNC, "large", 500).ticket, 500);
-    assertThat(slow.abortCause).isNotNull();
-    assertRefused(503, () -> admission.enqueueTicket(slow.ticket));
-  }
-
-  @Test
-  void stalledConnectionsDoNotLockOutTheirOwnDevice() {
-    List<FakeRequest> stalled =
-        Stream.generate(() -> new FakeRequest(Lane.SYNC, "device", 10)).limit(8).toList();
-    assertRefused(429, () -> submitRequest(Lane.SYNC, "device"));
-
-    advanceClock(LaneState.SLOW_TRANSFER_AGE);
-    FakeRequest sync = submitRequest(Lane.SYNC, "device");
-    assertThat(started).containsExactly(sync);
-    assertThat(stalled)
-        .filteredOn(request -> request.abortCause != null)
-        .containsExactly(stalled.getFirst());
-  }
-
-  @Test
-  void stalledDownloadHoldsNoWorkerAndTimesOut() {
-    FakeRequest stalled = submitRequest(Lane.SYNC, "device");
-    admission.finishTicket(stalled.ticket, 700);
-    assertThat(admission.getOccupancy(Lane.SYNC)).isEqualTo(new Admission.Occupancy(0, 0, 700));
-
-    advanceClock(LaneState.TRANSFER_TIMEOUT);
-    assertThat(stalled.abortCause).isNotNull();
-    assertThat(admission.getOccupancy(Lane.SYNC).bytes()).isZero();
-  }
-
-  @Test
-  void randomTrafficStaysWithinLimitsAndEndsEachRequestOnce() {
-    Random random = new Random(1);
-    List<FakeRequest> enqueued = new ArrayList<>();
-    int completedCount = 0;
-    for (int step = 0; step < 20_000; step++) {
-      if (random.nextInt(5) < 2 && completedCount < started.size()) {
-        started.get(completedCount++).complete();
-      } else {
-        trySubmit(random).ifPresent(enqueued::add);
+  /** Every device syncs again at once, so first come, first served takes the same time for each. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 400, 1000})
+  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(int syncsPerSecond) {
+    int deviceCount = 2700;
+    long seconds = 120;
+    var random = new Random(syncsPerSecond);
+    long[] dueNanos = new long[deviceCount];
+    long[] sendNanos = random.longs(deviceCount, 0, 1_000_000_000).toArray();
+    var attempts = new TestRequest[deviceCount];
+    long servedCount = 0;
+    long refusedCount = 0;
+    long maxWaitNanos = 0;
+    while (nowNanos < seconds * 1_000_000_000L) {
+      for (int device = 0; device < deviceCount; device++) {
+        if (attempts[device] == null && sendNanos[device] <= nowNanos) {
+          attempts[device] = sendRequest(Priority.SYNC, device);
+        }
+        if (attempts[device] != null && attempts[device].problem != null) {
+          sendNanos[device] =
+              nowNanos
+                  + (long)
+                      (1e9
+                          * (attempts[device].problem.getRetryAfterSeconds()
+                              + random.nextDouble()));
+          attempts[device] = null;
+          refusedCount++;
+        }
       }
-      hasCredits = random.nextBoolean();
-      advanceClock(Duration.ofMillis(random.nextInt(100)));
-      for (Lane lane : Lane.values()) {
-        Admission.Occupancy occupancy = admission.getOccupancy(lane);
-        assertThat(occupancy.runningCount()).isBetween(0, LIMITS.maxRunning());
-        assertThat(occupancy.queuedCount()).isBetween(0, LIMITS.maxQueued());
-        assertThat(occupancy.bytes()).isBetween(0L, LIMITS.maxBytes());
+      for (int i = 0; i < syncsPerSecond * TICK.toMillis() / 1000 && !running.isEmpty(); i++) {
+        int device = (int) finishNext().client;
+        maxWaitNanos = Math.max(maxWaitNanos, nowNanos - dueNanos[device]);
+        dueNanos[device] = nowNanos;
+        attempts[device] = null;
+        servedCount++;
+      }
+      advanceClock(TICK);
+    }
+
+    assertThat(servedCount).isGreaterThan(syncsPerSecond * seconds * 98L / 100);
+    assertThat(refusedCount).isLessThan(3 * servedCount);
+    assertThat(maxWaitNanos / 1e9).isLessThan(1 + 1.5 * deviceCount / syncsPerSecond);
+  }
+
+  @Test
+  void slowUploadsThatExceedTheMemoryAllFinishBesideFastOnes() {
+    int bodyBytes = 75_000;
+    int bytesPerTick = (int) (50_000 / 8 * TICK.toMillis() / 1000);
+    var uploads = new ArrayList<TestRequest>();
+    IntStream.range(0, 2500)
+        .forEach(device -> uploads.add(new TestRequest(Priority.SYNC, device, bodyBytes)));
+
+    for (int tick = 1; tick <= Duration.ofSeconds(90).dividedBy(TICK); tick++) {
+      uploads.forEach(upload -> upload.sendBytes(bytesPerTick));
+      assertThat(new TestRequest(Priority.SYNC, "fast", bodyBytes).sendBytes(bodyBytes).problem)
+          .isNull();
+      while (!running.isEmpty()) {
+        finishNext();
+      }
+      advanceClock(TICK);
+      if (tick % 100 == 0) {
+        assertThat(uploads)
+            .noneMatch(upload -> upload.problem != null && upload.sentBytes > bodyBytes / 10);
+        uploads.replaceAll(upload ->
+            upload.problem == null
+                ? upload
+                : new TestRequest(Priority.SYNC, upload.client, bodyBytes));
       }
     }
-    advanceClock(LaneState.TRANSFER_TIMEOUT);
-    List.copyOf(started.subList(completedCount, started.size())).forEach(FakeRequest::complete);
 
-    Set<FakeRequest> executed = Set.copyOf(started);
-    assertThat(started).hasSameSizeAs(executed);
-    assertThat(enqueued)
-        .allMatch(request -> executed.contains(request) == (request.abortCause == null))
-        .anyMatch(request -> request.abortCause != null);
-    assertThat(Stream.of(Lane.values()).map(admission::getOccupancy))
+    assertThat(uploads).allMatch(upload -> upload.startCount == 1);
+  }
+
+  @Test
+  void stalledTransferIsAbortedSoonerWhileMemoryIsScarce() {
+    TestRequest stalled = new TestRequest(Priority.SYNC, "stalled", 1000).sendBytes(1);
+    advanceClock(Admission.SCARCE_STALL_TIMEOUT.plus(TICK));
+    assertThat(stalled.problem).isNull();
+
+    TestRequest large = new TestRequest(Priority.SYNC, "large", MEMORY_BYTES / 2);
+    for (int step = 0; step < 60; step++) {
+      large.sendBytes(1000);
+      advanceClock(Duration.ofSeconds(10));
+    }
+
+    assertThat(stalled.problem.getStatus()).isEqualTo(408);
+    assertThat(large.problem).isNull();
+  }
+
+  @Test
+  void oneClientCannotFillTheMemory() {
+    allowsStart = false;
+    while (sendRequest(Priority.INTERACTIVE, "greedy").problem == null) {
+      assertThat(admission.getOccupancy(Priority.INTERACTIVE).bytes())
+          .isLessThan(MEMORY_BYTES * 3L / 5);
+    }
+
+    assertThat(sendRequest(Priority.INTERACTIVE, "greedy").problem.getCode())
+        .isEqualTo("tooManyRequests");
+    assertThat(sendRequest(Priority.INTERACTIVE, "other").problem).isNull();
+  }
+
+  @Test
+  void onlyANodeThatIsSlowerThanItsPeersSendsClientsElsewhere() {
+    sendRequests(Priority.SYNC, 100);
+    advanceClock(Duration.ofSeconds(2));
+    assertThat(admission.isBehindPeers()).as("without peers").isFalse();
+
+    peerSyncWait = Duration.ofSeconds(1);
+    assertThat(sendRequest(Priority.SYNC, "a").problem.getStatus()).isEqualTo(429);
+
+    peerSyncWait = Duration.ofMillis(5);
+    assertThat(sendRequest(Priority.SYNC, "b").problem.getStatus()).isEqualTo(503);
+
+    while (running.size() > 1) {
+      finishNext();
+    }
+    advanceClock(TICK);
+    assertThat(admission.isBehindPeers()).as("with one slow sync").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void randomTrafficEndsEachRequestOnceAndReleasesEverything(long seed) {
+    var random = new Random(seed);
+    var requests = new ArrayList<TestRequest>();
+    for (int step = 0; step < 5000; step++) {
+      Priority priority = List.of(Priority.values()).get(random.nextInt(Priority.values().length));
+      requests.add(new TestRequest(priority, random.nextInt(20), 1 + random.nextInt(4 << 20)));
+      requests.get(Math.max(0, step - random.nextInt(20))).sendBytes(random.nextInt(8 << 20));
+      allowsStart = random.nextInt(4) > 0;
+      if (random.nextInt(3) == 0 && !running.isEmpty()) {
+        finishNext();
+      }
+      advanceClock(Duration.ofMillis(random.nextInt(200)));
+      assertThat(admission.getOccupancy(priority).runningCount()).isLessThanOrEqualTo(SLOT_COUNT);
+      assertThat(admission.getOccupancy(priority).bytes()).isLessThanOrEqualTo(MEMORY_BYTES);
+    }
+    advanceClock(Admission.STALL_TIMEOUT.plus(TICK));
+    while (!running.isEmpty()) {
+      finishNext();
+    }
+
+    assertThat(requests)
+        .allMatch(request -> request.startCount == (request.problem == null ? 1 : 0));
+    assertThat(requests)
+        .extracting(request -> request.problem == null ? 200 : request.problem.getStatus())
+        .contains(200, 408, 429);
+    assertThat(Priority.values())
+        .extracting(admission::getOccupancy)
         .containsOnly(new Admission.Occupancy(0, 0, 0));
   }
 
-  private Optional<FakeRequest> trySubmit(Random random) {
-    int byteCount = random.nextInt(200);
-    try {
-      Lane lane = List.of(Lane.values()).get(random.nextInt(Lane.values().length));
-      FakeRequest request = new FakeRequest(lane, "client-" + random.nextInt(5), byteCount);
-      admission.reserveBytes(request.ticket, byteCount);
-      if (random.nextInt(10) == 0) {
-        return Optional.empty(); // The upload stalls.
-      }
-      admission.enqueueTicket(request.ticket);
-      return Optional.of(request);
-    } catch (ProblemException refusal) {
-      return Optional.empty();
-    }
+  private TestRequest sendRequest(Priority priority, Object client) {
+    return new TestRequest(priority, client, 1).sendBytes(1);
   }
 
-  private FakeRequest submitRequest(Lane lane, String client) {
-    FakeRequest request = new FakeRequest(lane, client, 0);
-    admission.enqueueTicket(request.ticket);
+  private void sendRequests(Priority priority, int clientCount) {
+    IntStream.range(0, clientCount).forEach(client -> sendRequest(priority, client));
+  }
+
+  private TestRequest finishNext() {
+    TestRequest request = running.remove();
+    admission.finishTicket(request.ticket, 0);
+    admission.releaseTicket(request.ticket);
     return request;
   }
 
-  /** Moves the clock just past {@code duration}. */
   private void advanceClock(Duration duration) {
-    nowNanos += duration.toNanos() + 1;
+    nowNanos += duration.toNanos();
     admission.handleTick();
-  }
-
-  private static void assertRefused(int expectedStatus, Runnable action) {
-    assertThat(catchThrowableOfType(ProblemException.class, action::run).getStatus())
-        .isEqualTo(expectedStatus);
   }
 }

@@ -10,8 +10,7 @@ import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.gateway.admission.Admission;
-import com.cireda.ledger.server.gateway.admission.Lane;
-import com.cireda.ledger.server.gateway.admission.LaneLimits;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -57,11 +56,7 @@ class HttpsServerTest {
   private static volatile boolean isAccepting = true;
   private static volatile boolean isReady = true;
   private static final Admission ADMISSION =
-      new Admission(
-          _ -> new LaneLimits(1, 1, 2, 4, 150_000, Duration.ofSeconds(5)),
-          _ -> Thread::startVirtualThread,
-          (_, _) -> isAccepting,
-          CLOCK_NANOS::get);
+      new Admission(_ -> new Priority.Limits(1, 150_000), (_, _) -> isAccepting, CLOCK_NANOS::get);
   private static TestCertificate certificate;
   private static HttpsServer server;
   private static ReservedPort port;
@@ -109,6 +104,7 @@ class HttpsServerTest {
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
                 () -> isReady,
                 ADMISSION,
+                _ -> Thread::startVirtualThread,
                 new SimpleMeterRegistry()));
   }
 
@@ -279,7 +275,6 @@ class HttpsServerTest {
     isAccepting = false;
     RawConnection abandoned = post(createBody(20));
     POLLING.waitUntil("a request is queued", () -> getOccupancy().queuedCount() == 1);
-    assertProblem(post(createBody(20)).readResponse(), 429, "tooManyRequests");
     abandoned.close();
     POLLING.waitUntil("the queue is empty", () -> getOccupancy().queuedCount() == 0);
 
@@ -294,26 +289,35 @@ class HttpsServerTest {
   }
 
   @Test
-  void abortsStalledUploadWhenItsMemoryIsNeeded() throws Exception {
+  void abortsStalledUpload() throws Exception {
     RawConnection stalled =
         openConnection()
             .sendHead("POST /echo", AUTHORIZATION, "Content-Length: " + MAX_BODY_BYTES)
             .sendBytes(new byte[MAX_BODY_BYTES - 1]);
-    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() == MAX_BODY_BYTES);
-    advanceClock(Duration.ofSeconds(3));
+    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() >= MAX_BODY_BYTES);
+    waitUntilStalledTransferIsAborted();
     assertThat(post(createBody(MAX_BODY_BYTES)).readResponse().status()).isEqualTo(200);
-    assertProblem(stalled.readResponse(), 503, "overloaded");
+    assertProblem(stalled.readResponse(), 408, "requestTimeout");
   }
 
   @Test
-  void cutsOffStalledDownloadWhenItsMemoryIsNeeded() throws Exception {
+  void cutsOffStalledDownload() throws Exception {
     RawConnection stalled = openConnection().sendHead("GET /large", AUTHORIZATION);
-    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() > 0);
-    advanceClock(Duration.ofSeconds(3));
+    POLLING.waitUntil("bytes are reserved", () -> getOccupancy().bytes() > MAX_BODY_BYTES);
+    waitUntilStalledTransferIsAborted();
     assertThat(post(createBody(20)).readResponse().status()).isEqualTo(200);
     assertThat(stalled.readResponse().status())
         .as("an executed request is never refused")
         .isEqualTo(200);
+  }
+
+  private static void waitUntilStalledTransferIsAborted() {
+    POLLING.waitUntil(
+        "its memory is free",
+        () -> {
+          advanceClock(Duration.ofSeconds(1));
+          return getOccupancy().bytes() == 0;
+        });
   }
 
   private RawConnection openConnection() throws IOException {
@@ -366,7 +370,7 @@ class HttpsServerTest {
   }
 
   private static Admission.Occupancy getOccupancy() {
-    return ADMISSION.getOccupancy(Lane.INTERACTIVE);
+    return ADMISSION.getOccupancy(Priority.INTERACTIVE);
   }
 
   private static void advanceClock(Duration duration) {
