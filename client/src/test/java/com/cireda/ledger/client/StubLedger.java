@@ -27,6 +27,7 @@ final class StubLedger {
   static final Instant START = Instant.parse("2027-01-05T00:00:00Z");
 
   final List<Action> savedActions = new CopyOnWriteArrayList<>();
+  final List<SyncReply.Notice> notices = new CopyOnWriteArrayList<>();
   volatile Instant now = START;
   volatile boolean truncateReplies;
   volatile int undecidedReplyCount;
@@ -107,15 +108,18 @@ final class StubLedger {
               now,
               savedActions.size(),
               sync.actions().stream()
-                  .map(
-                      action -> new SyncReply.Result(action.sequence(), "applied", null, now, null))
+                  .map(action ->
+                      new SyncReply.Result(
+                          action.sequence(), "applied", null, now, null, null, List.of(), 0))
                   .toList(),
               sync.packages() == null ? List.of(signPackage()) : List.of(),
               sync.held().stream()
                   .filter(_ -> recallHeld)
                   .map(held ->
                       new SyncReply.Recall(held.memberId(), held.packageId(), "identityChanged"))
-                  .toList()));
+                  .toList(),
+              notices,
+              "nurse-1"));
     }
   }
 

@@ -219,6 +219,21 @@ class TabletTest {
   }
 
   @Test
+  void keepsARepeatedNoticeOnceUntilItIsRead() {
+    var notice =
+        new SyncReply.Notice(
+            1, "m-1", "Zoë", "m-1:r", "accept", "Summary", "split", ledger.now, List.of(), 0);
+    ledger.notices.add(notice);
+    tablet.sync();
+    tablet.sync();
+    tablet = openTablet(transport);
+    assertThat(tablet.getUnreadNotices()).containsExactly(notice);
+    tablet.markNoticeRead(notice);
+    tablet.sync();
+    assertThat(openTablet(transport).getUnreadNotices()).isEmpty();
+  }
+
+  @Test
   void followsAKeyRotation() throws Exception {
     ledger.rotateKey();
     assertThat(tablet.sync().failure()).isNull();

@@ -34,10 +34,19 @@ public record MemberPackage(
   /** A visit of the device's clinician. */
   public record ScheduledVisit(String visitId, Instant start) {}
 
-  /** A rule whose silence proves nothing, with the sources and source kinds that it lacks. */
+  /**
+   * A rule whose silence proves nothing, with the sources it lacks and the records it cannot read.
+   */
   public record CannotAssess(
-      String ruleId, List<String> sources, List<String> missingKinds, boolean indeterminate) {
+      String ruleId,
+      List<String> sources,
+      List<String> missingKinds,
+      boolean indeterminate,
+      @Nullable String title,
+      List<Recommendation.Evidence> records,
+      int recordCount) {
     public CannotAssess {
+      records = Json.getOrEmpty(records);
       sources = Json.getOrEmpty(sources);
       missingKinds = Json.getOrEmpty(missingKinds);
     }

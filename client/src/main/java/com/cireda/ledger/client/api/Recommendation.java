@@ -28,7 +28,7 @@ public record Recommendation(
     staleReasons = Json.getOrEmpty(staleReasons);
   }
 
-  /** A fact that the version cites. */
+  /** A cited fact. {@code reason} says why one in {@code cannotAssess} was not understood. */
   public record Evidence(
       String sourceId,
       String recordId,
@@ -38,7 +38,12 @@ public record Recommendation(
       @Nullable Object value,
       @Nullable String unit,
       @Nullable String comparator,
-      @Nullable String validFrom) {}
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable String type,
+      @Nullable String codeName,
+      boolean negated,
+      @Nullable String reason) {}
 
   /** {@code reason} is sourceBehind or pendingRecompute. */
   public record StaleReason(String reason, @Nullable String sourceId, @Nullable String kind) {}

@@ -10,11 +10,14 @@ public record SyncReply(
     long acknowledgedThrough,
     List<Result> results,
     List<SignedPackage> packages,
-    List<Recall> recalls) {
+    List<Recall> recalls,
+    List<Notice> notices,
+    @Nullable String clinicianId) {
   public SyncReply {
     results = Json.getOrEmpty(results);
     packages = Json.getOrEmpty(packages);
     recalls = Json.getOrEmpty(recalls);
+    notices = Json.getOrEmpty(notices);
   }
 
   /** The verdict on one action. {@code outcome} is applied, conflict or rejected. */
@@ -23,7 +26,37 @@ public record SyncReply(
       String outcome,
       @Nullable String reason,
       Instant systemTime,
-      @Nullable Replacement replacement) {}
+      @Nullable Replacement replacement,
+      @Nullable String detail,
+      List<FactChange> changes,
+      int changesOmitted) {
+    public Result {
+      changes = Json.getOrEmpty(changes);
+    }
+  }
+
+  /** {@code change} is corrected, newerResult, removed or added. */
+  public record FactChange(
+      String change,
+      Recommendation.@Nullable Evidence before,
+      Recommendation.@Nullable Evidence after) {}
+
+  /** An applied action that a split or a retraction undermined at {@code systemTime}. */
+  public record Notice(
+      long sequence,
+      String memberId,
+      String memberName,
+      String recommendationId,
+      String kind,
+      String summary,
+      String cause,
+      Instant systemTime,
+      List<FactChange> changes,
+      int changesOmitted) {
+    public Notice {
+      changes = Json.getOrEmpty(changes);
+    }
+  }
 
   /** What replaced the recommendation version that a conflicting action cited. */
   public record Replacement(

@@ -36,6 +36,7 @@ public final class Tablet {
   private final InstantSource clock;
   private Outbox outbox;
   private PackageStore packages;
+  private NoticeInbox notices;
 
   /** The clock's highest reading since the last download, so that packages never get younger. */
   private Instant latestDeviceTime;
@@ -56,6 +57,7 @@ public final class Tablet {
     TabletState state = storage.loadState();
     outbox = new Outbox(state);
     packages = new PackageStore(client.getDeviceId(), state);
+    notices = state.notices();
     latestDeviceTime = state.latestDeviceTime();
   }
 
@@ -83,6 +85,15 @@ public final class Tablet {
       }
     }
     return latestDeviceTime;
+  }
+
+  /** Returns the applied decisions that were later undermined, until they are marked as read. */
+  public synchronized List<SyncReply.Notice> getUnreadNotices() {
+    return notices.unread();
+  }
+
+  public synchronized void markNoticeRead(SyncReply.Notice notice) {
+    saveState(outbox, packages, notices.withRead(notice), latestDeviceTime);
   }
 
   /** Returns pending actions and retained ones with their verdicts, in sequence order. */
@@ -189,7 +200,12 @@ public final class Tablet {
       List<Action> actions = batch.actions();
       lastBatch = actions.size() == pending.size();
       sentThrough = actions.isEmpty() ? outbox.getLastSequence() : actions.getLast().sequence();
-      request = new SyncRequest(actions, packages.getHeld(), download && lastBatch ? null : "none");
+      request =
+          new SyncRequest(
+              actions,
+              packages.getHeld(),
+              download && lastBatch ? null : "none",
+              notices.receivedThrough());
     }
     Reply httpReply;
     try {
@@ -221,11 +237,11 @@ public final class Tablet {
     recalls.addAll(reply.recalls());
     boolean decided =
         httpReply.status() == 200 && reply.results().size() == request.actions().size();
-    applyReply(reply, decided && request.packages() == null);
-    results.addAll(reply.results());
     if (!decided) {
       return Progress.RESEND;
     }
+    applyReply(reply, request.packages() == null);
+    results.addAll(reply.results());
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
   }
 
@@ -273,7 +289,7 @@ public final class Tablet {
       Outbox newOutbox = outbox.copy();
       newOutbox.recordResults(reply);
       Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
-      saveState(newOutbox, newPackages, deviceTime);
+      saveState(newOutbox, newPackages, notices.withReply(reply), deviceTime);
     }
   }
 
@@ -291,12 +307,12 @@ public final class Tablet {
   }
 
   private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {
-    saveState(newOutbox, newPackages, latestDeviceTime);
+    saveState(newOutbox, newPackages, notices, latestDeviceTime);
   }
 
   /** Adopts the arguments only once they are durable. */
   private synchronized void saveState(
-      Outbox newOutbox, PackageStore newPackages, Instant deviceTime) {
+      Outbox newOutbox, PackageStore newPackages, NoticeInbox newNotices, Instant deviceTime) {
     storage.saveState(
         new TabletState(
             newOutbox.getLastSequence(),
@@ -304,7 +320,9 @@ public final class Tablet {
             newPackages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
             newPackages.getKeys(),
             newPackages.getKeysFetchedAt(),
-            deviceTime));
+            deviceTime,
+            newNotices));
+    notices = newNotices;
     outbox = newOutbox;
     packages = newPackages;
     latestDeviceTime = deviceTime;

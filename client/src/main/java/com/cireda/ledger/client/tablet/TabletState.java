@@ -21,11 +21,21 @@ public record TabletState(
     List<SignedPackage> packages,
     KeySet keys,
     Instant keysFetchedAt,
-    Instant latestDeviceTime) {
+    Instant latestDeviceTime,
+    NoticeInbox notices) {
   static final TabletState EMPTY =
-      new TabletState(0, List.of(), List.of(), new KeySet(List.of()), Instant.EPOCH, Instant.EPOCH);
+      new TabletState(
+          0,
+          List.of(),
+          List.of(),
+          new KeySet(List.of()),
+          Instant.EPOCH,
+          Instant.EPOCH,
+          NoticeInbox.EMPTY);
 
+  /** Defaults the fields that an earlier release did not store. */
   public TabletState {
+    notices = Objects.requireNonNullElse(notices, NoticeInbox.EMPTY);
     latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
   }
 
@@ -39,6 +49,7 @@ public record TabletState(
         sequence = action.sequence();
       }
     }
-    return new TabletState(sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime);
+    return new TabletState(
+        sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime, notices);
   }
 }

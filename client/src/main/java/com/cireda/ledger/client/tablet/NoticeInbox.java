@@ -1,0 +1,45 @@
+package com.cireda.ledger.client.tablet;
+
+import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.api.SyncReply.Notice;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The notices that a tablet has received.
+ *
+ * @param read kept for a while, because a later reply may repeat them
+ * @param receivedThrough the system time of the last complete reply
+ */
+public record NoticeInbox(
+    List<Notice> unread,
+    List<Notice> read,
+    @Nullable Instant receivedThrough,
+    @Nullable String clinicianId) {
+  static final NoticeInbox EMPTY = new NoticeInbox(List.of(), List.of(), null, null);
+
+  /** Drops the notices of an earlier clinician. */
+  NoticeInbox withReply(SyncReply reply) {
+    NoticeInbox kept =
+        clinicianId == null || clinicianId.equals(reply.clinicianId()) ? this : EMPTY;
+    Instant horizon = reply.systemTime().minus(Outbox.RETENTION);
+    return new NoticeInbox(
+        Stream.concat(kept.unread.stream(), reply.notices().stream())
+            .distinct()
+            .filter(notice -> !read.contains(notice))
+            .toList(),
+        kept.read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
+        reply.systemTime(),
+        reply.clinicianId());
+  }
+
+  NoticeInbox withRead(Notice notice) {
+    return new NoticeInbox(
+        unread.stream().filter(other -> !other.equals(notice)).toList(),
+        Stream.concat(read.stream(), Stream.of(notice)).toList(),
+        receivedThrough,
+        clinicianId);
+  }
+}
