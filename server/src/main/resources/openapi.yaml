@@ -830,6 +830,51 @@ paths:
           description: The feedback is saved; its verdicts were not ready.
           content: {application/json: {schema: {$ref: "#/components/schemas/CdsFeedbackReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /cds/{source}/cds-services:
+    parameters:
+      - {name: source, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    get:
+      operationId: discoverCdsServicesForSource
+      summary: CDS Hooks discovery, for a client that uses one source's patient ids
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CdsServices"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /cds/{source}/cds-services/cireda-recommendations:
+    parameters:
+      - {name: source, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    post:
+      operationId: callPatientViewForSource
+      summary: CDS Hooks `patient-view`, for a client that uses one source's patient ids
+      security: [token: [admin, auditor, device]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CdsRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CdsCards"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /cds/{source}/cds-services/cireda-recommendations/feedback:
+    parameters:
+      - {name: source, in: path, required: true, schema: {$ref: "#/components/schemas/Id"}}
+    post:
+      operationId: sendCdsFeedbackForSource
+      summary: Record CDS Hooks feedback as actions, for a client that uses one source's patient ids
+      security: [token: [device]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CdsFeedback"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CdsFeedbackReply"}}}
+        "202":
+          description: The feedback is saved; its verdicts were not ready.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CdsFeedbackReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /health:
     get:
       operationId: getHealth
@@ -1932,6 +1977,7 @@ components:
         title: {type: string}
         description: {type: string}
         usageRequirements: {type: string}
+        prefetch: {type: object, properties: {patient: {type: string}}}
     CdsRequest:
       type: object
       required: [hook, hookInstance, context]
@@ -1939,12 +1985,16 @@ components:
         hook: {enum: [patient-view]}
         hookInstance: {type: string}
         context: {$ref: "#/components/schemas/CdsContext"}
+        prefetch:
+          type: object
+          properties:
+            patient: {type: object, description: A FHIR Patient., properties: {birthDate: {type: string}, gender: {type: string}}}
     CdsContext:
       type: object
       required: [userId, patientId]
       properties:
         userId: {type: string}
-        patientId: {$ref: "#/components/schemas/Id", description: "The member id."}
+        patientId: {$ref: "#/components/schemas/Id", description: "The member id, or the patient id in the base URL's source."}
     CdsCards:
       type: object
       required: [cards]

@@ -175,6 +175,24 @@ class FhirReaderTest {
     assertThat(result.errors()).singleElement().asString().contains(element);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          MedicationAdministration; 'status': 'completed'; is not read
+          DiagnosticReport; 'contained': [{'resourceType': 'Observation'}]; is not read
+          MedicationDispense; 'status': 'completed', 'quantity': {'value': -90}; quantity is -90
+          Condition; 'meta': {'security': [{'code': 'HTEST'}]}; test data
+          """)
+  void quarantinesWhatItMustNotLoadOrSkip(String type, String fields, String cause)
+      throws IOException {
+    Translated result = readLines(createResource(type, fields));
+    assertThat(result.observations()).isEmpty();
+    assertThat(result.errors()).singleElement().asString().contains(cause);
+  }
+
   @Test
   void distinguishesRefutedFromResolved() throws IOException {
     String allergy =

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.Claim;
@@ -189,6 +190,12 @@ final class ResourceTranslator {
         (json, translation) -> {
           T resource = CONTEXT.newJsonParser().parseResource(type, json);
           checkNoModifiers(resource);
+          if (Stream.concat(
+                  resource.getMeta().getSecurity().stream(), resource.getMeta().getTag().stream())
+              .anyMatch(label -> "HTEST".equals(label.getCode()))) {
+            throw new InvalidRecordException(
+                "the label HTEST marks test data, which is not loaded");
+          }
           translator.accept(resource, translation);
         });
   }

@@ -72,8 +72,8 @@ class ApiContractTest {
 
     // CdsHooksTest covers the hooks, and the cluster tests cover membership changes and backups.
     assertThat(node.openApi.operations)
-        .filteredOn(operation ->
-            !operation.path().matches("/cds-services.*|/v1/admin/(nodes|backups|vouch).*"))
+        .filteredOn(
+            operation -> !operation.path().matches("/cds.*|/v1/admin/(nodes|backups|vouch).*"))
         .isSubsetOf(node.openApi.succeededOperations);
   }
 
@@ -318,6 +318,11 @@ class ApiContractTest {
     assertThat(node.get("/openapi.yaml", null).http().body()).startsWith("openapi: 3.1");
     assertThat(node.get("/metrics", null).http().body())
         .contains("route=\"/v1/members/{memberId}/facts\"")
-        .doesNotContain("contract");
+        .contains(
+            "cireda_source_behind{source=\"contract-lab\"} 0",
+            "cireda_source_quarantined_items{source=\"contract-lab\"} 0")
+        .containsPattern(
+            "cireda_source_watermark_age_seconds.source=\"contract-lab\". 3[6-9]\\d\\d\\.")
+        .doesNotContainPattern("contract(?!-)");
   }
 }

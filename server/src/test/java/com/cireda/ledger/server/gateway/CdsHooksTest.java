@@ -87,6 +87,29 @@ class CdsHooksTest {
         .assertProblem(400, "invalidRequest");
   }
 
+  @Test
+  void aPatientIdOfTheCallerIsNeverTakenForAnotherMembersId() {
+    new TestPatient(node, "k13");
+    node.putSource("ehr", "clinic");
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': 'intended', 'name': 'Al Roe', 'birthDate': '1985-03-04', 'sex': 'male', 'identifiers': [{'sourceId': 'ehr', 'patientId': 'k13'}]}]}");
+    String call = formatCall("k13");
+    String described =
+        call.replace(
+            "'context'",
+            "'prefetch': {'patient': {'birthDate': '1985-03-04', 'gender': 'male'}}, 'context'");
+
+    assertThat(node.post("/cds/ehr" + SERVICE, ADMIN, call).getText("/cards/0/detail"))
+        .startsWith("For Al Roe");
+    assertThat(node.post(SERVICE, ADMIN, described).getText("/cards/0/detail"))
+        .startsWith("For Al Roe");
+    node.tryPost(SERVICE, ADMIN, call).assertProblem(412, "patientUnavailable");
+    node.tryPost("/cds/k13-lab" + SERVICE, ADMIN, described)
+        .assertProblem(412, "patientUnavailable");
+  }
+
   private static String formatCall(String patientId) {
     return "{'hook': 'patient-view', 'hookInstance': '%s', 'context': {'userId': 'Practitioner/1', 'patientId': '%s'}}"
         .formatted(UUID.randomUUID(), patientId);

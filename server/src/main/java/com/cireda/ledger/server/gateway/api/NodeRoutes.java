@@ -43,6 +43,7 @@ public final class NodeRoutes {
   }
 
   private Reply getMetrics() {
+    SourceMetrics.registerMeters(meters, runtime);
     return Reply.ofBytes(
         "text/plain; version=0.0.4; charset=utf-8", meters.scrape().getBytes(UTF_8));
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.cds;
 
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Severity;
@@ -41,7 +42,15 @@ final class Cards {
     if (advice.staleness().isStale() || !advice.cannotAssess().isEmpty()) {
       cards.add(createIncompleteCard(advice));
     }
-    json.putObjects("cards", cards, Cards::writeCard);
+    Demographics patient = advice.member().getDemographics();
+    String subject =
+        escapeMarkdown(
+            "For "
+                + (patient.getName().isEmpty()
+                    ? "member " + advice.member().getMemberId()
+                    : patient.getName())
+                + (patient.getBirthDate().isEmpty() ? "" : ", born " + patient.getBirthDate()));
+    json.putObjects("cards", cards, (_, card) -> writeCard(json, card, subject));
   }
 
   private static Card createCard(RecommendationView view, @Nullable String packageId) {
@@ -143,9 +152,9 @@ final class Cards {
     return MARKDOWN_SYNTAX.matcher(text.replaceAll("\\s+", " ")).replaceAll("\\\\$0");
   }
 
-  private static void writeCard(JsonWriter json, Card card) throws IOException {
+  private static void writeCard(JsonWriter json, Card card, String subject) throws IOException {
     json.put("summary", abbreviateSummary(card.summary()));
-    json.put("detail", card.detail());
+    json.put("detail", subject + "\n\n" + card.detail());
     json.put("indicator", card.indicator());
     json.putObject("source", _ -> json.put("label", "Cireda Ledger"));
     if (card.id() != null) {

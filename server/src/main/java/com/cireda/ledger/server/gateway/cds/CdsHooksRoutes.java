@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.cds;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.Advice;
@@ -23,6 +23,9 @@ import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A user's token reads cards. A device's token gets cards from a recorded package, and its feedback
@@ -35,6 +38,8 @@ public final class CdsHooksRoutes {
   /** Feedback consumes sequence numbers, which would collide with those of a tablet's outbox. */
   private static final String DEVICE_PREFIX = "cds-";
 
+  private record Call(String patientId, Demographics patient) {}
+
   private final Ledger ledger;
 
   public CdsHooksRoutes(Ledger ledger) {
@@ -42,10 +47,21 @@ public final class CdsHooksRoutes {
   }
 
   public List<Route> getRoutes() {
-    String service = "/cds-services/" + SERVICE_ID;
-    return List.of(
-        Route.get("/cds-services", Access.PUBLIC, _ -> listServices()),
-        Route.post(service, Access.of(Role.ADMIN, Role.AUDITOR, Role.DEVICE), this::viewPatient),
+    return Stream.concat(
+            createRoutes("", _ -> null),
+            createRoutes("/cds/{source}", request -> request.getPathIdentifier("source")))
+        .toList();
+  }
+
+  private Stream<Route> createRoutes(
+      String baseUrl, Function<Request, @Nullable String> getSourceId) {
+    String service = baseUrl + "/cds-services/" + SERVICE_ID;
+    return Stream.of(
+        Route.get(baseUrl + "/cds-services", Access.PUBLIC, _ -> listServices()),
+        Route.post(
+            service,
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.DEVICE),
+            request -> viewPatient(request, getSourceId.apply(request))),
         Route.post(service + "/feedback", Access.of(Role.DEVICE), this::recordFeedback));
   }
 
@@ -63,12 +79,19 @@ public final class CdsHooksRoutes {
                   "A member's open recommendations, with their evidence and freshness.");
               json.put(
                   "usageRequirements",
-                  "Calls need a Cireda Ledger bearer token, and context.patientId must be a member id.");
+                  "Calls need a Cireda Ledger bearer token, and context.patientId must be a member id or, under the base URL /cds/SOURCE, a patient id of that source.");
+              json.putObject("prefetch", _ -> json.put("patient", "Patient/{{context.patientId}}"));
             }));
   }
 
-  private Reply viewPatient(Request request) {
-    String memberId = request.decodeBody(CdsHooksRoutes::readPatientId);
+  private Reply viewPatient(Request request, @Nullable String sourceId) {
+    Call call = request.decodeBody(CdsHooksRoutes::readCall);
+    String memberId =
+        PatientResolver.resolveMember(
+                ledger.getPatients().findMembers(request.getCaller(), call.patientId()),
+                sourceId,
+                call.patient())
+            .getMemberId();
     if (request.getCaller().kind() != Credential.Kind.DEVICE) {
       Advice advice = readAdvice(request.getCaller(), memberId);
       return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
@@ -89,15 +112,8 @@ public final class CdsHooksRoutes {
   }
 
   private Advice readAdvice(Principal user, String memberId) {
-    Advice advice;
-    try {
-      advice = ledger.getReads().getAdvice(user, memberId, OptionalLong.empty()).value();
-    } catch (LedgerException e) {
-      throw e.getCode() == LedgerException.Code.UNKNOWN_MEMBER
-          ? Problem.PATIENT_UNAVAILABLE.toException("context.patientId is not an enrolled member")
-          : e;
-    }
-    // A merged-away member has no recommendations, which must not read as "nothing to do".
+    Advice advice = ledger.getReads().getAdvice(user, memberId, OptionalLong.empty()).value();
+    // A merge may have followed the lookup.
     if (!advice.member().getMergedInto().isEmpty()) {
       throw Problem.PATIENT_UNAVAILABLE.toException(
           "context.patientId was merged into '" + advice.member().getMergedInto() + "'");
@@ -125,15 +141,26 @@ public final class CdsHooksRoutes {
     return request.getCaller();
   }
 
-  private static String readPatientId(JsonFields body) {
+  private static Call readCall(JsonFields body) {
     body.ignoreUnknownFields().get("hook", hook -> Texts.checkChoice(hook, HOOK));
     body.getIdentifier("hookInstance");
-    return body.getObject(
-        "context",
-        context -> {
-          context.ignoreUnknownFields().get("userId", Texts::checkLabel);
-          return context.getIdentifier("patientId");
-        });
+    String patientId =
+        body.getObject(
+            "context",
+            context -> {
+              context.ignoreUnknownFields().get("userId", Texts::checkLabel);
+              return context.getIdentifier("patientId");
+            });
+    return new Call(
+        patientId,
+        body.findObject(
+                "prefetch",
+                prefetch ->
+                    prefetch
+                        .ignoreUnknownFields()
+                        .findObject("patient", PatientResolver::readPatient))
+            .flatMap(patient -> patient)
+            .orElse(Demographics.getDefaultInstance()));
   }
 
   private static Action readFeedback(JsonFields item) {

@@ -1,0 +1,24 @@
+# Example Prometheus alerting rules. Every node reports these values, hence max.
+groups:
+  - name: cireda-feeds
+    rules:
+      - alert: CiredaSourceSilent
+        expr: max by (source) (cireda_source_watermark_age_seconds / cireda_source_max_lag_seconds) > 0.75
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Source {{ $labels.source }} has used three quarters of its maxLag"}
+      - alert: CiredaSourceBehind
+        expr: max by (source) (cireda_source_behind) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Recommendations that need source {{ $labels.source }} are stale"}
+      - alert: CiredaQuarantineOpen
+        expr: max by (source) (cireda_source_quarantined_items) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "Source {{ $labels.source }} has {{ $value }} quarantined records"}
+      - alert: CiredaReviewsOpen
+        expr: max(cireda_open_reviews) > 0
+        for: 4h
+        labels: {severity: warning}
+        annotations: {summary: "The review queue has {{ $value }} items and has not been empty for 4 hours"}

@@ -1,0 +1,62 @@
+package com.cireda.ledger.server.gateway.cds;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.server.gateway.json.JsonFields;
+import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.problem.Problem;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the member that a caller's patient id names, or refuses with a 412 problem. */
+final class PatientResolver {
+  private PatientResolver() {}
+
+  /**
+   * Returns the member.
+   *
+   * @param membersBySource as {@code PatientService.findMembers} returns them
+   * @param sourceId the source whose ids the caller uses, or null if it has not said
+   * @param described the caller's demographics, which may be empty
+   */
+  static Member resolveMember(
+      Map<String, Member> membersBySource, @Nullable String sourceId, Demographics described) {
+    Member named = membersBySource.get(sourceId == null ? "" : sourceId);
+    // A merged-away member has no recommendations, which must not read as "nothing to do".
+    if (named != null && !named.getMergedInto().isEmpty()) {
+      throw Problem.PATIENT_UNAVAILABLE.toException(
+          "context.patientId was merged into another member");
+    }
+    List<Member> candidates =
+        (sourceId == null ? membersBySource.values().stream() : Optional.ofNullable(named).stream())
+            .distinct()
+            .filter(member ->
+                !DemographicMatch.of(described, member.getDemographics()).isContradiction())
+            .toList();
+    if (candidates.size() == 1
+        && (candidates.getFirst().equals(named)
+            || DemographicMatch.of(described, candidates.getFirst().getDemographics())
+                .isConfirmation())) {
+      return candidates.getFirst();
+    }
+    if (!candidates.isEmpty()) {
+      throw Problem.PATIENT_UNAVAILABLE.toException(
+          "context.patientId is ambiguous; name its source with the base URL /cds/SOURCE");
+    }
+    throw Problem.PATIENT_UNAVAILABLE.toException(
+        named == null
+            ? "context.patientId names no member"
+            : "prefetch.patient contradicts the member that context.patientId names");
+  }
+
+  /** Reads a FHIR Patient. Any other resource, such as an error, describes nobody. */
+  static Demographics readPatient(JsonFields patient) {
+    return Demographics.newBuilder()
+        .setBirthDate(patient.ignoreUnknownFields().find("birthDate", Texts::checkLabel).orElse(""))
+        .setSex(patient.find("gender", Texts::checkLabel).orElse(""))
+        .build();
+  }
+}
