@@ -21,6 +21,7 @@ final class EnrolmentPlan {
   /** After this many attempts, the partitions look for earlier facts instead of the gateway. */
   private static final int MAX_CHART_READ_ATTEMPTS = 2;
 
+  private static final int MAX_IDENTIFIER_COUNT = 250_000;
   private static final int MAX_UNREGISTERED_SOURCE_COUNT = 64;
 
   /** About 40 MB of stored facts. */
@@ -91,6 +92,7 @@ final class EnrolmentPlan {
   private List<Enrolment> listEnrolments(Snapshot snapshot, Proposal proposal) {
     var enrolments = new ArrayList<Enrolment>(members.size());
     Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
+    int identifierCount = 0;
     for (MemberPatch patch : members) {
       Member requested = patch.member();
       proposal.claimExclusive(ClaimKeys.hashMember(requested.getMemberId()));
@@ -107,6 +109,10 @@ final class EnrolmentPlan {
               .build();
       if (!member.equals(existing)) {
         enrolments.add(new Enrolment(member, added));
+        identifierCount += member.getIdentifiersCount();
+      }
+      if (identifierCount > MAX_IDENTIFIER_COUNT) {
+        throw new LedgerException(Code.REQUEST_TOO_LARGE, "the changed members have more than " + MAX_IDENTIFIER_COUNT + " identifiers in all; send fewer in one request");
       }
     }
     return enrolments;

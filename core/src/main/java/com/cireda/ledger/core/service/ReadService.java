@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -168,6 +169,10 @@ public final class ReadService {
     return snapshot.readTimeline(
         holder,
         timeline -> {
+          if (snapshot.getEnvironment().engineVersion() == 1 && !timeline.listEffective(fact -> !Timeline.isObservation(fact)).isEmpty()) {
+            // A shortened list would be another answer than release 0.1.0 gave.
+            throw new LedgerException(LedgerException.Code.REQUEST_TOO_LARGE, "as of " + Transactions.formatTime(snapshot.asOf()) + ", the chart exceeds " + ChartLimits.MAX_FACT_COUNT + " revisions or " + ChartLimits.MAX_BYTES + " bytes");
+          }
           var facts = new ArrayList<FactView>();
           int index = 0;
           long byteCount = 0;

@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.service;
 
+import org.jspecify.annotations.Nullable;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.function.Function;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordUpdate;
@@ -26,6 +29,7 @@ final class RecordEntries {
   private static final int LARGE_ENTRY_BYTES = 2048;
   private static final int SMALL_ENTRIES_PER_READ = 10_000;
   private static final int LARGE_ENTRIES_PER_READ = 8;
+  private static final int MAX_LOADED_RECORD_COUNT = 5_000_000;
   private static final int MAX_LOADED_BYTES = 32 << 20;
 
   private final Snapshot snapshot;
@@ -34,6 +38,8 @@ final class RecordEntries {
   private final Map<String, RecordHolders> stored = new HashMap<>();
   private final Map<String, RecordHolders> changed = new LinkedHashMap<>();
   private long loadedBytes;
+  private Map.@Nullable Entry<String, Timeline> lastTimeline;
+  private long loadedRecordCount;
 
   RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
     this.snapshot = snapshot;
@@ -119,14 +125,7 @@ final class RecordEntries {
     var revisions = new ArrayList<Fact>();
     keysByHolder.forEach((holder, keys) -> {
       List<Fact> found =
-          snapshot.readTimeline(
-              holder,
-              timeline ->
-                  keys.stream()
-                      .map(timeline.getRecords()::get)
-                      .filter(Objects::nonNull)
-                      .flatMap(history -> history.getRevisions().stream())
-                      .toList());
+          keys.stream().map(readTimeline(holder).getRecords()::get).filter(Objects::nonNull).flatMap(history -> history.getRevisions().stream()).toList();
       countLoadedBytes(found.stream().mapToLong(Fact::getSerializedSize).sum());
       revisions.addAll(found);
     });
@@ -155,5 +154,17 @@ final class RecordEntries {
                 RecordUpdate.newBuilder()
                     .setKey(ByteString.copyFrom(Keys.encode(sourceId, recordId)))
                     .setHolders(entry)));
+  }
+
+  /** Consecutive rows usually concern one chart. */
+  private Timeline readTimeline(String holder) {
+    if (lastTimeline == null || !lastTimeline.getKey().equals(holder)) {
+      if (loadedRecordCount > MAX_LOADED_RECORD_COUNT) {
+        throw new LedgerException(LedgerException.Code.REQUEST_TOO_LARGE, "the batch must be compared with more than " + MAX_LOADED_RECORD_COUNT + " stored records; send fewer rows in one batch");
+      }
+      lastTimeline = Map.entry(holder, snapshot.readTimeline(holder, Function.identity()));
+      loadedRecordCount += lastTimeline.getValue().getRecords().size();
+    }
+    return lastTimeline.getValue();
   }
 }

@@ -151,9 +151,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return readChart(holder, chart -> selector.apply(Timeline.of(chart, asOf)));
   }
 
-  Timeline readTimeline(String holder) {
-    return readTimeline(holder, Function.identity());
-  }
+  
 
   MemberState readState(String memberId) {
     List<Row> latest = readRows(planHistoryScan(Table.EVENTS, memberId, 0, 1, true));
