@@ -22,3 +22,12 @@ groups:
         for: 4h
         labels: {severity: warning}
         annotations: {summary: "The review queue has {{ $value }} items and has not been empty for 4 hours"}
+      - alert: CiredaClockSkew
+        expr: max(cireda_clock_skew_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A node's clock is {{ $value }} s off; the status names it"}
+      - alert: CiredaReplicaDiverged
+        expr: max(cireda_divergences) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A replica differed from its peers"}

@@ -119,6 +119,26 @@ class RestoreTest {
         .returns(1, review -> review.requiredAt("/action/sequence").asInt());
   }
 
+  @Test
+  void lostPackageIsRecalledAfterAMerge() {
+    admin.enrollMembers(
+        List.of(
+            new Member(
+                "twin", "m", "1950", "female", null, List.of(new Identifier("lab", "twin")))));
+    admin.post(
+        "/v1/identity/merges",
+        Map.of(
+            "changeId", "c1", "fromMemberId", "twin", "intoMemberId", "m", "reason", "duplicate"));
+    var held = Map.of("memberId", "m", "packageId", lostPackage.required("packageId"));
+
+    JsonNode reply =
+        postAsDevice(
+            restored, admin.registerDevice("d", "c"), "sync", Map.of("held", List.of(held)));
+
+    assertThat(reply.required("recalls").findValuesAsText("reason"))
+        .containsExactly("identityChanged");
+  }
+
   private static void startNode(EmbeddedCluster cluster) throws IOException {
     cluster.startNodes("n1");
     cluster.waitUntilHealthy();

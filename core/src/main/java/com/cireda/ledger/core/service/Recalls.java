@@ -38,11 +38,20 @@ final class Recalls {
     List<List<Row>> rows = snapshot.readRows(reads);
     for (int i = 0; i < candidates.size(); i++) {
       MemberEvent event = Messages.parseFirst(MemberEvent.parser(), rows.get(i));
-      if (event != null && PackageIds.isIssued(event, candidates.get(i).packageId(), deviceId)) {
+      String packageId = candidates.get(i).packageId();
+      if (event == null
+          ? isLost(snapshot, packageId)
+          : PackageIds.isIssued(event, packageId, deviceId)) {
         recalls.add(new Recall(candidates.get(i), Recall.Reason.IDENTITY_CHANGED));
       }
     }
     return recalls;
+  }
+
+  /** A restore lost the record of such a package, but not the device's copy. */
+  private static boolean isLost(Snapshot snapshot, String packageId) {
+    long issuedAt = PackageIds.parseSystemTime(packageId);
+    return snapshot.catalog().getLostIntervals().findInterval(issuedAt, snapshot.asOf()) != null;
   }
 
   private static boolean hasIdentityChanged(Snapshot snapshot, String memberId, long issuedAt) {
