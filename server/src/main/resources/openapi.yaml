@@ -1919,7 +1919,7 @@ components:
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
     NodeStatus:
       type: object
-      required: [id, zone, url, state, voter, reachable, ready, appliedIndex, replicaCount, servingReplicaCount]
+      required: [id, zone, url, state, voter, reachable, ready, health, appliedIndex, replicaCount, servingReplicaCount]
       properties:
         id: {type: string}
         zone: {type: string}
@@ -1927,6 +1927,7 @@ components:
         state: {enum: [active, draining, removing]}
         voter: {type: boolean}
         reachable: {type: boolean}
+        health: {enum: [healthy, slowResponses, slowDisk, unresponsive]}
         ready: {type: boolean}
         appliedIndex: {type: integer}
         replicaCount: {type: integer}

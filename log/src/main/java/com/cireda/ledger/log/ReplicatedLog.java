@@ -51,6 +51,8 @@ public interface ReplicatedLog extends AutoCloseable {
 
   LogStatus getStatus();
 
+  NodeMonitor getMonitor();
+
   /**
    * Changes the voters one at a time and returns when that is committed. Added nodes must be
    * running. A failure can leave an intermediate set. At least three voters must remain, and a log

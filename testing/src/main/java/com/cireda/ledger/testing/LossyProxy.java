@@ -5,10 +5,12 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A TCP proxy that can throttle or discard bytes, reset connections, or close them after a number
@@ -23,6 +25,7 @@ public final class LossyProxy implements AutoCloseable {
   private final AtomicLong discardedByteCount = new AtomicLong();
   private final AtomicInteger cutCount = new AtomicInteger();
   private volatile boolean discarding;
+  private volatile Duration delay = Duration.ZERO;
   private volatile long maxUploadBytes = UNLIMITED;
   private volatile long maxDownloadBytes = UNLIMITED;
 
@@ -51,6 +54,11 @@ public final class LossyProxy implements AutoCloseable {
   /** Loses all traffic until {@link #resetConnections}, with the connections left open. */
   public void startDiscarding() {
     discarding = true;
+  }
+
+  /** Delays each chunk of bytes, in both directions. */
+  public void setDelay(Duration delay) {
+    this.delay = delay;
   }
 
   public long getDiscardedByteCount() {
@@ -110,6 +118,7 @@ public final class LossyProxy implements AutoCloseable {
       byte[] buffer = new byte[16_384];
       long remainingBytes = maxBytes;
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
+        LockSupport.parkNanos(delay.toNanos());
         if (discarding) {
           discardedByteCount.addAndGet(length);
           continue;

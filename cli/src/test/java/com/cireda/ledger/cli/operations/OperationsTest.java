@@ -201,8 +201,9 @@ class OperationsTest {
   void restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches() throws Exception {
     cluster.stopNode("n1");
     cluster.stopNode("n2");
+    // Without this file, the stop counts as a crash.
+    Files.delete(cluster.readConfig("n1").dataDir().resolve("log/clean-stop"));
     cluster.startNodes("n1");
-
     JsonNode waiting =
         cluster.waitForStatus("n1", status -> status.path("waitingFor").toString().contains("n2"));
     assertThat(waiting.required("ready").asBoolean()).isFalse();

@@ -13,6 +13,8 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -22,6 +24,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,6 +49,7 @@ public final class RpcTransport implements AutoCloseable {
   private final SslContext clientTls;
   private final EventLoopGroup eventLoops;
   private final HostResolver resolver;
+  private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
 
   interface HostResolver {
     InetAddress resolveHost(String host) throws IOException;
@@ -113,6 +117,7 @@ public final class RpcTransport implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channels.add(channel);
                     channel
                         .pipeline()
                         .addLast(
@@ -125,6 +130,7 @@ public final class RpcTransport implements AutoCloseable {
                 })
             .bind(bindAddress, port)
             .awaitUninterruptibly();
+    channels.add(bound.channel());
     if (!bound.isSuccess()) {
       throw new IOException(
           "cannot listen on "
@@ -180,6 +186,7 @@ public final class RpcTransport implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    channels.add(channel);
                     connection.attachChannel(channel, createClientTlsHandler(channel, peer));
                   }
                 })
@@ -195,6 +202,8 @@ public final class RpcTransport implements AutoCloseable {
 
   @Override
   public void close() {
+    // Without a quiet period, an event loop can end without closing its channels.
+    channels.close().awaitUninterruptibly(1, TimeUnit.SECONDS);
     var _ = eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 

@@ -5,43 +5,92 @@ import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.RpcConnection;
 import com.cireda.ledger.io.rpc.RpcTransport;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.PeerAddress;
+import com.cireda.ledger.log.format.proto.StatusRequest;
+import com.google.protobuf.UnsafeByteOperations;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Polls every voter's status, and derives the leader, the committed index and the time from it. */
-public final class ClusterView {
+/**
+ * Polls every node's status, and derives the leader, the committed index, the time and each node's
+ * health.
+ */
+public final class ClusterView implements NodeMonitor {
+  /** How often {@link #refreshReports} is called. */
+  public static final Duration STEP = Duration.ofMillis(20);
+
   /** A report older than this says nothing about the present. */
   private static final Duration REPORT_LIFETIME = Duration.ofSeconds(1);
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Polling every non-voter in every round would cost the cluster the square of its size. */
+  private static final int NON_VOTERS_PER_ROUND = 5;
+
+  private static final int MAX_ROUNDS_PER_POLL = 4;
+
+  private final long incarnation = new SecureRandom().nextLong();
+  private final Incarnations callerIncarnations = new Incarnations();
+  private final FailureDetector detector;
   private final Peer self;
   private final List<Peer> initialVoters;
   private final KnownVoters knownVoters;
   private final ClusterClock clock;
   private final ConnectionPool connections;
-  private final Map<String, StatusReport> reports = new ConcurrentHashMap<>();
-  private final Map<String, String> failures = new ConcurrentHashMap<>();
-  private final Set<Peer> outstandingPolls = ConcurrentHashMap.newKeySet();
+  private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
   private final AtomicLong committedIndex = new AtomicLong();
   private volatile @Nullable StatusReport leader;
+  private volatile List<Peer> members = List.of();
+  private volatile NodeStatus ownAttachment = NodeStatus.getDefaultInstance();
   private volatile boolean pollRequested;
+  private int roundCount;
   private long lastPollNanos = System.nanoTime() - POLL_INTERVAL_NANOS;
 
+  /** What this node knows of one node. */
+  private static final class Contact {
+    final PeakDelay roundTrip = new PeakDelay();
+    volatile boolean isPolling;
+
+    /** The last reply, however old. */
+    volatile @Nullable StatusReport report;
+
+    /** Why the last poll failed, if it did. */
+    volatile @Nullable String failure;
+
+    @Nullable StatusReport findCurrentReport() {
+      StatusReport last = report;
+      return last != null
+              && failure == null
+              && System.nanoTime() - last.receivedNanos() < REPORT_LIFETIME.toNanos()
+          ? last
+          : null;
+    }
+
+    NodeStatus getLastStatus() {
+      StatusReport last = report;
+      return last == null ? NodeStatus.getDefaultInstance() : last.status();
+    }
+  }
+
   public ClusterView(LogConfig config, KnownVoters knownVoters, RpcTransport transport) {
+    this.detector = new FailureDetector(config.self().nodeId());
     this.self = config.self();
     this.initialVoters = config.initialVoters();
     this.knownVoters = knownVoters;
@@ -52,21 +101,77 @@ public final class ClusterView {
   /** Records this node's own status, and polls the others if that is due. One thread calls this. */
   public void refreshReports(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    recordReport(new StatusReport(self, ownStatus, nowNanos, nowNanos));
+    recordReport(new StatusReport(self, addMeasurements(ownStatus).build(), nowNanos, nowNanos));
+    updateHealth(nowNanos);
     clock.updateEstimate(knownVoters.getVoterSet().getCurrentList(), listReports(), nowNanos);
     StatusReport current = leader;
     boolean leaderSilent =
         current == null || nowNanos - current.receivedNanos() > 2 * POLL_INTERVAL_NANOS;
-    if (leaderSilent || pollRequested || nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS) {
+    boolean isRoundDue = nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS;
+    if (leaderSilent || pollRequested || isRoundDue) {
       pollRequested = false;
-      lastPollNanos = nowNanos;
-      Set<Peer> targets = new HashSet<>(Protos.listMembers(knownVoters.getVoterSet()));
+      Protos.listMembers(knownVoters.getVoterSet()).forEach(this::pollPeer);
       if (current == null) {
-        targets.addAll(initialVoters); // Former voters know their successors.
+        initialVoters.forEach(this::pollPeer); // Former voters know their successors.
       }
-      targets.removeIf(peer -> peer.nodeId().equals(self.nodeId()));
-      targets.forEach(this::pollPeer);
     }
+    if (isRoundDue) {
+      lastPollNanos = nowNanos;
+      pollNonVoters();
+    }
+  }
+
+  /** Completes {@code ownStatus} as the reply to another node's poll. */
+  public NodeStatus answerPoll(StatusRequest request, NodeStatus ownStatus) {
+    NodeStatus.Builder reply = addMeasurements(ownStatus).mergeFrom(ownAttachment);
+    if (reply.getAttachmentVersion() == request.getAttachmentVersion()) {
+      reply.clearAttachment();
+    }
+    callerIncarnations
+        .recordPoll(request, Protos.listMembers(ownStatus.getVoters()))
+        .ifPresent(reply::setPreviousCallerIncarnation);
+    return reply.build();
+  }
+
+  @Override
+  public void setMembers(List<Peer> members) {
+    this.members = List.copyOf(members);
+  }
+
+  @Override
+  public void publishAttachment(byte[] attachment) {
+    ownAttachment =
+        NodeStatus.newBuilder()
+            .setAttachmentVersion(ThreadLocalRandom.current().nextLong() | 1)
+            .setAttachment(UnsafeByteOperations.unsafeWrap(attachment))
+            .build();
+  }
+
+  @Override
+  public @Nullable Attachment findAttachment(String nodeId) {
+    Contact contact = getContact(nodeId);
+    if (contact.report == null && contact.failure == null) {
+      return null;
+    }
+    StatusReport report = contact.findCurrentReport();
+    NodeStatus status = report == null ? NodeStatus.getDefaultInstance() : report.status();
+    return new Attachment(
+        status.getAttachmentVersion(), status.getAttachment().asReadOnlyByteBuffer());
+  }
+
+  @Override
+  public Health getHealth(String nodeId) {
+    return detector.getHealth(nodeId);
+  }
+
+  /** Whether the node has long been far slower than the others, or has not answered at all. */
+  public boolean isPersistentlySlow(String nodeId) {
+    return detector.isPersistentlySlow(nodeId);
+  }
+
+  /** Returns the random number that identifies this process to the nodes that it polls. */
+  public long getIncarnation() {
+    return incarnation;
   }
 
   /** Brings the next poll forward, because the leader may have changed. */
@@ -93,16 +198,16 @@ public final class ClusterView {
 
   /** Returns the current reports, this node's included. */
   public List<StatusReport> listReports() {
-    long oldestNanos = System.nanoTime() - REPORT_LIFETIME.toNanos();
-    return reports.values().stream()
-        .filter(report -> report.receivedNanos() - oldestNanos > 0)
+    return contacts.values().stream()
+        .map(Contact::findCurrentReport)
+        .filter(Objects::nonNull)
         .toList();
   }
 
   /** Returns why the latest poll failed, for each voter where it did. */
   public List<String> listFailures() {
     return Protos.listMembers(knownVoters.getVoterSet()).stream()
-        .flatMap(peer -> Stream.ofNullable(failures.get(peer.nodeId())))
+        .flatMap(peer -> Stream.ofNullable(getContact(peer.nodeId()).failure))
         .toList();
   }
 
@@ -114,25 +219,81 @@ public final class ClusterView {
     committedIndex.accumulateAndGet(index, Math::max);
   }
 
+  private Contact getContact(String nodeId) {
+    return contacts.computeIfAbsent(nodeId, _ -> new Contact());
+  }
+
+  private NodeStatus.Builder addMeasurements(NodeStatus ownStatus) {
+    long nowNanos = System.nanoTime();
+    NodeStatus.Builder status = ownStatus.toBuilder().setIncarnation(incarnation);
+    for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {
+      status.putRoundTripNanos(
+          voter.getNodeId(), getContact(voter.getNodeId()).roundTrip.getPeakNanos(nowNanos));
+    }
+    return status;
+  }
+
+  private void updateHealth(long nowNanos) {
+    var statuses = new HashMap<String, NodeStatus>();
+    contacts.forEach((nodeId, contact) -> {
+      if (contact.report != null) {
+        statuses.put(nodeId, contact.getLastStatus());
+      }
+    });
+    detector.updateHealth(
+        knownVoters.getVoterSet().getCurrentList().stream().map(PeerAddress::getNodeId).toList(),
+        statuses,
+        nodeId -> getContact(nodeId).roundTrip.getPendingNanos(nowNanos),
+        STEP.toNanos());
+  }
+
+  private void pollNonVoters() {
+    List<Peer> voters = Protos.listMembers(knownVoters.getVoterSet());
+    List<Peer> others = members.stream().filter(member -> !voters.contains(member)).toList();
+    int period =
+        Math.clamp(Math.ceilDiv(others.size(), NON_VOTERS_PER_ROUND), 1, MAX_ROUNDS_PER_POLL);
+    for (int i = Math.floorMod(roundCount++, period); i < others.size(); i += period) {
+      pollPeer(others.get(i));
+    }
+  }
+
   private void pollPeer(Peer peer) {
-    if (!outstandingPolls.add(peer)) {
+    Contact contact = getContact(peer.nodeId());
+    if (contact.isPolling || peer.nodeId().equals(self.nodeId())) {
       return;
     }
+    contact.isPolling = true;
+    NodeStatus last = contact.getLastStatus();
+    var request =
+        StatusRequest.newBuilder()
+            .setNodeId(self.nodeId())
+            .setIncarnation(incarnation)
+            .setVoters(knownVoters.getVoterSet())
+            .setAttachmentVersion(last.getAttachmentVersion());
     long requestedNanos = System.nanoTime();
+    contact.roundTrip.recordStart(requestedNanos);
     var _ =
         connections
             .getConnection(peer)
-            .call(LogMethod.STATUS, NodeStatus::parseFrom, knownVoters.getVoterSet().toByteArray())
+            .call(LogMethod.STATUS, NodeStatus::parseFrom, request.build().toByteArray())
             .whenComplete((status, failure) -> {
-              if (failure == null) {
-                failures.remove(peer.nodeId());
-                recordReport(new StatusReport(peer, status, requestedNanos, System.nanoTime()));
-              } else {
-                failures.put(peer.nodeId(), Futures.describeFailure(failure));
-                reports.remove(peer.nodeId());
+              contact.failure = failure == null ? null : Futures.describeFailure(failure);
+              if (failure != null) {
                 updateLeader();
+              } else {
+                long nowNanos = System.nanoTime();
+                contact.roundTrip.recordEnd(nowNanos);
+                if (status.getIncarnation() != last.getIncarnation()) {
+                  contact.roundTrip.reset(); // The wait was for a process that was down.
+                }
+                boolean isOmitted = status.getAttachmentVersion() == last.getAttachmentVersion();
+                NodeStatus complete =
+                    isOmitted
+                        ? status.toBuilder().setAttachment(last.getAttachment()).build()
+                        : status;
+                recordReport(new StatusReport(peer, complete, requestedNanos, nowNanos));
               }
-              outstandingPolls.remove(peer);
+              contact.isPolling = false;
             });
   }
 
@@ -140,7 +301,7 @@ public final class ClusterView {
     NodeStatus status = report.status();
     knownVoters.offerVoterSet(status.getVoters());
     raiseCommittedIndex(status.getAppliedIndex());
-    reports.put(status.getNodeId(), report);
+    getContact(status.getNodeId()).report = report;
     updateLeader();
   }
 

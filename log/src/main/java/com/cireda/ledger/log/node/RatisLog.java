@@ -9,6 +9,7 @@ import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.cluster.ClusterView;
@@ -39,7 +40,7 @@ import org.slf4j.LoggerFactory;
 /** The replicated log on Apache Ratis. */
 public final class RatisLog implements ReplicatedLog {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final long TIMER_INTERVAL_MILLIS = 20;
+  private static final long TIMER_INTERVAL_MILLIS = ClusterView.STEP.toMillis();
   private static final long HOUSEKEEPING_INTERVAL_MILLIS = 200;
 
   private final LogConfig config;
@@ -166,6 +167,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public NodeMonitor getMonitor() {
+    return view;
+  }
+
+  @Override
   public void setVoters(List<Peer> voters) throws IOException {
     administration.setVoters(voters);
   }
@@ -190,15 +196,19 @@ public final class RatisLog implements ReplicatedLog {
     } catch (IOException e) {
       LOG.info("Stopping without transferring leadership: {}", e.getMessage());
     }
-    stop();
+    stop(voter::closeGracefully);
   }
 
   /** Stops without a handover, which other nodes see as a crash. */
   void stop() {
+    stop(voter::close);
+  }
+
+  private void stop(Runnable closeVoter) {
     submitter.close();
     timers.close();
     transport.close();
-    voter.close();
+    closeVoter.run();
     try {
       directory.close();
     } catch (IOException e) {

@@ -10,6 +10,7 @@ import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.ReadRequest;
 import com.cireda.ledger.log.format.proto.SetVotersReply;
+import com.cireda.ledger.log.format.proto.StatusRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.cireda.ledger.log.raft.RaftSession;
@@ -48,7 +49,7 @@ final class RequestDispatcher implements RpcHandler {
     return switch (LogMethod.fromCode(methodCode)) {
       case APPEND_ENTRIES -> voter.acceptReplication().getInbox().appendEntries(body);
       case SUBMIT -> handleSubmit(ByteBuffer.wrap(body));
-      case STATUS -> Futures.runBlocking(() -> exchangeStatus(VoterSet.parseFrom(body)));
+      case STATUS -> Futures.runBlocking(() -> answerPoll(StatusRequest.parseFrom(body)));
       case READ -> Futures.runBlocking(() -> handleRead(ReadRequest.parseFrom(body)));
       case EXPORT ->
           Futures.runBlocking(() ->
@@ -67,9 +68,9 @@ final class RequestDispatcher implements RpcHandler {
     return submitLocally(voter, SubmitRequest.decode(body)).thenApply(SubmitReply::toByteArray);
   }
 
-  private byte[] exchangeStatus(VoterSet callerVoters) {
-    view.getKnownVoters().offerVoterSet(callerVoters);
-    return voter.getStatus().toByteArray();
+  private byte[] answerPoll(StatusRequest request) {
+    view.getKnownVoters().offerVoterSet(request.getVoters());
+    return view.answerPoll(request, voter.getStatus()).toByteArray();
   }
 
   private byte[] handleRead(ReadRequest request)

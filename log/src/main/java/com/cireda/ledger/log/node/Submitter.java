@@ -103,6 +103,7 @@ final class Submitter {
     if (!eventLoop.isShuttingDown()) {
       eventLoop.execute(() -> {
         closed = true;
+        connections.closeConnections();
         abandonWhile(submission -> true, "the log is closed");
       });
       var _ = eventLoop.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();

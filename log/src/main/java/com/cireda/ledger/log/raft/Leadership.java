@@ -2,13 +2,13 @@ package com.cireda.ledger.log.raft;
 
 import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -23,22 +23,15 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.protocol.exceptions.ReconfigurationTimeoutException;
 import org.apache.ratis.server.RaftServer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** What a leader does besides appending: watching its quorum and its disk, and changing voters. */
+/** What a leader does besides appending: watching its quorum, and changing voters. */
 public final class Leadership {
-  private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
-  private static final int MAX_SLOW_SYNC_COUNT = 3;
 
   private final RaftServer.Division division;
   private final ClusterView view;
   private final Duration electionTimeout;
   private final Duration quorumTimeout;
   private volatile boolean quorumReachable = true;
-  private int slowSyncCount;
-  private long followersSyncedIndex;
-  private long followersSyncedNanos = System.nanoTime();
 
   Leadership(RaftServer.Division division, ClusterView view, LogConfig config) {
     this.division = division;
@@ -127,21 +120,11 @@ public final class Leadership {
   }
 
   /** One thread calls this periodically. */
-  void checkHealth() {
+  void checkQuorum() {
     boolean leading = division.getInfo().isLeaderReady();
     // Ratis notices a lost quorum only while nothing is being appended, so submissions must stop.
     quorumReachable =
         !leading || countReachableVoters() > division.getRaftConf().getCurrentPeers().size() / 2;
-    if (leading && isOwnDiskLagging()) {
-      chooseSuccessor(nodeId -> true)
-          .ifPresent(successor -> {
-            LOG.warn(
-                "The disk of {} is slower than its followers'; transferring leadership to {}",
-                division.getId(),
-                successor);
-            var _ = transferTo(successor);
-          });
-    }
   }
 
   private long countReachableVoters() {
@@ -151,31 +134,7 @@ public final class Leadership {
             .count();
   }
 
-  /**
-   * Ratis commits nothing that the leader has not synced, however many followers have. A disk lags
-   * if it repeatedly needs an election timeout to sync what a quorum of followers already has.
-   */
-  private boolean isOwnDiskLagging() {
-    long nowNanos = System.nanoTime();
-    long[] matchIndexes = division.getInfo().getFollowerMatchIndices();
-    boolean behind = division.getRaftLog().getFlushIndex() < followersSyncedIndex;
-    if (matchIndexes == null
-        || matchIndexes.length < 2
-        || (behind && nowNanos - followersSyncedNanos < electionTimeout.toNanos())) {
-      return false;
-    }
-    Arrays.sort(matchIndexes);
-    int quorumSize = (matchIndexes.length + 1) / 2 + 1;
-    followersSyncedIndex = matchIndexes[matchIndexes.length - quorumSize];
-    followersSyncedNanos = nowNanos;
-    slowSyncCount = Math.max(0, slowSyncCount + (behind ? 1 : -1));
-    if (slowSyncCount < MAX_SLOW_SYNC_COUNT) {
-      return false;
-    }
-    slowSyncCount = 0;
-    return true;
-  }
-
+  /** Prefers a healthy voter, then the one that has applied most. */
   private Optional<String> chooseSuccessor(Predicate<String> eligible) {
     return view.listReports().stream()
         .map(StatusReport::status)
@@ -184,7 +143,9 @@ public final class Leadership {
         .filter(status ->
             division.getRaftConf().getPeer(RaftPeerId.valueOf(status.getNodeId())) != null)
         .max(
-            Comparator.comparingLong(NodeStatus::getAppliedIndex)
+            Comparator.comparing(
+                    (NodeStatus status) -> view.getHealth(status.getNodeId()) == Health.HEALTHY)
+                .thenComparingLong(NodeStatus::getAppliedIndex)
                 .thenComparing(NodeStatus::getNodeId, Comparator.reverseOrder()))
         .map(NodeStatus::getNodeId);
   }

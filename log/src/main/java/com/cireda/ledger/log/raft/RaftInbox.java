@@ -5,10 +5,12 @@ import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
@@ -27,9 +29,11 @@ public final class RaftInbox {
 
   private final RaftServer.Division division;
   private final VoteGate gate;
+  private final AtomicBoolean hasRefusedCandidate = new AtomicBoolean();
   private final Consumer<Throwable> failureListener;
   private CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(true);
 
+  private volatile long lastRequestNanos = System.nanoTime();
   private volatile AppendEntriesRequestProto commitNotice =
       AppendEntriesRequestProto.getDefaultInstance();
 
@@ -52,6 +56,9 @@ public final class RaftInbox {
               .setTerm(minTerm)
               .build()
               .toByteArray());
+    }
+    if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
+      lastRequestNanos = System.nanoTime();
     }
     boolean hasEntries = request.getEntriesCount() > 0;
     // Ratis learns a request's commit index only after it has synced that request's entries.
@@ -157,9 +164,32 @@ public final class RaftInbox {
     if (!gate.mayVoteFor(candidateLastEntry, request.getCandidateTerm(), request.getPreVote())) {
       throw new IOException("recovering; may not vote in term " + request.getCandidateTerm());
     }
+    long termBefore = division.getInfo().getCurrentTerm();
+    RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
+    if (reply.getServerReply().getSuccess()) {
+      lastRequestNanos = System.nanoTime();
+    } else if (division.getInfo().getCurrentTerm() > termBefore) {
+      // A candidate with a shorter log has ended the leader's term, so no silence need be awaited.
+      hasRefusedCandidate.set(true);
+    }
     // A candidate ignores the votes of voters that report an empty log. The gate has decided that.
-    return ((RaftServerProtocol) division)
-        .requestVote(request).toBuilder().clearLastEntry().build().toByteArray();
+    return reply.toBuilder().clearLastEntry().build().toByteArray();
+  }
+
+  /** Returns when a current leader last sent a request, or a candidate got this node's vote. */
+  long getLastRequestNanos() {
+    return lastRequestNanos;
+  }
+
+  /** Returns whether a refused candidate has started a new term since the last call. */
+  boolean pollRefusedCandidate() {
+    return hasRefusedCandidate.getAndSet(false);
+  }
+
+  synchronized void standForElection(boolean skipPreVote) {
+    if (gate.isRecovered()) {
+      RatisInternals.startElection(division, skipPreVote);
+    }
   }
 
   public synchronized byte[] startElection(byte[] body) throws IOException {

@@ -36,7 +36,6 @@ import org.apache.ratis.server.leader.LogAppender;
 
 /** Ratis's outgoing requests, on the node's transport. Candidacy passes the {@link VoteGate}. */
 final class RaftRpc implements RaftServerRpc, ServerFactory {
-  private static final long MAX_UNAPPLIED_ENTRIES = 1_000;
 
   private final Peer self;
   private final RpcTransport transport;
@@ -66,9 +65,15 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
       throw new IOException(self.nodeId() + " is recovering and may not stand for election");
     }
     // A leader serves only once it has applied its log, which takes seconds after a restart.
-    if (request.getPreVote() && unappliedEntryCount.getAsLong() > MAX_UNAPPLIED_ENTRIES) {
+    if (request.getPreVote()
+        && unappliedEntryCount.getAsLong() > RaftSession.MAX_UNAPPLIED_ENTRIES) {
       throw new IOException(
           self.nodeId() + " is replaying its log and does not stand for election");
+    }
+    if (request.getPreVote()
+        && view.getHealth(self.nodeId()).isDegraded()
+        && hasRecoveredMajorityWithoutSelf()) {
+      throw new IOException(self.nodeId() + " is degraded and leaves the election to the others");
     }
     if (request.getCandidateTerm() < gate.getMinTerm()) {
       // A refusal with a higher term makes Ratis adopt that term before it stands.
@@ -158,5 +163,12 @@ final class RaftRpc implements RaftServerRpc, ServerFactory {
   private RpcConnection getConnection(RaftRpcRequestProto request) {
     return view.getControlConnection(
         Objects.requireNonNull(peers.get(RaftPeerId.valueOf(request.getReplyId()))));
+  }
+
+  private boolean hasRecoveredMajorityWithoutSelf() {
+    return view.listReports().stream()
+            .filter(report -> report.status().getRecovered() && !report.peer().equals(self))
+            .count()
+        > view.getKnownVoters().getVoterSet().getCurrentCount() / 2;
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.io.rpc.RpcTransport;
@@ -7,6 +8,7 @@ import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.cluster.PeakDelay;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
@@ -39,15 +41,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server, from its start to its first failure. */
 public final class RaftSession implements AutoCloseable {
+  /** A voter with more unapplied entries is replaying its log after a restart. */
+  public static final long MAX_UNAPPLIED_ENTRIES = 1_000;
+
   private final RaftServer server;
   private final RaftServer.Division division;
   private final LogStateMachine stateMachine;
   private final CommittedLog committedLog;
   private final RaftInbox inbox;
   private final Leadership leadership;
+  private final Succession succession;
   private final Sequencer sequencer;
+  private final PeakDelay syncDelay = new PeakDelay();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
   private final long tickIntervalNanos;
+  private long sampledIndex;
 
   /**
    * How an empty directory is set up.
@@ -106,6 +114,7 @@ public final class RaftSession implements AutoCloseable {
     committedLog = stateMachine.createCommittedLog(division.getRaftLog());
     inbox = new RaftInbox(division, gate, failureListener);
     leadership = new Leadership(division, view, config);
+    succession = new Succession(division, inbox, view, config);
     sequencer =
         new Sequencer(
             division,
@@ -141,9 +150,32 @@ public final class RaftSession implements AutoCloseable {
   }
 
   /** One thread calls this periodically. */
-  public void performLeaderDuties() {
-    leadership.checkHealth();
+  public void performPeriodicDuties() {
+    leadership.checkQuorum();
     sequencer.tickIfIdle(tickIntervalNanos);
+    sampleSyncDelay();
+    if (stateMachine.countUnappliedEntries() <= MAX_UNAPPLIED_ENTRIES) {
+      succession.replaceLeaderIfDue();
+    }
+  }
+
+  /** Times one unsynced entry at a time. */
+  private void sampleSyncDelay() {
+    long lastIndex = division.getRaftLog().getNextIndex() - 1;
+    long flushIndex = division.getRaftLog().getFlushIndex();
+    if (flushIndex >= Math.min(sampledIndex, lastIndex)) {
+      syncDelay.recordEnd(System.nanoTime());
+      sampledIndex = lastIndex;
+    }
+    if (flushIndex < sampledIndex) {
+      syncDelay.recordStart(System.nanoTime());
+    }
+  }
+
+  /** Syncs the name of the term file, which Ratis does not, and returns the last synced index. */
+  public long syncStorage() throws IOException {
+    DurableFiles.syncPath(division.getRaftStorage().getStorageDir().getCurrentDir().toPath());
+    return division.getRaftLog().getFlushIndex();
   }
 
   /** Returns why this session cannot continue, if that is so. */
@@ -201,7 +233,7 @@ public final class RaftSession implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (server) {
-      LogShutdown.prepareForClose(division.getRaftLog());
+      RatisInternals.prepareForClose(division.getRaftLog());
     }
   }
 }

@@ -5,6 +5,7 @@ import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.HistoryFile;
+import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.state.Segment;
 import java.io.File;
 import java.io.IOException;
@@ -25,6 +26,7 @@ public final class LogDirectory implements AutoCloseable {
   private static final int FORMAT_VERSION = 1;
 
   private static final String RAFT_DIRECTORY = "raft";
+  private static final String CLEAN_STOP_FILE = "clean-stop";
 
   /** Why a log is set aside, which names the subdirectory. */
   enum Reason {
@@ -79,6 +81,19 @@ public final class LogDirectory implements AutoCloseable {
 
   CommitMark getCommitMark() {
     return commitMark;
+  }
+
+  /** Returns an empty record if no process has stopped gracefully. */
+  CleanStop readCleanStop() {
+    try {
+      return CleanStop.parseFrom(Files.readAllBytes(root.resolve(CLEAN_STOP_FILE)));
+    } catch (IOException _) {
+      return CleanStop.getDefaultInstance();
+    }
+  }
+
+  void writeCleanStop(CleanStop stop) throws IOException {
+    DurableFiles.writeAtomically(root.resolve(CLEAN_STOP_FILE), stop.toByteArray());
   }
 
   boolean hasRaftDirectory() {

@@ -2,7 +2,9 @@ package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.PeerAddress;
@@ -35,7 +37,11 @@ final class RecoveryPolicy {
    * @param earlierVotesExpired whether no candidate can still count a vote from before the restart
    */
   static Decision decideRecovery(
-      NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired, HistoryId history) {
+      NodeStatus own,
+      List<NodeStatus> others,
+      boolean earlierVotesExpired,
+      HistoryId history,
+      CleanStop cleanStop) {
     VoterSet voters = own.getVoters();
     Map<String, NodeStatus> replies = new HashMap<>();
     Stream.concat(others.stream(), Stream.of(own))
@@ -49,7 +55,7 @@ final class RecoveryPolicy {
             .map(NodeStatus::getLastEntry)
             .max(Protos.POSITION_ORDER)
             .orElse(Protos.EMPTY_LOG);
-    if (own.getVouched()) {
+    if (own.getVouched() || isDiskCurrent(own, statuses, cleanStop)) {
       return new Decision.Proceed(new RecoveryTerms(term, own.getLastEntry(), false));
     }
     boolean hasLeader =
@@ -77,6 +83,22 @@ final class RecoveryPolicy {
             + (silentIds.isEmpty() ? "a leader" : "log voters " + silentIds)
             + ", because this node has restarted and cannot determine whether its log is complete"
             + (own.getLastEntry().getIndex() >= 0 ? VOUCH_HINT : ""));
+  }
+
+  /**
+   * Of three voters, an incarnation recovers only after polling both others, or the witness of the
+   * latest graceful stop. So if that witness has seen no incarnation between the one that stopped
+   * and this one, none can have voted or acknowledged since the disk was written. With two possible
+   * witnesses, an incarnation could have recovered through the other one.
+   */
+  private static boolean isDiskCurrent(NodeStatus own, List<NodeStatus> statuses, CleanStop stop) {
+    return Protos.listMembers(own.getVoters()).size() == LogConfig.MIN_REPLICATED_VOTER_COUNT
+        && own.getLastEntry().getIndex() >= stop.getSyncedIndex()
+        && statuses.stream()
+            .anyMatch(status ->
+                status.getNodeId().equals(stop.getWitnessId())
+                    && status.hasPreviousCallerIncarnation()
+                    && status.getPreviousCallerIncarnation() == stop.getIncarnation());
   }
 
   private static Decision decideWithAllReplies(

@@ -11,6 +11,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
@@ -25,7 +26,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -62,6 +65,10 @@ public final class Voter implements AutoCloseable {
   private volatile boolean startedAsSoleVoter;
   private volatile long retainedBytes;
   private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
+
+  /** How the previous process stopped. It describes the disk only until a session has ended. */
+  private CleanStop cleanStop;
+
   private boolean housekeepingFailing;
   private long recoveryStartNanos = System.nanoTime();
   private long nextStartNanos = System.nanoTime();
@@ -71,6 +78,7 @@ public final class Voter implements AutoCloseable {
     this.directory = directory;
     this.transport = transport;
     this.view = view;
+    this.cleanStop = directory.readCleanStop();
     LogState initialState = config.initialState();
     this.initialStateHash =
         initialState == null ? OptionalInt.empty() : OptionalInt.of(initialState.hashCode());
@@ -242,14 +250,39 @@ public final class Voter implements AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Closing the Raft server failed", e);
       }
+      cleanStop = CleanStop.getDefaultInstance();
       vouched = false;
     }
     gate = new VoteGate();
     recoveryStartNanos = System.nanoTime();
   }
 
+  /** Stops for good, after the transport has closed, and records that for the next process. */
+  public void closeGracefully() {
+    RaftSession current = session;
+    Optional<NodeStatus> witness =
+        view.listReports().stream()
+            .map(StatusReport::status)
+            .filter(status ->
+                status.getRecovered() && !status.getNodeId().equals(config.self().nodeId()))
+            .max(Comparator.comparing(NodeStatus::getLeader));
+    if (current != null && getStatus().getRecovered() && witness.isPresent()) {
+      try {
+        directory.writeCleanStop(
+            CleanStop.newBuilder()
+                .setIncarnation(view.getIncarnation())
+                .setWitnessId(witness.get().getNodeId())
+                .setSyncedIndex(current.syncStorage())
+                .build());
+      } catch (IOException e) {
+        LOG.warn("Recording the graceful stop failed: {}", e.toString());
+      }
+    }
+    close();
+  }
+
   private void superviseSession(RaftSession current) throws IOException {
-    current.performLeaderDuties();
+    current.performPeriodicDuties();
     if (!gate.isRecovered()) {
       switch (decideRecovery()) {
         case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
@@ -372,7 +405,8 @@ public final class Voter implements AutoCloseable {
         reports.stream().map(StatusReport::status).toList(),
         reports.stream()
             .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos),
-        config.historyId());
+        config.historyId(),
+        cleanStop);
   }
 
   private boolean isReplicationTarget() {

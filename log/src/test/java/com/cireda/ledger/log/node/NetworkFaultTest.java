@@ -5,11 +5,13 @@ import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.testing.LossyProxy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -26,7 +29,15 @@ import org.junit.jupiter.api.io.TempDir;
 class NetworkFaultTest {
   private static final String PROXIED_HOST = "127.0.0.2";
 
+  private final List<LossyProxy> proxies = new ArrayList<>();
   @TempDir Path directory;
+
+  @AfterEach
+  void closeProxies() throws IOException {
+    for (LossyProxy proxy : proxies) {
+      proxy.close();
+    }
+  }
 
   /** Ratis's own linearizable read answered from the past here. */
   @Test
@@ -50,9 +61,8 @@ class NetworkFaultTest {
   /** Ratis's own appender left such an entry uncommitted until the next write. */
   @Test
   void entryInFlightCommitsOnceAfterEveryConnectionIsReset() throws Exception {
-    List<LossyProxy> proxies = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
-      startBehindProxies(cluster, proxies);
+      startBehindProxies(cluster);
       int leader = cluster.findLeader();
       LossyProxy followerProxy = proxies.get((leader + 1) % 3);
       followerProxy.startDiscarding();
@@ -73,10 +83,6 @@ class NetworkFaultTest {
         assertThat(workload.stopAndGetReceipts())
             .isEqualTo(readTexts(cluster.getLog(3), receipt.join().index() + 1));
       }
-    } finally {
-      for (LossyProxy proxy : proxies) {
-        proxy.close();
-      }
     }
   }
 
@@ -84,9 +90,8 @@ class NetworkFaultTest {
   @Test
   void newLeaderServesAlthoughTheReplyToItsFirstEntryIsLost() throws Exception {
     String injectionPoint = "RaftServerImpl.appendEntries";
-    List<LossyProxy> proxies = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(directory, 3, 3)) {
-      startBehindProxies(cluster, proxies);
+      startBehindProxies(cluster);
       int leader = cluster.findLeader();
       long oldTerm = cluster.getLog(leader).getStatus().term();
       var replyLost = new AtomicBoolean();
@@ -107,14 +112,29 @@ class NetworkFaultTest {
       assertThat(replyLost).isTrue();
     } finally {
       CodeInjectionForTesting.remove(injectionPoint);
-      for (LossyProxy proxy : proxies) {
-        proxy.close();
+    }
+  }
+
+  @Test
+  void followerTakesOverFromALeaderWithASlowLink() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
+      startBehindProxies(cluster);
+      int slow = cluster.findLeader();
+      try (Workload workload = new Workload(cluster.getLog(3))) {
+        proxies.get(slow).setDelay(Duration.ofMillis(120));
+
+        TestCluster.waitUntil(
+            "the slow node knows it, and another leads",
+            () ->
+                cluster.getLog(slow).getMonitor().getHealth("n" + slow) == Health.SLOW_RESPONSES
+                    && cluster.findLeader() != slow);
+        workload.waitForProgress();
+        assertThat(workload.stopAndGetReceipts()).isEqualTo(readTexts(cluster.getLog(3), 1));
       }
     }
   }
 
-  private static void startBehindProxies(TestCluster cluster, List<LossyProxy> proxies)
-      throws IOException {
+  private void startBehindProxies(TestCluster cluster) throws IOException {
     cluster.bindHost = PROXIED_HOST;
     for (Peer peer : cluster.getPeers(0, 1, 2)) {
       proxies.add(

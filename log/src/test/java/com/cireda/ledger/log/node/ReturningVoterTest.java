@@ -93,6 +93,25 @@ class ReturningVoterTest {
     }
   }
 
+  @Test
+  void gracefullyStoppedVoterRestartsBesideADeadOneButNotFromAnOlderStop() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      cluster.crashNodes(0);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
+      cluster.stopNode(1);
+      cluster.copyDisk(1);
+
+      cluster.startNodes(1);
+      assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
+
+      cluster.stopNode(1);
+      cluster.restoreDiskCopy(1);
+      cluster.startNodes(1);
+      cluster.waitUntilWaitingFor(1, "vouch");
+      assertNoCommit(cluster.getLog(2));
+    }
+  }
+
   /** Stock Ratis never catches these up, because the leader's match index only rises. */
   @Test
   void sittingLeaderCatchesUpAnOldAnEmptyAndACorruptDisk() throws Exception {

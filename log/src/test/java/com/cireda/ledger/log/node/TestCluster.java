@@ -95,6 +95,10 @@ final class TestCluster implements AutoCloseable {
     Arrays.stream(crashedNodes).mapToObj(nodes::remove).forEach(RatisLog::stop);
   }
 
+  void stopNode(int node) {
+    nodes.remove(node).close();
+  }
+
   void wipeDisk(int node) throws IOException {
     FileUtils.deleteFully(getDirectory(node));
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
@@ -113,6 +114,7 @@ class RecoveryPolicyTest {
 
   private static RecoveryPolicy.Decision decideRecovery(
       NodeStatus own, List<NodeStatus> others, boolean earlierVotesExpired) {
-    return RecoveryPolicy.decideRecovery(own, others, earlierVotesExpired, new HistoryId("test"));
+    return RecoveryPolicy.decideRecovery(
+        own, others, earlierVotesExpired, new HistoryId("test"), CleanStop.getDefaultInstance());
   }
 }

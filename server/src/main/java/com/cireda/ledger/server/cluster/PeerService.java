@@ -22,8 +22,6 @@ public final class PeerService implements AutoCloseable {
 
   private static final int FILE_THREAD_COUNT = 4;
 
-  private final String nodeId;
-  private final Reports reports;
   private final LocalReader reader;
   private final CheckpointServer checkpoints;
   private final Scrubber scrubber;
@@ -33,14 +31,8 @@ public final class PeerService implements AutoCloseable {
       Executors.newFixedThreadPool(
           FILE_THREAD_COUNT, Thread.ofPlatform().name("checkpoint-", 0).daemon().factory());
 
-  public PeerService(
-      String nodeId,
-      Reports reports,
-      LocalReader reader,
-      CheckpointServer checkpoints,
-      Scrubber scrubber) {
-    this.nodeId = nodeId;
-    this.reports = reports;
+  public PeerService(LocalReader reader, CheckpointServer checkpoints, Scrubber scrubber) {
+
     this.reader = reader;
     this.checkpoints = checkpoints;
     this.scrubber = scrubber;
@@ -48,7 +40,6 @@ public final class PeerService implements AutoCloseable {
 
   public CompletableFuture<byte[]> handleRequest(PeerRequest request) {
     return switch (request.getKindCase()) {
-      case GET_REPORT -> CompletableFuture.completedFuture(reports.getLast(nodeId).toByteArray());
       case READ -> runAsync(Thread::startVirtualThread, () -> serveReads(request.getRead()));
       case OPEN_CHECKPOINT_STORE_ID ->
           runAsync(

@@ -3,6 +3,8 @@ package com.cireda.ledger.server.cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.log.Health;
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
@@ -13,6 +15,7 @@ import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,12 +31,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each read to a replica of its partition: the local one if it serves, otherwise one batch
- * per remote node. A failed or slow attempt is repeated on another replica; the first answer wins.
+ * per remote node. It avoids the nodes that are not healthy. An attempt that fails or times out is
+ * repeated on another replica; the first answer wins.
  */
 public final class ReadRouter {
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
-  private static final Duration MIN_LOCAL_WAIT = Duration.ofMillis(40);
-  private static final long MAX_HEDGE_DELAY_NANOS = ReadLatencies.MAX_HEDGE_DELAY.toNanos();
+  private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofMillis(40);
+  private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofMillis(640);
 
   private final String nodeId;
   private final LocalReplicas replicas;
@@ -41,15 +45,17 @@ public final class ReadRouter {
   private final PeerTransport transport;
   private final Reports reports;
   private final ClusterLoad load;
-  private final ReadLatencies latencies = new ReadLatencies(System::nanoTime);
+  private final NodeMonitor monitor;
 
   public ReadRouter(
       String nodeId,
       LocalReplicas replicas,
       PeerTransport transport,
       Reports reports,
-      ClusterLoad load) {
+      ClusterLoad load,
+      NodeMonitor monitor) {
     this.load = load;
+    this.monitor = monitor;
     this.nodeId = nodeId;
     this.replicas = replicas;
     this.transport = transport;
@@ -62,22 +68,66 @@ public final class ReadRouter {
     try {
       long startNanos = System.nanoTime();
       if (reads.stream().allMatch(read -> isServedLocally(read.partition()))) {
-        var results = localReader.readRows(index, reads, startNanos + getLocalWaitNanos());
+        var results = localReader.readRows(index, reads, startNanos + getAttemptTimeoutNanos());
         return results != null
             ? results
-            : new HedgedRead(index, reads, startNanos).collectResults(false);
+            : new RoutedRead(index, reads, startNanos).collectResults(false);
       }
-      return new HedgedRead(index, reads, startNanos).collectResults(true);
+      return new RoutedRead(index, reads, startNanos).collectResults(true);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LedgerException(LedgerException.Code.UNAVAILABLE, "the node is stopping");
     }
   }
 
-  /** When every replica lags, hedging early would only add load. */
-  private long getLocalWaitNanos() {
+  /** Returns the partitions by the node that a read would ask first. */
+  public Map<String, BitSet> assignPartitions() {
+    Topology topology = replicas.getTopology();
+    Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
+    var assigned = new HashMap<String, BitSet>();
+    for (int partition = 0; partition < topology.placements().size(); partition++) {
+      String chosenId = chooseNode(topology, partition, Set.of(), zoneNodeIds, assigned.keySet());
+      if (chosenId != null) {
+        assigned.computeIfAbsent(chosenId, _ -> new BitSet()).set(partition);
+      }
+    }
+    return assigned;
+  }
+
+  /**
+   * Prefers a serving node that is healthy and keeps up, then this node, then one in its zone, then
+   * one that is asked anyway.
+   */
+  private @Nullable String chooseNode(
+      Topology topology,
+      int partition,
+      Set<String> excludedIds,
+      Set<String> zoneNodeIds,
+      Set<String> chosenIds) {
+    String bestId = null;
+    double bestScore = -1;
+    for (String candidateId : topology.getPlacement(partition).listHolders()) {
+      double score =
+          (reports.isReachable(candidateId) ? 64 : 0)
+              + (reports.isServing(candidateId, partition) ? 32 : 0)
+              + (monitor.getHealth(candidateId) == Health.HEALTHY ? 16 : 0)
+              + (isStraggler(candidateId) ? 0 : 8)
+              + (candidateId.equals(nodeId) ? 4 : 0)
+              + (zoneNodeIds.contains(candidateId) ? 2 : 0)
+              + (chosenIds.contains(candidateId) ? 1 : 0)
+              + ThreadLocalRandom.current().nextDouble();
+      if (score > bestScore && !excludedIds.contains(candidateId)) {
+        bestId = candidateId;
+        bestScore = score;
+      }
+    }
+    return bestId;
+  }
+
+  /** When every replica lags, an early retry would only add load. */
+  private long getAttemptTimeoutNanos() {
     long lagNanos = TimeUnit.MILLISECONDS.toNanos(load.getSignals().applyLagMillis());
-    return Math.min(MIN_LOCAL_WAIT.toNanos() + 2 * lagNanos, MAX_HEDGE_DELAY_NANOS);
+    return Math.min(MIN_ATTEMPT_TIMEOUT.toNanos() + 2 * lagNanos, MAX_ATTEMPT_TIMEOUT.toNanos());
   }
 
   private boolean isServedLocally(int partition) {
@@ -95,17 +145,17 @@ public final class ReadRouter {
   /** The outcome of one attempt; {@code results} is null if it failed. */
   private record Answer(String nodeId, List<Group> groups, @Nullable List<List<Row>> results) {}
 
-  private final class HedgedRead {
+  private final class RoutedRead {
     private final long index;
     private final List<? extends Read> reads;
     private final long deadlineNanos;
     private final List<List<Row>> results;
     private final Map<Integer, Group> unanswered = new HashMap<>();
-    private final Set<String> zoneNodeIds = replicas.getTopology().findZoneMembers(nodeId);
+
     private final List<Answer> failures = new ArrayList<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
 
-    HedgedRead(long index, List<? extends Read> reads, long startNanos) {
+    RoutedRead(long index, List<? extends Read> reads, long startNanos) {
       this.index = index;
       this.reads = reads;
       deadlineNanos = startNanos + TIMEOUT.toNanos();
@@ -125,7 +175,7 @@ public final class ReadRouter {
       if (!isFirstAttempt) {
         startAttempts(List.copyOf(unanswered.values()));
       }
-      long delayNanos = latencies.getHedgeDelayNanos();
+      long delayNanos = getAttemptTimeoutNanos();
       while (!unanswered.isEmpty()) {
         if (System.nanoTime() - deadlineNanos >= 0) {
           throw new LedgerException(
@@ -141,7 +191,7 @@ public final class ReadRouter {
           failure.groups().forEach(group -> group.askedNodeIds().remove(failure.nodeId()));
         }
         failures.clear();
-        delayNanos = Math.min(2 * delayNanos, MAX_HEDGE_DELAY_NANOS);
+        delayNanos = Math.min(2 * delayNanos, MAX_ATTEMPT_TIMEOUT.toNanos());
       }
       return results;
     }
@@ -170,11 +220,17 @@ public final class ReadRouter {
 
     private void startAttempts(List<Group> groups) {
       Topology topology = replicas.getTopology();
+      Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
       var groupsByNode = new HashMap<String, List<Group>>();
       for (Group group : groups) {
         String chosenId =
             unanswered.containsKey(group.partition())
-                ? chooseNode(topology, group, groupsByNode.keySet())
+                ? chooseNode(
+                    topology,
+                    group.partition(),
+                    group.askedNodeIds(),
+                    zoneNodeIds,
+                    groupsByNode.keySet())
                 : null;
         if (chosenId != null) {
           group.askedNodeIds().add(chosenId);
@@ -184,35 +240,10 @@ public final class ReadRouter {
       groupsByNode.forEach((chosenId, batch) -> startAttempt(topology, chosenId, batch));
     }
 
-    /**
-     * Prefers a serving node that keeps up and answers quickly, then this node, then one in its
-     * zone, then one that is asked anyway.
-     */
-    private @Nullable String chooseNode(Topology topology, Group group, Set<String> chosenIds) {
-      String bestId = null;
-      double bestScore = -1;
-      for (String candidateId : topology.getPlacement(group.partition()).listHolders()) {
-        double score =
-            (reports.isReachable(candidateId) ? 64 : 0)
-                + (reports.isServing(candidateId, group.partition()) ? 32 : 0)
-                + (isStraggler(candidateId) ? 0 : 16)
-                + (latencies.isSlow(candidateId) ? 0 : 8)
-                + (candidateId.equals(nodeId) ? 4 : 0)
-                + (zoneNodeIds.contains(candidateId) ? 2 : 0)
-                + (chosenIds.contains(candidateId) ? 1 : 0)
-                + ThreadLocalRandom.current().nextDouble();
-        if (score > bestScore && !group.askedNodeIds().contains(candidateId)) {
-          bestId = candidateId;
-          bestScore = score;
-        }
-      }
-      return bestId;
-    }
-
     private void startAttempt(Topology topology, String chosenId, List<Group> groups) {
       var batch = new ArrayList<Read>();
       groups.forEach(group -> group.readIndexes().forEach(i -> batch.add(reads.get(i))));
-      Runnable recordEnd = latencies.startRead(chosenId);
+
       CompletableFuture<List<List<Row>>> reply =
           chosenId.equals(nodeId)
               ? CompletableFuture.supplyAsync(() -> readLocally(batch), Thread::startVirtualThread)
@@ -220,11 +251,7 @@ public final class ReadRouter {
                   topology.findMember(chosenId).orElseThrow().address(),
                   PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch)),
                   ReadCodec::decodeResults);
-      var _ =
-          reply.whenComplete((rows, _) -> {
-            recordEnd.run();
-            answers.add(new Answer(chosenId, groups, rows));
-          });
+      var _ = reply.whenComplete((rows, _) -> answers.add(new Answer(chosenId, groups, rows)));
     }
 
     private @Nullable List<List<Row>> readLocally(List<Read> batch) {

@@ -1,89 +1,78 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.log.NodeMonitor;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.topology.Topology.Member;
-import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.NodeReport;
-import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.StoreReport;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
-/** Builds this node's report and polls those of the other members. For one thread. */
-public final class ReportExchange {
+/**
+ * Publishes this node's report and collects the others', which the log's polls carry. For one
+ * thread.
+ */
+public final class ReportExchange implements AutoCloseable {
   private static final Duration MAX_PASS_INTERVAL = Duration.ofSeconds(1);
-
-  /** Polling every node in every pass would cost the cluster the square of its size. */
-  private static final int POLLS_PER_PASS = 5;
-
-  /** Keeps each report well within its lifetime, however many nodes there are. */
-  private static final int MAX_PASSES_PER_POLL = 4;
-
-  /**
-   * After this, every node is polled, so that an election can be distinguished from a partition.
-   */
-  private static final Duration MAX_USUAL_LOG_SILENCE = Duration.ofMillis(130);
 
   private final String nodeId;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
-  private final PeerTransport transport;
+
   private final Reports reports;
-  private final Set<String> polledNodeIds = ConcurrentHashMap.newKeySet();
-  private int passCount;
+  private final Map<String, Long> versionsByNodeId = new HashMap<>();
   private long lastPassNanos = System.nanoTime();
 
   // The log had committed sampledIndex at sampledNanos; kept until the catalog has reached it.
   private long sampledIndex;
   private long sampledNanos;
 
-  public ReportExchange(
-      String nodeId,
-      ReplicatedLog log,
-      LocalReplicas replicas,
-      PeerTransport transport,
-      Reports reports) {
+  public ReportExchange(String nodeId, ReplicatedLog log, LocalReplicas replicas, Reports reports) {
+
     this.nodeId = nodeId;
     this.log = log;
     this.replicas = replicas;
-    this.transport = transport;
+
     this.reports = reports;
   }
 
-  /** Completes {@code report} with the state of the replicas, publishes it and polls the peers. */
-  public void exchangeReports(NodeReport.Builder report) {
+  /** Records the reports that have arrived, and the members that have none. */
+  public void collectReports() {
     // A node that was paused or partitioned must not conclude that the others are dead.
     long nowNanos = System.nanoTime();
     if (!replicas.isReceivingEntries() || nowNanos - lastPassNanos > MAX_PASS_INTERVAL.toNanos()) {
       reports.restartTimeouts();
     }
     lastPassNanos = nowNanos;
-    reports.recordReport(addReplicas(report.setNodeId(nodeId)).build());
-    var knownIds = new HashSet<>(Set.of(nodeId));
     List<Member> members = replicas.getTopology().members();
-    int period =
-        replicas.hasReceivedEntryWithin(MAX_USUAL_LOG_SILENCE)
-            ? Math.clamp(Math.ceilDiv(members.size() - 1, POLLS_PER_PASS), 1, MAX_PASSES_PER_POLL)
-            : 1;
-    passCount++;
-    for (int i = 0; i < members.size(); i++) {
-      Member member = members.get(i);
-      // An outdated lag would keep throttling the cluster after the node has caught up.
-      boolean isDue =
-          Math.floorMod(passCount + i, period) == 0
-              || ClusterLoad.isLagging(reports.getLast(member.id()));
-      if (knownIds.add(member.id()) && isDue && polledNodeIds.add(member.id())) {
-        pollReport(member);
-      }
-    }
+    log.getMonitor()
+        .setMembers(members.stream().map(member -> member.address().toLogPeer()).toList());
+    var knownIds = new HashSet<>(Set.of(nodeId));
+    members.stream().map(Member::id).filter(knownIds::add).forEach(this::collectReport);
     reports.retainNodes(knownIds);
+  }
+
+  /** Completes {@code report} with the state of the replicas, and publishes it. */
+  public void publishReport(NodeReport.Builder report) {
+    NodeReport complete = addReplicas(report.setNodeId(nodeId)).build();
+    reports.recordReport(complete);
+    log.getMonitor().publishAttachment(complete.toByteArray());
+  }
+
+  @Override
+  public void close() {
+    log.getMonitor().publishAttachment(new byte[0]);
   }
 
   private NodeReport.Builder addReplicas(NodeReport.Builder report) {
@@ -120,20 +109,20 @@ public final class ReportExchange {
     return System.nanoTime() - sampledNanos;
   }
 
-  private void pollReport(Member member) {
-    var _ =
-        transport
-            .sendRequest(
-                member.address(),
-                PeerRequest.newBuilder().setGetReport(true),
-                NodeReport::parseFrom)
-            .whenComplete((report, failure) -> {
-              if (failure == null && report.getNodeId().equals(member.id())) {
-                reports.recordReport(report);
-              } else {
-                reports.recordFailure(member.id());
-              }
-              polledNodeIds.remove(member.id());
-            });
+  private void collectReport(String memberId) {
+    NodeMonitor.Attachment attachment = log.getMonitor().findAttachment(memberId);
+    if (attachment == null) {
+      return;
+    }
+    if (!attachment.content().hasRemaining()) {
+      reports.recordFailure(memberId);
+    } else if (!Objects.equals(
+        versionsByNodeId.put(memberId, attachment.version()), attachment.version())) {
+      try {
+        reports.recordReport(NodeReport.parseFrom(attachment.content()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 }

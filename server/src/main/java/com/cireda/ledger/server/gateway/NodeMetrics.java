@@ -59,6 +59,8 @@ final class NodeMetrics {
             "cireda.unreachable.nodes",
             () -> status.get().nodes().stream().filter(node -> !node.reachable()).count())
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
+    Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
+        .register(meters);
 
     Gauge.builder(
             "cireda.open.reviews",

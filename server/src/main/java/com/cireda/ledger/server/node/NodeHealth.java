@@ -2,6 +2,7 @@ package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.Controller;
@@ -29,7 +30,7 @@ final class NodeHealth {
   /** A gateway whose catalog is further behind would only make its clients wait. */
   private static final Duration MAX_DISPATCH_LAG = Duration.ofSeconds(2);
 
-  /** Three intervals of both the idle tick and the reports. */
+  /** Three idle ticks. */
   private static final Duration CUT_OFF_SILENCE = Duration.ofMillis(300);
 
   private final String nodeId;
@@ -76,17 +77,8 @@ final class NodeHealth {
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */
   private boolean isCutOff() {
-    if (replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE)) {
-      return false;
-    }
-    var voters = log.getStatus().voters();
-    long heardCount =
-        voters.stream()
-            .filter(voter ->
-                voter.nodeId().equals(nodeId)
-                    || reports.hasReportedWithin(voter.nodeId(), CUT_OFF_SILENCE))
-            .count();
-    return heardCount <= voters.size() / 2;
+    return !replicas.hasReceivedEntryWithin(CUT_OFF_SILENCE)
+        && log.getMonitor().getHealth(nodeId) == Health.UNRESPONSIVE;
   }
 
   NodeStatus getStatus(List<String> localProblems, LongSupplier pendingRecomputeCount) {
@@ -169,6 +161,12 @@ final class NodeHealth {
         logStatus.voters().stream().anyMatch(voter -> voter.nodeId().equals(member.id())),
         reachable,
         reachable && report.getReady(),
+        switch (log.getMonitor().getHealth(member.id())) {
+          case HEALTHY -> "healthy";
+          case SLOW_RESPONSES -> "slowResponses";
+          case SLOW_DISK -> "slowDisk";
+          case UNRESPONSIVE -> "unresponsive";
+        },
         report.getAppliedIndex(),
         partitions.size(),
         (int) partitions.stream().filter(number -> reports.isServing(member.id(), number)).count());

@@ -93,7 +93,7 @@ final class NodeServices implements NodeRuntime {
     var transport = resources.add(new PeerTransport(config));
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
-    var router = new ReadRouter(nodeId, replicas, transport, reports, load);
+    var router = new ReadRouter(nodeId, replicas, transport, reports, load, log.getMonitor());
     var writer = new LogWriter(log, replicas);
     cluster = new NodeCluster(writer, replicas, router);
     membership = new Membership(log, writer, replicas);
@@ -124,12 +124,10 @@ final class NodeServices implements NodeRuntime {
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
-    var peers =
-        resources.add(
-            new PeerService(nodeId, reports, new LocalReader(replicas), checkpoints, scrubber));
+    var peers = resources.add(new PeerService(new LocalReader(replicas), checkpoints, scrubber));
     transport.listen(peers::handleRequest);
 
-    var exchange = new ReportExchange(nodeId, log, replicas, transport, reports);
+    var exchange = resources.add(new ReportExchange(nodeId, log, replicas, reports));
     var controller = new Controller(config, log, writer, replicas, reports);
     var tasks = resources.add(new BackgroundTasks());
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
@@ -173,9 +171,10 @@ final class NodeServices implements NodeRuntime {
   }
 
   private void exchangeReports(ReportExchange exchange) {
+    exchange.collectReports();
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
-    exchange.exchangeReports(
+    exchange.publishReport(
         NodeReport.newBuilder()
             .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
@@ -263,6 +262,7 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isImpaired() {
     return !replicas.hasReceivedEntryWithin(MAX_TICK_GAP)
+        || log.getMonitor().getHealth(config.node().id()).isDegraded()
         || load.isStraggler(reports.getLast(config.node().id()));
   }
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.runtime;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,17 @@ public record NodeStatus(
 
   /** Describes the faults that delay nothing yet, but need an operator. */
   public List<String> listWarnings() {
+    Stream<String> degraded =
+        listDegradedNodes().stream()
+            .map(node -> "node %s is degraded: %s".formatted(node.id(), node.health()));
+    return Stream.concat(degraded, listClockWarnings().stream()).toList();
+  }
+
+  public List<Member> listDegradedNodes() {
+    return nodes.stream().filter(node -> node.health().startsWith("slow")).toList();
+  }
+
+  private List<String> listClockWarnings() {
     return clockSkewMillis.entrySet().stream()
         .filter(skew -> Math.abs(skew.getValue()) > TOLERATED_SKEW_MILLIS)
         .map(skew ->
@@ -48,6 +60,7 @@ public record NodeStatus(
    * A member of the cluster.
    *
    * @param state {@code active}, {@code draining} or {@code removing}
+   * @param health the failure detector's verdict
    * @param replicaCount replicas assigned to the node, including those being copied
    * @param servingReplicaCount replicas that answer queries, as last reported
    */
@@ -59,6 +72,7 @@ public record NodeStatus(
       boolean voter,
       boolean reachable,
       boolean ready,
+      String health,
       long appliedIndex,
       int replicaCount,
       int servingReplicaCount) {}

@@ -1,14 +1,34 @@
 package com.cireda.ledger.log.raft;
 
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.LifeCycle;
 
-/** Works around two defects in closing a Ratis 3.3 log, neither of which its API can reach. */
-final class LogShutdown {
-  private LogShutdown() {}
+/** The operations that Ratis 3.3 keeps private. */
+final class RatisInternals {
+  private RatisInternals() {}
 
+  /** Makes a follower stand for election now, instead of when its timer next expires. */
+  static void startElection(RaftServer.Division division, boolean skipPreVote) {
+    try {
+      Method method = division.getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+      method.setAccessible(true);
+      synchronized (division) {
+        if (division.getInfo().isFollower()
+            && division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
+          method.invoke(division, skipPreVote);
+        }
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot start an election", e);
+    }
+  }
+
+  /** Works around two defects in closing a log. */
   static void prepareForClose(RaftLog log) {
     try {
       // Ratis joins this thread while holding the write lock, for which the thread may be waiting.

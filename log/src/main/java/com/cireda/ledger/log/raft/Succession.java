@@ -1,0 +1,81 @@
+package com.cireda.ledger.log.raft;
+
+import com.cireda.ledger.log.Health;
+import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.proto.NodeStatus;
+import java.util.List;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes a healthy follower replace a leader that is silent or degraded. Ratis alone notices silence
+ * only after up to three election timeouts, and a slow leader never. A handover would have to cross
+ * that leader's slow link or disk, so the follower takes over without it. For one thread.
+ */
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+  private final RaftServer.Division division;
+  private final RaftInbox inbox;
+  private final ClusterView view;
+  private final String selfId;
+  private final long electionTimeoutNanos;
+  private long leaderAcceptedNanos = System.nanoTime();
+  private long nextAttemptNanos = System.nanoTime();
+
+  Succession(RaftServer.Division division, RaftInbox inbox, ClusterView view, LogConfig config) {
+    this.division = division;
+    this.inbox = inbox;
+    this.view = view;
+    selfId = config.self().nodeId();
+    electionTimeoutNanos = config.electionTimeout().toNanos();
+  }
+
+  void replaceLeaderIfDue() {
+    long nowNanos = System.nanoTime();
+    RaftPeerId leader = division.getInfo().getLeaderId();
+    String leaderId = leader == null ? "" : leader.toString();
+    boolean isSilent = nowNanos - inbox.getLastRequestNanos() > electionTimeoutNanos;
+    if (inbox.pollRefusedCandidate() && leader == null && rankCandidates("").contains(selfId)) {
+      inbox.standForElection(true);
+    }
+    if (!division.getInfo().isFollower() || !(isSilent || view.isPersistentlySlow(leaderId))) {
+      leaderAcceptedNanos = nowNanos;
+      return;
+    }
+    // Candidates stand in turn, so that they do not split the votes.
+    int rank = rankCandidates(leaderId).indexOf(selfId);
+    if (rank >= 0
+        && nowNanos - leaderAcceptedNanos
+            > ClusterView.STEP.toNanos() + rank * electionTimeoutNanos / 3
+        && nowNanos - nextAttemptNanos > 0) {
+      nextAttemptNanos = nowNanos + electionTimeoutNanos;
+      if (!isSilent) {
+        LOG.warn(
+            "Leader {} is degraded ({}); {} stands for election",
+            leaderId,
+            view.getHealth(leaderId),
+            selfId);
+      }
+      // Voters that still hear the leader would refuse a pre-vote.
+      inbox.standForElection(!isSilent);
+    }
+  }
+
+  private List<String> rankCandidates(String leaderId) {
+    return view.listReports().stream()
+        .map(StatusReport::status)
+        .filter(NodeStatus::getRecovered)
+        .map(NodeStatus::getNodeId)
+        .filter(id -> !id.equals(leaderId) && view.getHealth(id) == Health.HEALTHY)
+        .filter(id ->
+            division.getRaftConf().getCurrentPeers().stream()
+                .anyMatch(peer -> peer.getId().toString().equals(id)))
+        .sorted()
+        .toList();
+  }
+}
