@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Members that may have a relevant fact that their last evaluation did not see. Facts are appended
@@ -25,7 +24,6 @@ public final class PendingMembers {
 
   private final MemberIdSet memberIds = new MemberIdSet();
   private final BlockingQueue<String> addedIds = new LinkedBlockingQueue<>(MAX_ADDED_COUNT);
-  private final AtomicLong appendCount = new AtomicLong();
 
   /** Until the partition sees a revision 0, a revision 1 cannot replace anything. */
   private boolean hasRevisionZero;
@@ -56,14 +54,8 @@ public final class PendingMembers {
     return drained;
   }
 
-  /** Returns how many blocks this instance has seen appended to charts, relevant or not. */
-  public long getAppendCount() {
-    return appendCount.get();
-  }
-
   /** Must see every fact that enters a chart of this partition. */
   void recordFacts(HolderFacts group, ApplyContext context) {
-    appendCount.incrementAndGet();
     if (group.getHasRevisionZero() && !hasRevisionZero) {
       hasRevisionZero = true;
       context.writer().put(Table.SETTINGS, REVISION_ZERO_KEY, NO_VALUE);

@@ -112,7 +112,11 @@ final class EnrolmentPlan {
         identifierCount += member.getIdentifiersCount();
       }
       if (identifierCount > MAX_IDENTIFIER_COUNT) {
-        throw new LedgerException(Code.REQUEST_TOO_LARGE, "the changed members have more than " + MAX_IDENTIFIER_COUNT + " identifiers in all; send fewer in one request");
+        throw new LedgerException(
+            Code.REQUEST_TOO_LARGE,
+            "the changed members have more than "
+                + MAX_IDENTIFIER_COUNT
+                + " identifiers in all; send fewer in one request");
       }
     }
     return enrolments;

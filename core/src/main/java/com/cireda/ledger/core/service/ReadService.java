@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.AuditRecord;
@@ -16,6 +15,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -169,9 +169,18 @@ public final class ReadService {
     return snapshot.readTimeline(
         holder,
         timeline -> {
-          if (snapshot.getEnvironment().engineVersion() == 1 && !timeline.listEffective(fact -> !Timeline.isObservation(fact)).isEmpty()) {
+          if (snapshot.getEnvironment().engineVersion() == 1
+              && !timeline.listEffective(fact -> !Timeline.isObservation(fact)).isEmpty()) {
             // A shortened list would be another answer than release 0.1.0 gave.
-            throw new LedgerException(LedgerException.Code.REQUEST_TOO_LARGE, "as of " + Transactions.formatTime(snapshot.asOf()) + ", the chart exceeds " + ChartLimits.MAX_FACT_COUNT + " revisions or " + ChartLimits.MAX_BYTES + " bytes");
+            throw new LedgerException(
+                LedgerException.Code.REQUEST_TOO_LARGE,
+                "as of "
+                    + Transactions.formatTime(snapshot.asOf())
+                    + ", the chart exceeds "
+                    + ChartLimits.MAX_FACT_COUNT
+                    + " revisions or "
+                    + ChartLimits.MAX_BYTES
+                    + " bytes");
           }
           var facts = new ArrayList<FactView>();
           int index = 0;

@@ -1,8 +1,5 @@
 package com.cireda.ledger.core.service;
 
-import org.jspecify.annotations.Nullable;
-import com.cireda.ledger.core.timeline.Timeline;
-import java.util.function.Function;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordUpdate;
@@ -12,6 +9,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -23,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
 final class RecordEntries {
@@ -125,7 +125,11 @@ final class RecordEntries {
     var revisions = new ArrayList<Fact>();
     keysByHolder.forEach((holder, keys) -> {
       List<Fact> found =
-          keys.stream().map(readTimeline(holder).getRecords()::get).filter(Objects::nonNull).flatMap(history -> history.getRevisions().stream()).toList();
+          keys.stream()
+              .map(readTimeline(holder).getRecords()::get)
+              .filter(Objects::nonNull)
+              .flatMap(history -> history.getRevisions().stream())
+              .toList();
       countLoadedBytes(found.stream().mapToLong(Fact::getSerializedSize).sum());
       revisions.addAll(found);
     });
@@ -160,7 +164,11 @@ final class RecordEntries {
   private Timeline readTimeline(String holder) {
     if (lastTimeline == null || !lastTimeline.getKey().equals(holder)) {
       if (loadedRecordCount > MAX_LOADED_RECORD_COUNT) {
-        throw new LedgerException(LedgerException.Code.REQUEST_TOO_LARGE, "the batch must be compared with more than " + MAX_LOADED_RECORD_COUNT + " stored records; send fewer rows in one batch");
+        throw new LedgerException(
+            LedgerException.Code.REQUEST_TOO_LARGE,
+            "the batch must be compared with more than "
+                + MAX_LOADED_RECORD_COUNT
+                + " stored records; send fewer rows in one batch");
       }
       lastTimeline = Map.entry(holder, snapshot.readTimeline(holder, Function.identity()));
       loadedRecordCount += lastTimeline.getValue().getRecords().size();

@@ -151,8 +151,6 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return readChart(holder, chart -> selector.apply(Timeline.of(chart, asOf)));
   }
 
-  
-
   MemberState readState(String memberId) {
     List<Row> latest = readRows(planHistoryScan(Table.EVENTS, memberId, 0, 1, true));
     MemberEvent event = Messages.parseFirst(MemberEvent.parser(), latest);

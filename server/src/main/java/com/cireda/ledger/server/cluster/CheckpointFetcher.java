@@ -35,15 +35,12 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointFetcher implements CheckpointSource {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointFetcher.class);
 
-  /** The share of {@code copyMiBPerSecond} that remains at full pressure. */
-  private static final double MIN_RATE_SHARE = 0.1;
-
   private final NodeConfig config;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final PeerTransport transport;
   private final Reports reports;
-  private final ClusterLoad load;
+  private final BackgroundBudget budget;
 
   public CheckpointFetcher(
       NodeConfig config,
@@ -51,13 +48,13 @@ public final class CheckpointFetcher implements CheckpointSource {
       LocalReplicas replicas,
       PeerTransport transport,
       Reports reports,
-      ClusterLoad load) {
+      BackgroundBudget budget) {
     this.config = config;
     this.log = log;
     this.replicas = replicas;
     this.transport = transport;
     this.reports = reports;
-    this.load = load;
+    this.budget = budget;
   }
 
   @Override
@@ -160,9 +157,7 @@ public final class CheckpointFetcher implements CheckpointSource {
   }
 
   private long getTransferNanos(NodeAddress source, int byteCount) {
-    double sourcePressure = ClusterLoad.computeNodePressure(reports.getLast(source.id()));
-    double share = Math.max(MIN_RATE_SHARE, 1 - Math.max(load.getPressure(), sourcePressure));
-    double bytesPerSecond = share * config.copyMiBPerSecond() * (1 << 20);
-    return (long) (byteCount / bytesPerSecond * TimeUnit.SECONDS.toNanos(1));
+    long nanos = TimeUnit.SECONDS.toNanos(byteCount) / ((long) config.copyMiBPerSecond() << 20);
+    return budget.scaleDuration(nanos, reports.getLast(source.id()));
   }
 }

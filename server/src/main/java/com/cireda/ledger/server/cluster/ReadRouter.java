@@ -44,7 +44,7 @@ public final class ReadRouter {
   private final LocalReader localReader;
   private final PeerTransport transport;
   private final Reports reports;
-  private final ClusterLoad load;
+  private final BackgroundBudget budget;
   private final NodeMonitor monitor;
 
   public ReadRouter(
@@ -52,9 +52,9 @@ public final class ReadRouter {
       LocalReplicas replicas,
       PeerTransport transport,
       Reports reports,
-      ClusterLoad load,
+      BackgroundBudget budget,
       NodeMonitor monitor) {
-    this.load = load;
+    this.budget = budget;
     this.monitor = monitor;
     this.nodeId = nodeId;
     this.replicas = replicas;
@@ -126,7 +126,7 @@ public final class ReadRouter {
 
   /** When every replica lags, an early retry would only add load. */
   private long getAttemptTimeoutNanos() {
-    long lagNanos = TimeUnit.MILLISECONDS.toNanos(load.getSignals().applyLagMillis());
+    long lagNanos = TimeUnit.MILLISECONDS.toNanos(budget.getApplyLagMillis());
     return Math.min(MIN_ATTEMPT_TIMEOUT.toNanos() + 2 * lagNanos, MAX_ATTEMPT_TIMEOUT.toNanos());
   }
 
@@ -136,7 +136,7 @@ public final class ReadRouter {
   }
 
   private boolean isStraggler(String candidateId) {
-    return load.isStraggler(reports.getLast(candidateId));
+    return budget.isStraggler(reports.getLast(candidateId));
   }
 
   /** The reads of one partition, and the nodes that are not to be asked again yet. */

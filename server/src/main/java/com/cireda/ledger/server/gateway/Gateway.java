@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway;
 
 import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.server.cluster.LoadSignals;
+import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -89,11 +89,11 @@ public final class Gateway implements AutoCloseable {
 
     @Override
     public boolean allowsStart(Priority priority, long runningBytes) {
-      LoadSignals load = runtime.getLoad();
+      BackgroundBudget budget = runtime.getBackgroundBudget();
       return switch (priority) {
         case STATUS, INTERACTIVE -> true;
-        case SYNC, IDENTITY, LIVE_FEED -> load.applyLagMillis() <= MAX_APPLY_LAG_MILLIS;
-        case BACKFILL -> runningBytes < load.bulkCreditBytes();
+        case SYNC, IDENTITY, LIVE_FEED -> budget.getApplyLagMillis() <= MAX_APPLY_LAG_MILLIS;
+        case BACKFILL -> runningBytes < budget.getBulkCreditBytes();
       };
     }
   }

@@ -13,7 +13,7 @@ import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import com.cireda.ledger.server.scheduling.BulkExecutor;
+import com.cireda.ledger.server.scheduling.IdleExecutor;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +24,7 @@ public final class NodeCluster implements Cluster {
   private final LocalReplicas replicas;
   private final LocalReader localReader;
   private final ReadRouter router;
-  private final BulkExecutor bulkExecutor = new BulkExecutor();
+  private final IdleExecutor bulkExecutor = new IdleExecutor("gateway-idle-");
 
   public NodeCluster(LogWriter writer, LocalReplicas replicas, ReadRouter router) {
     this.writer = writer;

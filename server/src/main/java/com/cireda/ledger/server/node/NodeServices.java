@@ -9,21 +9,20 @@ import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.backup.LostIntervalMarker;
+import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.CheckpointFetcher;
 import com.cireda.ledger.server.cluster.CheckpointServer;
-import com.cireda.ledger.server.cluster.ClusterLoad;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.DigestAudit;
-import com.cireda.ledger.server.cluster.LoadSignals;
 import com.cireda.ledger.server.cluster.LogTruncation;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.Membership;
 import com.cireda.ledger.server.cluster.PeerService;
 import com.cireda.ledger.server.cluster.ReadRouter;
-import com.cireda.ledger.server.cluster.RecomputeDriver;
 import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.EntryControls;
@@ -68,8 +67,7 @@ final class NodeServices implements NodeRuntime {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
-  private final ClusterLoad load = new ClusterLoad();
-  private final CpuLoad cpuLoad = new CpuLoad();
+  private final BackgroundBudget budget = new BackgroundBudget();
   private final Cluster cluster;
   private final Membership membership;
   private final ReplicaSupervisor supervisor;
@@ -93,7 +91,7 @@ final class NodeServices implements NodeRuntime {
     var transport = resources.add(new PeerTransport(config));
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
-    var router = new ReadRouter(nodeId, replicas, transport, reports, load, log.getMonitor());
+    var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
     var writer = new LogWriter(log, replicas);
     cluster = new NodeCluster(writer, replicas, router);
     membership = new Membership(log, writer, replicas);
@@ -109,7 +107,7 @@ final class NodeServices implements NodeRuntime {
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
         new ApplyContext(config.partitionCount(), bundles::get, applyThreads, router::readRows);
-    var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, load);
+    var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
@@ -120,7 +118,7 @@ final class NodeServices implements NodeRuntime {
                 transport.sendRequest(
                     peer, PeerRequest.newBuilder().setScrub(request), ScrubReply::parseFrom));
     audit = new DigestAudit(nodeId, reports, scrubber);
-    recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, load);
+    recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
@@ -145,7 +143,6 @@ final class NodeServices implements NodeRuntime {
           truncateLog();
           checkpoints.closeIdleCheckpoints();
           storage.measurePressure();
-          cpuLoad.takeSample();
           finishStartup();
         });
     // The first bundle is needed soon, and the log's election leaves time to compile it.
@@ -181,9 +178,8 @@ final class NodeServices implements NodeRuntime {
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setDivergenceCount(audit.getDivergenceCount())
             .setStoragePressure(storage.getPressure())
-            .setCpuLoad(cpuLoad.getShare())
             .setPinsLog(backups.isRunning()));
-    load.updateFromReports(replicas.getTopology(), reports);
+    budget.updateFromReports(replicas.getTopology(), reports);
   }
 
   private void indexReviews(ReviewIndexer indexer) {
@@ -263,7 +259,7 @@ final class NodeServices implements NodeRuntime {
   public boolean isImpaired() {
     return !replicas.hasReceivedEntryWithin(MAX_TICK_GAP)
         || log.getMonitor().getHealth(config.node().id()).isDegraded()
-        || load.isStraggler(reports.getLast(config.node().id()));
+        || budget.isStraggler(reports.getLast(config.node().id()));
   }
 
   @Override
@@ -282,8 +278,8 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
-  public LoadSignals getLoad() {
-    return load.getSignals();
+  public BackgroundBudget getBackgroundBudget() {
+    return budget;
   }
 
   @Override

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.runtime;
 
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.server.backup.Backups;
-import com.cireda.ledger.server.cluster.LoadSignals;
+import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -38,7 +38,7 @@ public interface NodeRuntime {
   long countUnscrubbedStores();
 
   /** Returns the current load. Does not block. */
-  LoadSignals getLoad();
+  BackgroundBudget getBackgroundBudget();
 
   /** Sets the source of the wait that this node reports to its peers. It must not block. */
   void publishSyncWait(Supplier<Duration> source);

@@ -92,19 +92,19 @@ class ReportDecisionsTest {
 
   @Test
   void oneSlowReplicaDoesNotThrottleBulkWorkAndTwoDo() {
-    var load = new ClusterLoad();
-    long fullCredit = load.getSignals().bulkCreditBytes();
+    var budget = new BackgroundBudget();
+    long fullCredit = budget.getBulkCreditBytes();
     reports.recordReport(createReport("n1", 0).build());
     reports.recordReport(createReport("n2", 0).build());
     reports.recordReport(createReport("n3", 0).setApplyLagMillis(9000).build());
-    load.updateFromReports(topology, reports);
-    assertThat(load.getSignals().bulkCreditBytes()).isEqualTo(fullCredit);
-    assertThat(load.getSignals().applyLagMillis()).isZero();
+    budget.updateFromReports(topology, reports);
+    assertThat(budget.getBulkCreditBytes()).isEqualTo(fullCredit);
+    assertThat(budget.getApplyLagMillis()).isZero();
 
     reports.recordReport(createReport("n2", 0).setApplyLagMillis(5000).build());
-    load.updateFromReports(topology, reports);
-    assertThat(load.getSignals().bulkCreditBytes()).isZero();
-    assertThat(load.getSignals().applyLagMillis()).isEqualTo(5000);
+    budget.updateFromReports(topology, reports);
+    assertThat(budget.getBulkCreditBytes()).isZero();
+    assertThat(budget.getApplyLagMillis()).isEqualTo(5000);
   }
 
   @Test
@@ -115,12 +115,12 @@ class ReportDecisionsTest {
       int lagMillis = slowIds.contains(member.id()) ? 500 : 5;
       reports.recordReport(createReport(member.id(), 0).setApplyLagMillis(lagMillis).build());
     }
-    var load = new ClusterLoad();
-    load.updateFromReports(large, reports);
+    var budget = new BackgroundBudget();
+    budget.updateFromReports(large, reports);
 
     assertThat(large.members())
         .map(Topology.Member::id)
-        .filteredOn(id -> load.isStraggler(reports.getLast(id)))
+        .filteredOn(id -> budget.isStraggler(reports.getLast(id)))
         .containsExactlyInAnyOrderElementsOf(slowIds);
   }
 

@@ -14,26 +14,20 @@ import org.junit.jupiter.api.condition.OS;
 
 class IdleExecutorTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final AtomicLong cpuNanos = new AtomicLong();
   private final IdleExecutor executor =
-      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get, cpuNanos::get);
+      new IdleExecutor(task -> new Thread(task, "idle").start(), nanos::get);
 
   @Test
-  void runsTasksOnTheCallerForAsLongAsASlowOneTook() {
-    long slowNanos = 2 * IdleExecutor.MAX_TASK_DURATION.toNanos();
+  void runsTasksOnTheCallerForLongerTheSlowerATaskWas() {
+    long toleratedNanos = IdleExecutor.TOLERATED_DURATION.toNanos();
+    executor.runTask(() -> nanos.addAndGet(toleratedNanos));
     assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
-    executor.runTask(() -> nanos.addAndGet(slowNanos));
-    assertBypassedFor(slowNanos);
-  }
 
-  @Test
-  void runsTasksOnTheCallerForLongerAfterAStarvedTaskThanAfterAnExpensiveOne() {
-    long slowNanos = IdleExecutor.MIN_STARVED_DURATION.toNanos();
-    executor.runTask(() -> nanos.addAndGet(slowNanos) + cpuNanos.addAndGet(slowNanos / 10));
-    assertBypassedFor(slowNanos);
+    executor.runTask(() -> nanos.addAndGet(2 * toleratedNanos));
+    assertBypassedFor(2 * toleratedNanos);
 
-    executor.runTask(() -> nanos.addAndGet(slowNanos) + cpuNanos.addAndGet(slowNanos / 300));
-    assertBypassedFor(IdleExecutor.STARVED_BYPASS_FACTOR * slowNanos);
+    executor.runTask(() -> nanos.addAndGet(10 * toleratedNanos));
+    assertBypassedFor(90 * toleratedNanos);
   }
 
   private void assertBypassedFor(long expectedNanos) {

@@ -1,4 +1,4 @@
-package com.cireda.ledger.server.cluster;
+package com.cireda.ledger.server.recompute;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.DueMemberScanner;
@@ -14,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,13 +24,12 @@ import org.jspecify.annotations.Nullable;
  * members share block reads. For one thread, except {@link #countDueMembers}.
  */
 final class RecomputeQueue {
-  /** Above this rate per partition, a later batch is likely to mark the same members again. */
-  private static final long BULK_APPENDS_PER_SECOND = 100;
+  /**
+   * A sweep waits for a pause in new marks, since a load in progress will mark its members again.
+   */
+  private static final Duration QUIET_DURATION = Duration.ofMillis(200);
 
-  private static final Duration RATE_WINDOW = Duration.ofMillis(250);
-
-  /** During a bulk load, the interval between two sweeps of a partition. */
-  private static final Duration BULK_SWEEP_INTERVAL = Duration.ofMinutes(2);
+  private static final Duration MAX_SWEEP_INTERVAL = Duration.ofMinutes(2);
 
   /** A running sweep gets at least one in this many candidates, so it never starves. */
   private static final int SWEEP_SHARE = 4;
@@ -46,13 +46,22 @@ final class RecomputeQueue {
     final PartitionReplica replica;
     final PendingMembers pending;
     final MemberIdSet due = new MemberIdSet();
-    long appendCount;
+    long markedNanos = System.nanoTime();
+    long sweepDeadlineNanos;
     long scannedAt;
 
     Backlog(PartitionReplica replica) {
       this.replica = replica;
       pending = replica.getPartition().getPendingMembers();
-      appendCount = pending.getAppendCount();
+      scheduleSweep();
+    }
+
+    /** Random deadlines keep the partitions' sweeps apart. */
+    void scheduleSweep() {
+      long intervalNanos = MAX_SWEEP_INTERVAL.toNanos();
+      sweepDeadlineNanos =
+          System.nanoTime()
+              + ThreadLocalRandom.current().nextLong(intervalNanos / 2, intervalNanos);
     }
   }
 
@@ -69,9 +78,6 @@ final class RecomputeQueue {
   private int sweepCursor;
   private int scanCursor;
   private long pollCount;
-  private boolean isBulkLoad;
-  private long windowStartNanos = System.nanoTime();
-  private long sweepStartNanos = System.nanoTime();
   private long nextScanNanos = System.nanoTime();
 
   /** Collects the members of {@code driven} that became out of date since the last call. */
@@ -83,10 +89,13 @@ final class RecomputeQueue {
                 backlogs.computeIfAbsent(replica.getStoreId(), _ -> new Backlog(replica)))
             .toList();
     sweepableCount = rotation.size();
-    measureAppendRate();
     scanForDueMembers(catalog);
     for (Backlog backlog : rotation) {
-      prioritizeMembers(backlog, backlog.pending.drainAddedIds(), catalog);
+      List<String> markedIds = backlog.pending.drainAddedIds();
+      if (!markedIds.isEmpty()) {
+        backlog.markedNanos = System.nanoTime();
+        prioritizeMembers(backlog, markedIds, catalog);
+      }
     }
   }
 
@@ -124,14 +133,14 @@ final class RecomputeQueue {
   private boolean fillSweep() {
     while (sweep.isEmpty() && sweepableCount > 0) {
       long nowNanos = System.nanoTime();
-      if (isBulkLoad
-          && nowNanos - sweepStartNanos < BULK_SWEEP_INTERVAL.toNanos() / rotation.size()) {
-        return false;
-      }
       sweepableCount--;
-      sweepStartNanos = nowNanos;
-      sweepCursor = (sweepCursor + 1) % rotation.size();
-      Backlog backlog = rotation.get(sweepCursor);
+      Backlog backlog = rotation.get(++sweepCursor % rotation.size());
+      sweepCursor %= rotation.size();
+      if (nowNanos - backlog.markedNanos < QUIET_DURATION.toNanos()
+          && nowNanos - backlog.sweepDeadlineNanos < 0) {
+        continue;
+      }
+      backlog.scheduleSweep();
       int partition = backlog.replica.getStoreId();
       Stream.concat(backlog.pending.listMemberIds().stream(), backlog.due.toList().stream())
           .sorted()
@@ -139,20 +148,6 @@ final class RecomputeQueue {
           .forEach(memberId -> sweep.add(new Candidate(partition, memberId, Long.MAX_VALUE)));
     }
     return !sweep.isEmpty();
-  }
-
-  private void measureAppendRate() {
-    long elapsedNanos = System.nanoTime() - windowStartNanos;
-    if (elapsedNanos >= RATE_WINDOW.toNanos()) {
-      long newAppendCount = 0;
-      for (Backlog backlog : rotation) {
-        long totalCount = backlog.pending.getAppendCount();
-        newAppendCount += totalCount - backlog.appendCount;
-        backlog.appendCount = totalCount;
-      }
-      isBulkLoad = newAppendCount * 1e9 / elapsedNanos > BULK_APPENDS_PER_SECOND * rotation.size();
-      windowStartNanos += elapsedNanos;
-    }
   }
 
   /** Scans at once after a rule activation or a source's recovery, and otherwise on a budget. */

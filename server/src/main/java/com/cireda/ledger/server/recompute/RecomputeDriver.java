@@ -1,12 +1,13 @@
-package com.cireda.ledger.server.cluster;
+package com.cireda.ledger.server.recompute;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.server.cluster.BackgroundBudget;
+import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
-import com.cireda.ledger.server.scheduling.IdleExecutor;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,18 +25,15 @@ import java.util.concurrent.TimeUnit;
  * harmless and two drivers may overlap. For one thread.
  */
 public final class RecomputeDriver {
-  /** Bounds how long a sync can be queued behind one step. */
-  private static final int STEP_MEMBER_COUNT = 128;
-
   private static final int STEP_BYTES = 128 << 10;
+
+  /** A member without a memo costs every replica an evaluation, and may raise many reviews. */
+  private static final int UNPREPARED_BYTES = STEP_BYTES / 32;
 
   /** A result is discarded if its member changes before the step is applied. */
   private static final Duration STEP_DURATION = Duration.ofMillis(20);
 
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
-
-  /** The pause after each step at full pressure. It is finite, so recomputation never starves. */
-  private static final Duration MAX_PAUSE = Duration.ofMillis(100);
 
   /** The evaluations of one entry. After a full step, more members may be ready. */
   private record Step(
@@ -48,24 +46,29 @@ public final class RecomputeDriver {
   private final Cluster cluster;
   private final LocalReplicas replicas;
   private final Reports reports;
-  private final ClusterLoad load;
+  private final BackgroundBudget budget;
   private final RecomputeQueue queue = new RecomputeQueue();
-  private final IdleExecutor idleExecutor = new IdleExecutor("evaluate-");
 
   public RecomputeDriver(
-      String nodeId, Cluster cluster, LocalReplicas replicas, Reports reports, ClusterLoad load) {
+      String nodeId,
+      Cluster cluster,
+      LocalReplicas replicas,
+      Reports reports,
+      BackgroundBudget budget) {
     this.nodeId = nodeId;
     this.cluster = cluster;
     this.replicas = replicas;
     this.reports = reports;
-    this.load = load;
+    this.budget = budget;
   }
 
   /** Runs steps until no member is ready. */
   public void drainMembers() throws InterruptedException {
     while (replicas.isCaughtUp()) {
       Map<Integer, PartitionReplica> driven = findDrivenReplicas();
-      Step step = idleExecutor.runTask(() -> prepareStep(driven, cluster.getCatalog()));
+      long startNanos = System.nanoTime();
+      Step step = prepareStep(driven, cluster.getCatalog());
+      long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
       if (!step.candidates().isEmpty()) {
         long index = cluster.submitProposal(step.proposal()).position().index();
         // One step at a time: a slow replica slows the steps down instead of queueing them.
@@ -76,7 +79,7 @@ public final class RecomputeDriver {
       if (!step.isFull()) {
         return;
       }
-      TimeUnit.NANOSECONDS.sleep((long) (load.getPressure() * MAX_PAUSE.toNanos()));
+      TimeUnit.NANOSECONDS.sleep(budget.scaleDuration(stepNanos) - stepNanos);
     }
   }
 
@@ -96,8 +99,8 @@ public final class RecomputeDriver {
       int partition = replica.getStoreId();
       Optional<String> driverId =
           rankings.get(partition).stream()
-              .filter(
-                  id -> reports.isServing(id, partition) && !load.isStraggler(reports.getLast(id)))
+              .filter(id ->
+                  reports.isServing(id, partition) && !budget.isStraggler(reports.getLast(id)))
               .findFirst();
       if (replica.isServing() && driverId.equals(Optional.of(nodeId))) {
         driven.put(partition, replica);
@@ -132,11 +135,9 @@ public final class RecomputeDriver {
                   catalog, replica.getProgress().systemTime(), candidate.memberId());
       proposal.editSlice(candidate.partition()).addRecomputations(recomputation);
       targets.add(replica);
-      byteCount += recomputation.getSerializedSize();
-      isFull =
-          step.size() == STEP_MEMBER_COUNT
-              || byteCount >= STEP_BYTES
-              || System.nanoTime() - deadlineNanos >= 0;
+      byteCount +=
+          recomputation.getPreparedAt() == 0 ? UNPREPARED_BYTES : recomputation.getSerializedSize();
+      isFull = byteCount >= STEP_BYTES || System.nanoTime() - deadlineNanos >= 0;
     }
     return new Step(proposal, targets, step.values(), isFull);
   }
