@@ -637,6 +637,78 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/terminology:
+    get:
+      operationId: getTerminology
+      summary: The drug table in force
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Terminology"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: importTerminology
+      summary: Activate a drug table, and keep the earlier codes that it lacks
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/DrugTable"}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: replaceTerminology
+      summary: Replace the drug table
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody: {$ref: "#/components/requestBodies/DrugTable"}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/code-map:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: getCodeMap
+      summary: The meaning of a source's own codes
+      security: [token: [admin, auditor, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/CodeMapReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putCodeMap
+      summary: Replace a source's code map, which also reclassifies its stored facts
+      security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/CodeMap"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/unclassified-codes:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: listUnclassifiedCodes
+      summary: Codes that could not be classified on arrival and still cannot, the most frequent first
+      security: [token: [admin, auditor, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/UnclassifiedCodes"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
     get:
       operationId: getRules
@@ -648,6 +720,29 @@ paths:
         "200":
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ActiveRules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/bundled:
+    get:
+      operationId: getBundledRules
+      summary: This release's rule bundle
+      security: [token: [admin, auditor, steward]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/BundledRules"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/rules/upgrade:
+    post:
+      operationId: upgradeRules
+      summary: Activate this release's rule bundle
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RuleUpgradeRequest"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/validate:
     post:
@@ -986,6 +1081,10 @@ components:
       schema: {enum: [open, all], default: open}
 
   requestBodies:
+    DrugTable:
+      required: true
+      description: The file that `cireda terminology import --output` writes.
+      content: {application/octet-stream: {}}
     RuleBundle:
       required: true
       content: {application/yaml: {schema: {type: string}}}
@@ -1647,7 +1746,20 @@ components:
         ruleId: {type: string}
         sources: {type: array, items: {$ref: "#/components/schemas/Id"}}
         missingKinds: {type: array, items: {$ref: "#/components/schemas/SourceKind"}}
-        indeterminate: {type: boolean, description: "A value or date could not be compared."}
+        indeterminate: {type: boolean, description: "The chart has something that the rule cannot read. The rule may also have a recommendation."}
+        title: {type: string}
+        recordCount: {type: integer}
+        records:
+          description: The newest of the records that could change the rule's conclusion.
+          type: array
+          maxItems: 3
+          items:
+            type: object
+            allOf: [{$ref: "#/components/schemas/Fact"}]
+            required: [reason]
+            properties:
+              reason: {enum: [unclassifiedCode, noUsableResult, quarantined, unconfirmedOrder]}
+              quarantineId: {$ref: "#/components/schemas/Id"}
     Finding:
       type: object
       required: [severity, summary]
@@ -1874,6 +1986,59 @@ components:
       required: [rules]
       properties:
         rules: {type: array, items: {$ref: "#/components/schemas/Rule"}}
+    BundledRules:
+      type: object
+      required: [bundle]
+      properties:
+        bundle: {type: string}
+    RuleUpgradeRequest:
+      type: object
+      properties:
+        replace: {type: boolean, description: "Replace the active rules even if they are not those of a release."}
+    Terminology:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [release, conceptCount, ndcCount]
+      properties:
+        release: {type: string}
+        conceptCount: {type: integer}
+        ndcCount: {type: integer, description: "NDC products, and the packages of products whose packages differ."}
+    CodeMap:
+      type: object
+      required: [mappings]
+      properties:
+        mappings:
+          type: array
+          maxItems: 50000
+          items:
+            type: object
+            required: [system, code]
+            properties:
+              system: {type: string}
+              code: {type: string}
+              targetSystem: {type: string}
+              targetCode: {type: string}
+              ignore: {type: boolean, description: "Instead of a target: no rule needs to read this code."}
+    CodeMapReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/CodeMap"}]
+    UnclassifiedCodes:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      required: [complete, codes]
+      properties:
+        complete: {type: boolean, description: "False if only the latest batches were counted."}
+        codes:
+          type: array
+          items:
+            type: object
+            required: [type, system, code, count]
+            properties:
+              type: {$ref: "#/components/schemas/FactType"}
+              system: {type: string}
+              code: {type: string}
+              display: {type: string}
+              count: {type: integer, description: "Records that have had this code in any revision."}
     ActiveRules:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/RuleList"}]

@@ -6,6 +6,8 @@ import com.cireda.ledger.cli.demo.DemoCommand;
 import com.cireda.ledger.cli.feed.ImportCommand;
 import com.cireda.ledger.cli.feed.MllpCommand;
 import com.cireda.ledger.cli.feed.QuarantineCommand;
+import com.cireda.ledger.cli.rules.RulesCommand;
+import com.cireda.ledger.cli.rules.TerminologyCommand;
 import com.cireda.ledger.cli.simulate.SimulateCommand;
 import com.cireda.ledger.cli.simulate.SimulateWorkerCommand;
 import java.io.IOException;
@@ -36,6 +38,8 @@ public final class Main {
           DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          RulesCommand.class,
+          TerminologyCommand.class,
           SimulateCommand.class,
           SimulateWorkerCommand.class,
           ImportCommand.class,

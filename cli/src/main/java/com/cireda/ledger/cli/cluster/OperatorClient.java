@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Sends an operator's requests with the admin token of a cluster directory. */
-final class OperatorClient implements AutoCloseable {
+public final class OperatorClient implements AutoCloseable {
   record Status(
       boolean ready,
       Instant systemTime,
@@ -48,7 +48,8 @@ final class OperatorClient implements AutoCloseable {
   }
 
   /** Connects to the nodes other than {@code nodeIds}, which are joining or leaving. */
-  static OperatorClient connectExcept(Path directory, List<String> nodeIds) throws IOException {
+  public static OperatorClient connectExcept(Path directory, List<String> nodeIds)
+      throws IOException {
     ClusterFile file = ClusterFile.read(directory);
     boolean hasOtherNode = file.nodes().stream().anyMatch(node -> !nodeIds.contains(node.id()));
     return new OperatorClient(file, id -> !hasOtherNode || !nodeIds.contains(id));
@@ -64,7 +65,7 @@ final class OperatorClient implements AutoCloseable {
     return new OperatorClient(file, (nodeId == null ? knownIds.getFirst() : nodeId)::equals);
   }
 
-  JsonNode sendRequest(String method, String path, Object body) throws IOException {
+  public JsonNode sendRequest(String method, String path, Object body) throws IOException {
     return executeRequest(Request.of(method, path, adminToken, body), JsonNode.class);
   }
 

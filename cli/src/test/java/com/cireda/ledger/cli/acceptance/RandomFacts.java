@@ -14,7 +14,7 @@ final class RandomFacts {
       List.of(
           "860975", "310490", "314076", "979492", "313096", "855332", "1364445", "310965", "243670",
           "312615", "198051", "1049221", "197591", "854873", "312938", "617310", "308182", "198335",
-          "999");
+          "197361");
   private static final List<String> CONDITIONS =
       List.of(
           "E11.9", "E11.9", "I50.22", "I50.22", "N18.4", "N18.6", "K92.2", "C50.9", "G40.1", "W19",
@@ -81,6 +81,9 @@ final class RandomFacts {
               .code(ICD, selectItem(CONDITIONS));
       case 7 -> addRareCode(fact, validFrom);
       default -> addResult(fact);
+    }
+    if (random.nextInt(15) == 0) {
+      fact.code("urn:local", "L" + random.nextInt(3)).comparator(null);
     }
     return fact.build();
   }

@@ -28,27 +28,27 @@ class RuleVersionTest {
     String original = readBundle();
     String changed = original.replace("last.below(30.0)", "last.below(20.0)");
 
-    ApiException error = catchThrowableOfType(ApiException.class, () -> activateBundle(changed, 1));
+    ApiException error = catchThrowableOfType(ApiException.class, () -> activateBundle(changed, 2));
 
     assertThat(error.getStatus()).isBetween(400, 422);
     assertThat(error).hasMessageContaining("metformin-renal");
-    activateBundle(changed, 2);
+    activateBundle(changed, 3);
     try {
       assertThat(tablet.downloadPackages().findRecommendation(memberId, "metformin-renal"))
           .get()
-          .returns(2, Recommendation::ruleVersion)
+          .returns(3, Recommendation::ruleVersion)
           .returns("warning", Recommendation::severity);
       JsonNode earlier = ledger.readList(memberId, "recommendations", before).getFirst();
-      assertThat(earlier.path("ruleVersion").asInt()).isEqualTo(1);
+      assertThat(earlier.path("ruleVersion").asInt()).isEqualTo(2);
       assertThat(earlier.path("severity").asText()).isEqualTo("critical");
     } finally {
-      activateBundle(original, 3);
+      activateBundle(original, 4);
     }
   }
 
   private void activateBundle(String bundle, int ruleVersion) {
     byte[] body =
-        bundle.replace(HEADING + 1, HEADING + ruleVersion).getBytes(StandardCharsets.UTF_8);
+        bundle.replace(HEADING + 2, HEADING + ruleVersion).getBytes(StandardCharsets.UTF_8);
     ledger
         .getTransport()
         .execute(

@@ -71,6 +71,7 @@ public final class Catalog {
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);
+    UnclassifiedCodeHistory.applyChange(change, systemTime, writer);
     var slices = new TreeMap<Integer, Slice.Builder>();
     Environment environment = environments.get(systemTime);
     for (HolderFacts facts :
@@ -121,6 +122,10 @@ public final class Catalog {
 
   public Directory getDirectory() {
     return directory;
+  }
+
+  public UnclassifiedCodeHistory getUnclassifiedCodes() {
+    return new UnclassifiedCodeHistory(reader);
   }
 
   public Schedule getSchedule() {

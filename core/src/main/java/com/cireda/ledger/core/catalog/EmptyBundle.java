@@ -5,10 +5,11 @@ import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
 
 /** The rules before the first activation. */
-record EmptyBundle() implements RuleBundle {
+record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   @Override
   public List<Rule> getRules() {
     return List.of();
@@ -20,8 +21,36 @@ record EmptyBundle() implements RuleBundle {
   }
 
   @Override
+  public boolean isUnclassified(Fact fact) {
+    return false;
+  }
+
+  @Override
+  public boolean usesTerminology() {
+    return true;
+  }
+
+  @Override
+  public Vocabulary getVocabulary() {
+    return vocabulary;
+  }
+
+  @Override
+  public RuleBundle withVocabulary(Vocabulary newVocabulary) {
+    return new EmptyBundle(newVocabulary);
+  }
+
+  @Override
+  public void checkIngredients() {}
+
+  @Override
   public Assessment evaluate(RuleInput input) {
     return new Assessment(List.of(), Long.MAX_VALUE);
+  }
+
+  @Override
+  public Assessment evaluateFactsInHand(int ruleIndex, RuleInput input) {
+    throw new IndexOutOfBoundsException(ruleIndex);
   }
 
   @Override

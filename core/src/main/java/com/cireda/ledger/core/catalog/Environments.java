@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -15,6 +16,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.ArrayList;
@@ -29,7 +31,7 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 
-/** The history of sources, watermarks and rule bundles. */
+/** The history of sources, watermarks, rule bundles and code tables. */
 public final class Environments {
   /** Enough for a lagging replica's replay; older times are read from the store. */
   private static final int RECENT_COUNT = 4096;
@@ -42,6 +44,7 @@ public final class Environments {
   private final KeyValueReader reader;
   private final Quarantine quarantine;
   private final Function<String, RuleBundle> compiler;
+  private final CodeTables codeTables;
   private final LoadingCache<Long, RuleBundle> bundles;
   private final ConcurrentNavigableMap<Long, Environment> recent = new ConcurrentSkipListMap<>();
 
@@ -60,11 +63,12 @@ public final class Environments {
     this.reader = reader;
     this.quarantine = quarantine;
     this.compiler = compiler;
+    codeTables = new CodeTables(reader, compiler);
     bundles =
         Caffeine.newBuilder()
             .maximumSize(8)
             .executor(Runnable::run)
-            .build(time -> time == 0 ? new EmptyBundle() : compiler.apply(getBundleText(time)));
+            .build(time -> loadRules(getBundleText(time), codeTables.getTableSet(time)));
     recent.put(systemTime, loadPeriod(systemTime).environment());
     invalidatedAt = systemTime;
   }
@@ -75,6 +79,10 @@ public final class Environments {
    */
   public long getInvalidatedAt() {
     return invalidatedAt;
+  }
+
+  public CodeTables getCodeTables() {
+    return codeTables;
   }
 
   public Environment get(long asOf) {
@@ -114,10 +122,16 @@ public final class Environments {
     var latest = new ArrayList<RuleBundle>();
     var missingIds = new HashSet<>(ruleIds);
     long activatedAt = findActivationTime(asOf);
+    String laterText = "";
     while (activatedAt != 0 && !missingIds.isEmpty()) {
-      if (missingIds.removeAll(RuleBundles.parseRuleIds(getBundleText(activatedAt)))) {
-        latest.add(bundles.get(activatedAt));
+      String text = getBundleText(activatedAt);
+      // A change of code tables activates the same text again.
+      if (!text.isEmpty()
+          && !text.equals(laterText)
+          && missingIds.removeAll(RuleBundles.parseRuleIds(text))) {
+        latest.add(compiler.apply(text));
       }
+      laterText = text;
       activatedAt = findActivationTime(activatedAt - 1);
     }
     return latest;
@@ -149,15 +163,11 @@ public final class Environments {
         invalidatedAt = systemTime;
       }
     }
-    if (!change.getRuleBundle().isEmpty()) {
-      writer.put(
-          Table.RULE_BUNDLES, Keys.encode(systemTime), change.getRuleBundleBytes().toByteArray());
-      after =
-          new Environment(
-              after.sources(),
-              compiler.apply(change.getRuleBundle()),
-              systemTime,
-              after.engineVersion());
+    if (change.hasStagedRules()) {
+      codeTables.applyStaging(change.getStagedRules(), writer);
+    }
+    if (!change.getRuleBundle().isEmpty() || change.hasCodeTables()) {
+      after = activateRules(after, change, systemTime, writer);
     }
     if (!after.equals(before)) {
       if (change.hasSource() || after.rulesActivatedAt() == systemTime) {
@@ -168,6 +178,37 @@ public final class Environments {
         recent.pollFirstEntry();
       }
     }
+  }
+
+  private Environment activateRules(
+      Environment environment, CatalogChange change, long systemTime, KeyValueWriter writer) {
+    String text =
+        change.getRuleBundle().isEmpty()
+            ? getBundleText(environment.rulesActivatedAt())
+            : change.getRuleBundle();
+    writer.put(Table.RULE_BUNDLES, Keys.encode(systemTime), text.getBytes(UTF_8));
+    RuleBundle rules = environment.rules();
+    Vocabulary vocabulary = rules.getVocabulary();
+    if (change.hasCodeTables()) {
+      writer.put(
+          Table.CODE_TABLE_SETS, Keys.encode(systemTime), change.getCodeTables().toByteArray());
+      vocabulary = codeTables.loadVocabulary(change.getCodeTables());
+    }
+    if (!change.getRuleBundle().isEmpty()) {
+      rules = compiler.apply(text);
+    }
+    return new Environment(
+        environment.sources(),
+        rules.withVocabulary(vocabulary),
+        systemTime,
+        environment.engineVersion());
+  }
+
+  private RuleBundle loadRules(String text, CodeTableSet tables) {
+    Vocabulary vocabulary = codeTables.loadVocabulary(tables);
+    return text.isEmpty()
+        ? new EmptyBundle(vocabulary)
+        : compiler.apply(text).withVocabulary(vocabulary);
   }
 
   private static Source applyConfiguration(Environment environment, Source configuration) {
@@ -189,14 +230,14 @@ public final class Environments {
       Environment environment, SourceProgress progress, long systemTime, KeyValueWriter writer) {
     var source =
         Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
-    source.setQuarantinedCount(
-        source.getQuarantinedCount() + quarantine.applyProgress(progress, systemTime, writer));
+    quarantine.applyProgress(progress, source, systemTime, writer);
     if (progress.hasWatermark()
         && (!source.hasStatedWatermark()
             || progress.getWatermark() > source.getStatedWatermark())) {
       source.setStatedWatermark(progress.getWatermark());
     }
-    if (source.hasStatedWatermark() && source.getQuarantinedCount() == 0) {
+    if (source.hasStatedWatermark()
+        && source.getQuarantinedCount() == source.getAttributedCount()) {
       source.setWatermark(source.getStatedWatermark());
     }
     return source.build();

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -30,8 +31,9 @@ public final class Quarantine {
         from, to, asOf, ScanLimit.ofPage(limit), item -> item.getResolution().isEmpty());
   }
 
-  /** Returns the change in the source's count of open items. */
-  int applyProgress(SourceProgress progress, long systemTime, KeyValueWriter writer) {
+  /** Opens and resolves items, and updates the counts of {@code source}. */
+  void applyProgress(
+      SourceProgress progress, Source.Builder source, long systemTime, KeyValueWriter writer) {
     String sourceId = progress.getSourceId();
     var changed = new LinkedHashMap<String, QuarantineItem>();
     for (QuarantineItem item : progress.getQuarantinedList()) {
@@ -40,17 +42,23 @@ public final class Quarantine {
         changed.putIfAbsent(item.getQuarantineId(), opened);
       }
     }
-    int openCountChange = changed.size();
+    changed.values().forEach(item -> addToCounts(source, item, 1));
     for (String id : progress.getResolvedIdsList()) {
       QuarantineItem item =
           changed.containsKey(id) ? changed.get(id) : get(sourceId, id, systemTime);
       if (item != null && item.getResolution().isEmpty()) {
         changed.put(id, item.toBuilder().setResolution(progress.getResolution()).build());
-        openCountChange--;
+        addToCounts(source, item, -1);
       }
     }
     changed.forEach((id, item) ->
         items.put(writer, Keys.encode(sourceId, id), systemTime, item.toByteString()));
-    return openCountChange;
+  }
+
+  private static void addToCounts(Source.Builder source, QuarantineItem item, int change) {
+    source.setQuarantinedCount(source.getQuarantinedCount() + change);
+    if (item.getPatientIdsCount() > 0) {
+      source.setAttributedCount(source.getAttributedCount() + change);
+    }
   }
 }

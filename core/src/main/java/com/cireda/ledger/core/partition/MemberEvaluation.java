@@ -17,6 +17,7 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -66,23 +67,28 @@ final class MemberEvaluation {
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setBehindKinds(freshness.behindKindBits())
             .setRelevantFactCount(relevantFacts.size());
-    if (assessment.nextChangeAt() != Long.MAX_VALUE) {
-      evaluation.setDueAt(assessment.nextChangeAt());
-    }
     var retainedRuleIds = new HashSet<String>();
     List<Rule> rules = member.getMergedInto().isEmpty() ? bundle.getRules() : List.of();
     for (int i = 0; i < rules.size(); i++) {
       Rule rule = rules.get(i);
-      switch (assessment.outcomes().get(i)) {
+      RuleOutcome outcome = assessment.outcomes().get(i);
+      if (!outcome.unknownRecords().isEmpty()) {
+        UnknownRecordTable.addRecords(
+            evaluation.getUnknownBuilder(), rule.id(), outcome.unknownRecords());
+      }
+      switch (outcome) {
         case RuleOutcome.Fires fires -> {
           issueIfChanged(rule, fires);
           retainedRuleIds.add(rule.id());
         }
-        case RuleOutcome.Unknown(boolean indeterminate) -> {
+        case RuleOutcome.Unknown(boolean indeterminate, _) -> {
           if (indeterminate) {
             evaluation.addIndeterminateRuleIds(rule.id());
           }
-          if (isStillFounded(i, relevantFacts)) {
+          if (previous.getIdentityVersion() == member.getIdentityVersion()
+              && (environment.engineVersion() == 1
+                  ? isStillFounded(i, relevantFacts)
+                  : reviseStanding(i, relevantFacts))) {
             retainedRuleIds.add(rule.id());
           }
         }
@@ -90,6 +96,10 @@ final class MemberEvaluation {
       }
     }
     withdrawAllExcept(retainedRuleIds);
+    long dueAt = environment.engineVersion() == 1 ? assessment.nextChangeAt() : validUntil;
+    if (dueAt != Long.MAX_VALUE) {
+      evaluation.setDueAt(dueAt);
+    }
     return result.setState(next.setEvaluation(evaluation)).build();
   }
 
@@ -109,14 +119,44 @@ final class MemberEvaluation {
   }
 
   /**
-   * An unknown outcome withdraws nothing, unless what the version rests on is known to be gone: a
-   * supporting record is withdrawn, or corrected so that the rule would not fire even if absence
-   * were known.
+   * Returns whether a standing recommendation stays although its rule's outcome is unknown, and
+   * brings its evidence up to date. It ends only if a supporting fact was replaced and the facts in
+   * hand no longer fire the rule.
    */
-  private boolean isStillFounded(int ruleIndex, List<Fact> relevantFacts) {
-    if (previous.getIdentityVersion() != member.getIdentityVersion()) {
+  private boolean reviseStanding(int ruleIndex, List<Fact> relevantFacts) {
+    Rule rule = environment.rules().getRules().get(ruleIndex);
+    RecommendationVersion standing = findStandingVersion(rule.id());
+    if (standing == null) {
       return false;
     }
+    Assessment inHand =
+        environment.rules().evaluateFactsInHand(ruleIndex, createInput(relevantFacts, Set.of()));
+    validUntil = Math.min(validUntil, inHand.nextChangeAt());
+    if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
+      issueIfChanged(rule, fires);
+      return true;
+    }
+    var effective = new HashSet<>(relevantFacts);
+    if (!effective.containsAll(standing.getSupportingList())) {
+      return false;
+    }
+    if (!effective.containsAll(standing.getContradictingList())) {
+      List<Fact> contradicting =
+          standing.getContradictingList().stream().filter(effective::contains).toList();
+      issueIfChanged(
+          rule,
+          new RuleOutcome.Fires(
+              standing.getSeverity(),
+              standing.getSummary(),
+              standing.getSupportingList(),
+              contradicting,
+              List.of()));
+    }
+    return true;
+  }
+
+  /** Decides as {@link #reviseStanding} for engine version 1, which kept the version unchanged. */
+  private boolean isStillFounded(int ruleIndex, List<Fact> relevantFacts) {
     boolean corrected = false;
     for (Fact fact : listStandingSupport(environment.rules().getRules().get(ruleIndex).id())) {
       RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
@@ -131,18 +171,20 @@ final class MemberEvaluation {
   }
 
   private Assessment evaluateRules(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
-    // A silent pharmacy hides refills, whatever behindKinds assumes about other absence.
-    boolean retainsFills = freshness.isBehind(Source.Kind.PHARMACY);
-    var input =
-        new RuleInput(
-            member.getDemographics(),
-            relevantFacts,
-            freshness.systemTime(),
-            behindKinds,
-            retainsFills ? this::listStandingSupport : _ -> List.of());
-    Assessment assessment = environment.rules().evaluate(input);
+    Assessment assessment = environment.rules().evaluate(createInput(relevantFacts, behindKinds));
     validUntil = Math.min(validUntil, assessment.nextChangeAt());
     return assessment;
+  }
+
+  private RuleInput createInput(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
+    // A silent pharmacy hides refills, whatever behindKinds assumes about other absence.
+    boolean retainsFills = freshness.isBehind(Source.Kind.PHARMACY);
+    return new RuleInput(
+        member.getDemographics(),
+        relevantFacts,
+        freshness.systemTime(),
+        behindKinds,
+        retainsFills ? this::listStandingSupport : _ -> List.of());
   }
 
   private void issueIfChanged(Rule rule, RuleOutcome.Fires fires) {

@@ -15,7 +15,6 @@ import java.util.Set;
 
 /** Validates a bundle's YAML and compiles its rules. docs/rule-bundles.md has the format. */
 final class BundleCompiler {
-  private static final int FORMAT_VERSION = 1;
   private static final int MAX_RULE_COUNT = 100;
 
   /** Bounds an evaluation, in which each node runs once and sorts a member's facts at worst. */
@@ -29,29 +28,55 @@ final class BundleCompiler {
   private static final SequencedMap<String, Severity> SEVERITIES =
       indexByName(EnumSet.range(Severity.INFO, Severity.CRITICAL));
 
+  private final BundleFormat format;
   private final Map<String, ValueSet> valueSets;
   private final Map<String, ValueSet> usedSets = new LinkedHashMap<>();
   private final Set<String> ruleIds = new HashSet<>();
   private int bindingCount;
   private int nodeCount;
 
-  private BundleCompiler(Map<String, ValueSet> valueSets) {
+  private BundleCompiler(BundleFormat format, Map<String, ValueSet> valueSets) {
+    this.format = format;
     this.valueSets = valueSets;
   }
 
   static CompiledBundle compileBundle(String yaml) {
     YamlNode bundle = YamlNode.parse(yaml);
-    bundle.checkKeys("format", "systems", "valueSets", "rules");
-    if (bundle.getField("format").asVersion() != FORMAT_VERSION) {
-      throw bundle
-          .getField("format")
-          .createError("this release reads only format " + FORMAT_VERSION);
-    }
-    var compiler = new BundleCompiler(ValueSetParser.parseValueSets(bundle));
+    BundleFormat format = parseFormat(bundle);
+    var parser = new ValueSetParser(bundle, format);
+    var compiler = new BundleCompiler(format, parser.getValueSets());
     List<CompiledRule> rules =
         bundle.getField("rules").asList().stream().map(compiler::compileRule).toList();
+    List<ValueSet> usedSets = List.copyOf(compiler.usedSets.values());
+    List<ValueSet> unrelatedSets =
+        bundle.findField("unrelated").stream()
+            .map(name -> name.asChoice(parser.getValueSets()))
+            .toList();
     return new CompiledBundle(
-        rules, List.copyOf(compiler.usedSets.values()), compiler.bindingCount);
+        rules,
+        usedSets,
+        parser.getDeclaredIngredients(),
+        Classifier.of(format, usedSets, unrelatedSets),
+        compiler.bindingCount);
+  }
+
+  private static BundleFormat parseFormat(YamlNode bundle) {
+    YamlNode version = bundle.getField("format");
+    switch (version.asVersion()) {
+      case 1 -> bundle.checkKeys("format", "systems", "valueSets", "rules");
+      case BundleFormat.LATEST_VERSION ->
+          bundle.checkKeys(
+              "format", "systems", "valueSets", "rules", "unrelated", "orderExpiryDays");
+      default ->
+          throw version.createError(
+              "this release reads formats 1 to " + BundleFormat.LATEST_VERSION);
+    }
+    return new BundleFormat(
+        version.asVersion(),
+        bundle
+            .findField("orderExpiryDays")
+            .map(days -> Integer.parseInt(days.asMatch("[1-9][0-9]{0,4}")))
+            .orElse(0));
   }
 
   boolean hasValueSet(String name) {
@@ -112,7 +137,7 @@ final class BundleCompiler {
         node.getOptionalList("forEach").stream()
             .<Map<String, YamlNode>>map(YamlNode::asMap)
             .toList();
-    var logicTerms = new ArrayList<Object>();
+    var logicTerms = new ArrayList<Object>(List.of(format));
     var clauses = new ArrayList<CompiledRule.Clause>();
     for (var item : forEachItems.isEmpty() ? List.of(Map.<String, YamlNode>of()) : forEachItems) {
       var scope = new Scope(this, logicTerms);

@@ -2,26 +2,36 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Evaluates the rules that {@link BundleCompiler} produced. */
 final class CompiledBundle implements RuleBundle {
   private final List<CompiledRule> compiledRules;
   private final List<Rule> rules;
   private final List<ValueSet> usedSets;
-  private final CodeIndex codeIndex;
+  private final List<ValueSetParser.Ingredient> ingredients;
+  private final Classifier classifier;
   private final boolean readsDrugsAndAllergies;
   private final int setCount;
   private final int bindingCount;
 
-  CompiledBundle(List<CompiledRule> compiledRules, List<ValueSet> usedSets, int bindingCount) {
+  CompiledBundle(
+      List<CompiledRule> compiledRules,
+      List<ValueSet> usedSets,
+      List<ValueSetParser.Ingredient> ingredients,
+      Classifier classifier,
+      int bindingCount) {
+    this.ingredients = ingredients;
+    this.classifier = classifier;
     this.compiledRules = compiledRules;
     this.usedSets = usedSets;
     this.bindingCount = bindingCount;
     rules = compiledRules.stream().map(CompiledRule::rule).toList();
-    codeIndex = new CodeIndex(usedSets);
     setCount = usedSets.stream().mapToInt(ValueSet::index).max().orElse(0) + 1;
     readsDrugsAndAllergies =
         usedSets.stream().anyMatch(set -> set.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX);
@@ -34,30 +44,87 @@ final class CompiledBundle implements RuleBundle {
 
   @Override
   public boolean isRelevant(Fact fact) {
-    return (readsDrugsAndAllergies && ValueSet.isDrugOrAllergy(fact))
-        || codeIndex.findSetIndexes(fact.getSystem(), fact.getCode()).length > 0;
+    if (!fact.getQuarantineId().isEmpty()
+        || (readsDrugsAndAllergies && ValueSet.isDrugOrAllergy(fact))) {
+      return true;
+    }
+    Classification classification = classifier.classifyFact(fact);
+    return !classification.sets().isEmpty()
+        || (classification.status() == Classification.Status.UNCLASSIFIED
+            && IndexedFact.needsClassification(fact));
+  }
+
+  @Override
+  public boolean isUnclassified(Fact fact) {
+    return classifier.classifyFact(fact).status() == Classification.Status.UNCLASSIFIED;
+  }
+
+  @Override
+  public boolean usesTerminology() {
+    return classifier.format().usesTerminology();
+  }
+
+  @Override
+  public Vocabulary getVocabulary() {
+    return classifier.vocabulary();
+  }
+
+  @Override
+  public RuleBundle withVocabulary(Vocabulary vocabulary) {
+    return new CompiledBundle(
+        compiledRules, usedSets, ingredients, classifier.withVocabulary(vocabulary), bindingCount);
+  }
+
+  @Override
+  public void checkIngredients() {
+    for (ValueSetParser.Ingredient ingredient : ingredients) {
+      if (!getVocabulary().terminology().isIngredient(ingredient.rxcui())) {
+        throw new InvalidBundleException(
+            ingredient.line(),
+            ingredient.name()
+                + ": RxCUI "
+                + ingredient.rxcui()
+                + " is not an ingredient (IN) in the terminology");
+      }
+    }
   }
 
   @Override
   public Assessment evaluate(RuleInput input) {
-    var context = createContext(input, DateBound.WIDEST);
+    return evaluateRules(compiledRules, input, /* readsUnknownFacts= */ true);
+  }
+
+  @Override
+  public Assessment evaluateFactsInHand(int ruleIndex, RuleInput input) {
+    return evaluateRules(
+        List.of(compiledRules.get(ruleIndex)), input, /* readsUnknownFacts= */ false);
+  }
+
+  private Assessment evaluateRules(
+      List<CompiledRule> selectedRules, RuleInput input, boolean readsUnknownFacts) {
+    var context = createContext(input, DateBound.WIDEST, readsUnknownFacts);
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
       return new Assessment(
-          Collections.nCopies(rules.size(), new RuleOutcome.Clear()), Long.MAX_VALUE);
+          Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()), Long.MAX_VALUE);
     }
-    var outcomes = new ArrayList<RuleOutcome>(rules.size());
-    for (CompiledRule rule : compiledRules) {
+    var outcomes = new ArrayList<RuleOutcome>(selectedRules.size());
+    for (CompiledRule rule : selectedRules) {
       outcomes.add(rule.evaluate(input, context));
     }
     if (!context.hasImpreciseDate()) {
       return new Assessment(outcomes, context.getNextChangeAt());
     }
-    var narrowContext = createContext(input, DateBound.NARROWEST);
+    var narrowContext = createContext(input, DateBound.NARROWEST, readsUnknownFacts);
     for (int index = 0; index < outcomes.size(); index++) {
-      RuleOutcome narrowOutcome = compiledRules.get(index).evaluate(input, narrowContext);
+      RuleOutcome narrowOutcome = selectedRules.get(index).evaluate(input, narrowContext);
       if (narrowOutcome.getClass() != outcomes.get(index).getClass()) {
-        outcomes.set(index, CompiledRule.INDETERMINATE);
+        List<UnknownRecords.Item> records =
+            Stream.of(outcomes.get(index), narrowOutcome)
+                .flatMap(outcome -> outcome.unknownRecords().stream())
+                .distinct()
+                .toList();
+        outcomes.set(index, new RuleOutcome.Unknown(true, records));
       }
     }
     return new Assessment(
@@ -69,6 +136,8 @@ final class CompiledBundle implements RuleBundle {
     return new CompiledBundle(
         compiledRules.stream().filter(rule -> !other.getRules().contains(rule.rule())).toList(),
         usedSets,
+        ingredients,
+        classifier,
         bindingCount);
   }
 
@@ -102,7 +171,12 @@ final class CompiledBundle implements RuleBundle {
     }
   }
 
-  private EvaluationContext createContext(RuleInput input, DateBound bound) {
-    return new EvaluationContext(input, bound, codeIndex, setCount, bindingCount);
+  private EvaluationContext createContext(
+      RuleInput input, DateBound bound, boolean readsUnknownFacts) {
+    var context = new EvaluationContext(input, bound, classifier, setCount, bindingCount);
+    if (!readsUnknownFacts) {
+      context.discardUnknownFacts();
+    }
+    return context;
   }
 }

@@ -3,14 +3,16 @@ package com.cireda.ledger.core.rules;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.timeline.RecordKey;
 import dev.cel.runtime.CelUnknownSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A rule that fires when any of its clauses does.
@@ -23,7 +25,11 @@ import org.jspecify.annotations.Nullable;
 record CompiledRule(
     Rule rule, int line, Logic logic, List<Finding> findings, List<Clause> clauses) {
   private static final RuleOutcome CLEAR = new RuleOutcome.Clear();
-  static final RuleOutcome INDETERMINATE = new RuleOutcome.Unknown(true);
+  private static final RuleOutcome INDETERMINATE = new RuleOutcome.Unknown(true, List.of());
+
+  /** A quarantined record has no time, and may be the newest. */
+  private static final Comparator<IndexedFact> NEWEST_FIRST =
+      Comparator.comparing(IndexedFact::isMarker).thenComparing(fact -> fact).reversed();
 
   record Finding(Severity severity, String summary) {}
 
@@ -40,29 +46,55 @@ record CompiledRule(
   RuleOutcome evaluate(RuleInput input, EvaluationContext context) {
     context.beginRule(isBehind(input), readRetainedFacts(input, context));
     List<Clause> firedClauses = List.of();
-    CelUnknownSet unknown = null;
+    boolean isUnknown = false;
+    boolean isIndeterminate = false;
+    var candidates = new ArrayList<Candidate>();
     for (Clause clause : clauses) {
       Object result = clause.condition.evaluate(context);
+      List<Candidate> findingCandidates = context.drainFindingCandidates();
       if (result instanceof CelUnknownSet cause) {
-        unknown = unknown == null || Truth.isIndeterminate(cause) ? cause : unknown;
+        isUnknown = true;
+        if (Truth.isIndeterminate(cause)) {
+          isIndeterminate = true;
+          candidates.addAll(context.listCandidates(cause));
+        }
       } else if (result.equals(true)) {
         firedClauses = firedClauses.isEmpty() ? new ArrayList<>() : firedClauses;
         firedClauses.add(clause);
+        candidates.addAll(findingCandidates);
       }
     }
-    RuleOutcome outcome =
-        firedClauses.isEmpty()
-            ? describeSilence(unknown)
-            : describeFinding(firedClauses, input, context);
+    RuleOutcome outcome = CLEAR;
+    if (!firedClauses.isEmpty()) {
+      outcome = describeFinding(firedClauses, listRecords(candidates), input, context);
+    } else if (isUnknown) {
+      outcome = new RuleOutcome.Unknown(isIndeterminate, listRecords(candidates));
+    }
     return context.hasError() ? INDETERMINATE : outcome;
   }
 
-  private static RuleOutcome describeSilence(@Nullable CelUnknownSet unknown) {
-    return unknown == null ? CLEAR : new RuleOutcome.Unknown(Truth.isIndeterminate(unknown));
+  private static List<UnknownRecords.Item> listRecords(List<Candidate> candidates) {
+    if (candidates.isEmpty()) {
+      return List.of();
+    }
+    var records = new TreeMap<IndexedFact, UnknownRecords.Item>(NEWEST_FIRST);
+    for (Candidate candidate : candidates) {
+      UnknownRecords.Item.Reason reason = candidate.reason();
+      if (reason != null) {
+        records.computeIfAbsent(
+            candidate.fact(),
+            fact ->
+                UnknownRecords.Item.newBuilder().setReason(reason).setFact(fact.fact()).build());
+      }
+    }
+    return List.copyOf(records.values());
   }
 
   private RuleOutcome describeFinding(
-      List<Clause> firedClauses, RuleInput input, EvaluationContext context) {
+      List<Clause> firedClauses,
+      List<UnknownRecords.Item> unknownRecords,
+      RuleInput input,
+      EvaluationContext context) {
     int findingIndex = findings.size() - 1;
     var evidence = new Evidence(input.facts());
     for (Clause clause : firedClauses) {
@@ -76,7 +108,11 @@ record CompiledRule(
     }
     Finding finding = findings.get(findingIndex);
     return new RuleOutcome.Fires(
-        finding.severity, finding.summary, evidence.getSupporting(), evidence.getContradicting());
+        finding.severity,
+        finding.summary,
+        evidence.getSupporting(),
+        evidence.getContradicting(),
+        unknownRecords);
   }
 
   private static List<IndexedFact> evaluateFacts(Expression expression, EvaluationContext context) {

@@ -12,8 +12,14 @@ final class Coverage {
       throw new IllegalArgumentException("percent is outside 1 to 99: " + percent);
     }
     List<IndexedFact> fills = list.facts();
+    List<Candidate> candidates = list.candidates();
+    // Another fill can close a gap or open one, unless it would be the only fill.
+    if (!candidates.isEmpty()
+        && (fills.size() + candidates.size() > 1 || candidates.getFirst().isWildcard())) {
+      return list.context().createUnknown(candidates);
+    }
     if (fills.isEmpty() || getDay(fills.getFirst()) == getDay(fills.getLast())) {
-      return list.withFacts(List.of()).exists();
+      return list.withFacts(List.of()).withCandidates(List.of()).exists();
     }
     long first = fills.getFirst().start();
     long supplyEnd = first;
@@ -23,7 +29,7 @@ final class Coverage {
       IndexedFact fill = fills.get(index);
       long supply = 0;
       for (; index < fills.size() && getDay(fills.get(index)) == getDay(fill); index++) {
-        supply = Math.max(supply, fills.get(index).getSupplyMicros());
+        supply = Math.max(supply, fills.get(index).getSupplyMicros(list.context().getFormat()));
       }
       uncovered += Math.max(0, fill.start() - supplyEnd);
       supplyEnd = Math.addExact(Math.max(supplyEnd, fill.start()), supply);

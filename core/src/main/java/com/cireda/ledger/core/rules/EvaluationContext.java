@@ -2,9 +2,11 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.timeline.RecordKey;
+import dev.cel.runtime.CelUnknownSet;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class EvaluationContext {
   private final RuleInput input;
   private final DateBound bound;
-  private final FactList noFacts = new FactList(this, List.of(), List.of(), FactList.Basis.ABSENCE);
+  private final BundleFormat format;
+
+  /** The facts that may belong to any value set. */
+  private final List<Candidate> unknownFacts = new ArrayList<>();
+
+  /** What each unknown from {@link #createUnknown} rests on. */
+  private final List<List<Candidate>> candidateLists = new ArrayList<>();
+
   private final @Nullable List<IndexedFact>[] factsBySet;
   private final @Nullable FactList[] visibleFactsBySet;
   private final @Nullable Object[] bindingValues;
@@ -30,30 +39,43 @@ final class EvaluationContext {
   private boolean isBehind;
   private Map<RecordKey, Fact> retainedFacts = Map.of();
   private boolean hasError;
+  private final List<Candidate> findingCandidates = new ArrayList<>();
 
   @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.
   EvaluationContext(
-      RuleInput input, DateBound bound, CodeIndex codeIndex, int setCount, int bindingCount) {
+      RuleInput input, DateBound bound, Classifier classifier, int setCount, int bindingCount) {
     this.input = input;
     this.bound = bound;
+    format = classifier.format();
     factsBySet = (List<IndexedFact>[]) new List<?>[setCount];
     visibleFactsBySet = new FactList[setCount];
     bindingValues = new Object[bindingCount];
     hasImpreciseDate = DateBound.isImprecise(input.demographics().getBirthDate());
     int inputIndex = 0;
     for (Fact fact : input.facts()) {
-      var indexed = IndexedFact.of(fact, inputIndex++, bound);
-      for (int setIndex : codeIndex.findSetIndexes(fact.getSystem(), fact.getCode())) {
-        addFact(setIndex, indexed);
+      Classification classification = classifier.classifyFact(fact);
+      var indexed = IndexedFact.of(fact, inputIndex++, bound, classification);
+      BitSet sets = classification.sets();
+      for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
+        addFact(index, indexed);
       }
-      if (ValueSet.isDrugOrAllergy(fact)) {
+      if (ValueSet.isDrugOrAllergy(fact)
+          && classification.status() != Classification.Status.IGNORED) {
         addFact(ValueSet.DRUGS_AND_ALLERGIES_INDEX, indexed);
+      }
+      if (indexed.hasUnknownCode() && !isBefore(indexed.start())) {
+        unknownFacts.add(indexed.toCandidate());
       }
       hasFill |= fact.getType() == Fact.Type.MEDICATION_DISPENSE;
       hasImpreciseDate |=
           DateBound.isImprecise(fact.getValidFromDate())
               || DateBound.isImprecise(fact.getValidToDate());
     }
+  }
+
+  /** Must precede the first rule. */
+  void discardUnknownFacts() {
+    unknownFacts.clear();
   }
 
   void beginRule(boolean isBehind, Map<RecordKey, Fact> retainedFacts) {
@@ -73,20 +95,69 @@ final class EvaluationContext {
 
   /** Returns the facts in {@code valueSet} that have started. */
   FactList getFacts(ValueSet valueSet) {
-    List<IndexedFact> facts = factsBySet[valueSet.index()];
-    if (facts == null) {
-      return noFacts;
-    }
     FactList visible = visibleFactsBySet[valueSet.index()];
     if (visible == null) {
-      Collections.sort(facts);
+      List<IndexedFact> facts = factsBySet[valueSet.index()];
+      if (facts == null) {
+        facts = List.of();
+      } else {
+        Collections.sort(facts);
+      }
       while (!facts.isEmpty() && isBefore(facts.getLast().start())) {
         facts.removeLast();
       }
-      visible = new FactList(this, facts, valueSet.units(), FactList.Basis.ABSENCE);
+      // Only a marker's membership in the predefined set is uncertain.
+      List<Candidate> candidates =
+          valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX
+              ? FactList.selectItems(unknownFacts, Candidate::isWildcard)
+              : unknownFacts;
+      // In format 1, a set without facts passes no units on to a union.
+      boolean hasUnits = factsBySet[valueSet.index()] != null || format.usesTerminology();
+      visible =
+          new FactList(
+              this,
+              facts,
+              candidates,
+              hasUnits ? valueSet : ValueSet.ALL_DRUGS_AND_ALLERGIES,
+              FactList.Basis.ABSENCE);
       visibleFactsBySet[valueSet.index()] = visible;
     }
     return visible;
+  }
+
+  /** Returns an unknown from which {@link #listCandidates} recovers {@code candidates}. */
+  CelUnknownSet createUnknown(List<Candidate> candidates) {
+    candidateLists.add(candidates);
+    return Truth.ofCandidateList(candidateLists.size() - 1);
+  }
+
+  List<Candidate> listCandidates(CelUnknownSet unknown) {
+    return Truth.listCandidateListIndexes(unknown)
+        .sorted()
+        .mapToObj(candidateLists::get)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Records candidates that could change the finding if the current clause fires. */
+  void addFindingCandidates(List<Candidate> candidates) {
+    if (!candidates.isEmpty()) {
+      findingCandidates.addAll(candidates);
+    }
+  }
+
+  List<Candidate> drainFindingCandidates() {
+    List<Candidate> drained = List.copyOf(findingCandidates);
+    findingCandidates.clear();
+    return drained;
+  }
+
+  BundleFormat getFormat() {
+    return format;
+  }
+
+  boolean hasUnknownCode() {
+    return !unknownFacts.isEmpty();
   }
 
   Object getValue(Variable.Binding binding) {

@@ -1,6 +1,9 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
+import com.cireda.ledger.core.terminology.Code;
+import java.util.function.Predicate;
 
 /**
  * A fact with its valid time resolved for one evaluation, ordered by start and then by arrival.
@@ -8,11 +11,11 @@ import com.cireda.ledger.core.model.Fact;
  * @param inputIndex the index in {@link RuleInput#facts}
  * @param end exclusive, or {@code Long.MAX_VALUE} while open
  */
-record IndexedFact(Fact fact, int inputIndex, long start, long end)
+record IndexedFact(Fact fact, int inputIndex, long start, long end, Classification classification)
     implements Comparable<IndexedFact> {
   private static final long DEFAULT_SUPPLY_DAYS = 30;
 
-  static IndexedFact of(Fact fact, int inputIndex, DateBound bound) {
+  static IndexedFact of(Fact fact, int inputIndex, DateBound bound, Classification classification) {
     long start = fact.getValidFrom();
     long end = fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
     if (bound == DateBound.NARROWEST && DateBound.isImprecise(fact.getValidFromDate())) {
@@ -23,7 +26,7 @@ record IndexedFact(Fact fact, int inputIndex, long start, long end)
     if (bound == DateBound.NARROWEST && DateBound.isImprecise(fact.getValidToDate())) {
       end -= DateBound.getLengthMicros(fact.getValidToDate()) - TimeFilters.DAY_MICROS;
     }
-    return new IndexedFact(fact, inputIndex, start, end);
+    return new IndexedFact(fact, inputIndex, start, end, classification);
   }
 
   @Override
@@ -44,14 +47,57 @@ record IndexedFact(Fact fact, int inputIndex, long start, long end)
     return fact.getValidToDate().isEmpty() ? end : end - TimeFilters.DAY_MICROS;
   }
 
-  long getSupplyMicros() {
-    if (fact.hasDaysSupply()) {
+  /** From format 2, a supply of zero is a missing one: something was handed over. */
+  long getSupplyMicros(BundleFormat format) {
+    if (fact.hasDaysSupply() && (fact.getDaysSupply() != 0 || !format.usesTerminology())) {
       long days = Integer.toUnsignedLong(fact.getDaysSupply());
       return Math.min(days, TimeFilters.MAX_DAYS) * TimeFilters.DAY_MICROS;
     }
     return fact.hasValidTo()
+            && (fact.getValidTo() > fact.getValidFrom() || !format.usesTerminology())
         ? Math.clamp(end - start, 0, TimeFilters.MAX_DAYS * TimeFilters.DAY_MICROS)
         : DEFAULT_SUPPLY_DAYS * TimeFilters.DAY_MICROS;
+  }
+
+  /** Returns the first coding as sent, without dots. */
+  Code getCode() {
+    return new Code(fact.getSystem(), ValueSet.normalizeCode(fact.getCode()));
+  }
+
+  /** Returns whether this stands for a record that could not be read. */
+  boolean isMarker() {
+    return !fact.getQuarantineId().isEmpty();
+  }
+
+  boolean hasUnknownCode() {
+    return isMarker()
+        || (classification.status() == Classification.Status.UNCLASSIFIED
+            && needsClassification(fact));
+  }
+
+  boolean mayHaveType(Predicate<Fact.Type> typeFilter) {
+    return isMarker()
+        ? fact.getPossibleTypesCount() == 0
+            || fact.getPossibleTypesList().stream().anyMatch(typeFilter)
+        : typeFilter.test(fact.getType());
+  }
+
+  Candidate toCandidate() {
+    return isMarker()
+        ? new Candidate(this, Reason.QUARANTINED, Candidate.Mode.WILDCARD)
+        : new Candidate(
+            this, hasUnknownCode() ? Reason.UNCLASSIFIED_CODE : null, Candidate.Mode.FILTERED);
+  }
+
+  /**
+   * Returns whether {@code fact} is unknown, rather than unrelated, if its code is unclassified.
+   */
+  static boolean needsClassification(Fact fact) {
+    return ValueSet.isDrugOrAllergy(fact) || isResult(fact.getType());
+  }
+
+  static boolean isResult(Fact.Type type) {
+    return type == Fact.Type.LAB || type == Fact.Type.VITAL;
   }
 
   boolean hasQualifier(String qualifier) {

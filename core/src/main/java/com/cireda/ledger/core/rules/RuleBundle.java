@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
@@ -10,8 +11,29 @@ public interface RuleBundle {
   /** Returns whether any rule can read the active {@code fact}. Called for every ingested row. */
   boolean isRelevant(Fact fact);
 
+  /** Returns whether no coding of the active {@code fact} has a known meaning. */
+  boolean isUnclassified(Fact fact);
+
+  /** Returns false for a bundle of format 1, which matches codes literally. */
+  boolean usesTerminology();
+
+  Vocabulary getVocabulary();
+
+  /** Returns these rules with other code tables. A compiled bundle starts without any. */
+  RuleBundle withVocabulary(Vocabulary vocabulary);
+
+  /**
+   * Checks the bundle's {@code ingredients} against its terminology.
+   *
+   * @throws InvalidBundleException if one is not an ingredient there
+   */
+  void checkIngredients();
+
   /** Evaluates every rule. Never throws on any input. */
   Assessment evaluate(RuleInput input);
+
+  /** Evaluates one rule as if the records that are not understood were absent. */
+  Assessment evaluateFactsInHand(int ruleIndex, RuleInput input);
 
   /** Returns a bundle of the rules that {@code other} lacks or has in another version. */
   RuleBundle removeRulesOf(RuleBundle other);

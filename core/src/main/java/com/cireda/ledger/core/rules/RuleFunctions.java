@@ -39,7 +39,7 @@ final class RuleFunctions {
 
   private static final List<Definition> DEFINITIONS =
       List.of(
-          defineFunction(CODES, "sharingCode", CODES, FACTS_ARG, Selectors::selectSharingCode),
+          defineFunction(CODES, "sharingCode", CODES, FACTS_ARG, SharedCodes::selectSharingCode),
           defineFunction(CODES, "excluding", CODES, CODES_ARG, FactList::except),
           defineFunction(CODES, "ofType", FACTS, STRING_ARG, Selectors::selectType),
           defineFunction(

@@ -2,16 +2,28 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.model.UnknownRecords;
 import java.util.List;
 
 /** The three-valued result of one rule. */
 public sealed interface RuleOutcome {
+  /** Returns the records that could change this outcome if they were understood, newest first. */
+  default List<UnknownRecords.Item> unknownRecords() {
+    return List.of();
+  }
+
   /** The evidence lists hold facts of the input, in a deterministic order. */
-  record Fires(Severity severity, String summary, List<Fact> supporting, List<Fact> contradicting)
+  record Fires(
+      Severity severity,
+      String summary,
+      List<Fact> supporting,
+      List<Fact> contradicting,
+      List<UnknownRecords.Item> unknownRecords)
       implements RuleOutcome {}
 
   record Clear() implements RuleOutcome {}
 
-  /** {@code indeterminate} means that a value could not be compared, not that a source is late. */
-  record Unknown(boolean indeterminate) implements RuleOutcome {}
+  /** {@code indeterminate} means that the chart is at fault, not only a late source. */
+  record Unknown(boolean indeterminate, List<UnknownRecords.Item> unknownRecords)
+      implements RuleOutcome {}
 }

@@ -132,7 +132,7 @@ final class Scope {
       return variable;
     }
     ValueSet valueSet = compiler.useValueSet(name, source);
-    logicTerms.add(List.of(valueSet.patterns(), valueSet.units()));
+    logicTerms.add(List.of(valueSet.patterns(), valueSet.units(), valueSet.maxValue()));
     return new Variable.Codes(valueSet);
   }
 

@@ -1,9 +1,10 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
+import com.cireda.ledger.core.terminology.Code;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -18,12 +19,6 @@ final class Selectors {
       Stream.of(Fact.Type.values())
           .filter(type -> type != Fact.Type.TYPE_UNSPECIFIED && type != Fact.Type.UNRECOGNIZED)
           .collect(Collectors.toUnmodifiableMap(Selectors::formatType, type -> type));
-
-  private record Code(String system, String code) {
-    static Code of(IndexedFact fact) {
-      return new Code(fact.fact().getSystem(), ValueSet.normalizeCode(fact.fact().getCode()));
-    }
-  }
 
   private record SourceCode(String sourceId, Code code) {}
 
@@ -53,24 +48,54 @@ final class Selectors {
       FactList codes, long graceDays, long daysAgo, boolean includesTopical) {
     long grace = TimeFilters.convertDaysToMicros(graceDays);
     long shift = TimeFilters.convertDaysToMicros(daysAgo);
-    if (codes.isEmpty()) {
+    if (codes.isCertainlyEmpty()) {
       return codes;
     }
     EvaluationContext context = codes.context();
-    return selectFirstPerSourceAndCode(
-        selectAffirmed(codes, IndexedFact::isMedication),
-        /* newestFirst= */ true,
-        fact -> {
-          if ((!includesTopical && fact.hasQualifier("topical"))
-              || context.isBefore(fact.start() + shift)) {
-            return false;
-          }
-          if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
-            return context.isRetainedFill(fact)
-                || context.isBefore(fact.start() + fact.getSupplyMicros() + grace + shift);
-          }
-          return !fact.fact().hasValidTo() || context.isBefore(fact.end() + shift);
-        });
+    FactList current =
+        selectFirstPerSourceAndCode(
+            selectAffirmed(codes, IndexedFact::isMedication),
+            /* newestFirst= */ true,
+            fact -> {
+              if ((!includesTopical && isTopical(fact, codes.valueSet()))
+                  || context.isBefore(fact.start() + shift)) {
+                return false;
+              }
+              if (fact.fact().getType() == Fact.Type.MEDICATION_DISPENSE) {
+                long supply = fact.getSupplyMicros(context.getFormat());
+                return context.isRetainedFill(fact)
+                    || context.isBefore(fact.start() + supply + grace + shift);
+              }
+              return !fact.fact().hasValidTo() || context.isBefore(fact.end() + shift);
+            });
+    return separateUnconfirmedOrders(current, shift);
+  }
+
+  private static boolean isTopical(IndexedFact drug, ValueSet valueSet) {
+    return drug.hasQualifier("topical")
+        || drug.classification().topicalSets().get(valueSet.index());
+  }
+
+  /** Sources rarely end an order, so an old one proves neither use nor its end. */
+  private static FactList separateUnconfirmedOrders(FactList current, long shift) {
+    long expiry = current.context().getFormat().orderExpiryDays() * TimeFilters.DAY_MICROS;
+    if (expiry == 0) {
+      return current;
+    }
+    FactList unconfirmed =
+        current.filterFacts(fact ->
+            fact.fact().getType() == Fact.Type.MEDICATION_ORDER
+                && !fact.fact().hasValidTo()
+                && !current.context().isBefore(fact.start() + expiry + shift));
+    return unconfirmed.isEmpty()
+        ? current
+        : current
+            .except(unconfirmed)
+            .addCandidates(
+                unconfirmed.facts().stream()
+                    .map(order ->
+                        new Candidate(order, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED))
+                    .toList());
   }
 
   static FactList selectDiagnoses(FactList codes) {
@@ -86,13 +111,21 @@ final class Selectors {
                         : fact.end()));
   }
 
+  /** From format 2 a claim's allergy status counts too, and does not end with the service. */
   static FactList selectAllergies(FactList codes) {
-    return TimeFilters.selectActive(selectAffirmed(codes, Selectors::isAllergyOrCondition));
+    boolean readsClaims = codes.context().getFormat().usesTerminology();
+    return selectAffirmed(
+            codes, type -> isAllergyOrCondition(type) || (readsClaims && type == Fact.Type.CLAIM))
+        .filter(fact ->
+            fact.fact().getType() == Fact.Type.CLAIM
+                // A drug's own code on a claim means that it was given.
+                ? fact.classification().ingredients().isEmpty()
+                : codes.context().isBefore(fact.end()));
   }
 
   static FactList selectResults(FactList codes) {
-    return selectAffirmed(codes, type -> type == Fact.Type.LAB || type == Fact.Type.VITAL)
-        .filter(fact -> !fact.hasQualifier("pending"));
+    return ValueFilters.selectUsableResults(
+        selectAffirmed(codes, IndexedFact::isResult).filter(fact -> !fact.hasQualifier("pending")));
   }
 
   static FactList selectEvents(FactList codes) {
@@ -106,28 +139,27 @@ final class Selectors {
   }
 
   static FactList selectNegatedMedications(FactList codes) {
-    return codes.filter(
-        fact -> fact.fact().getNegated() && IndexedFact.isMedication(fact.fact().getType()));
+    return selectStatements(codes, IndexedFact::isMedication, /* negated= */ true);
   }
 
   static FactList selectNegated(FactList codes) {
-    return codes.filter(
-        fact -> fact.fact().getNegated() && isAllergyOrCondition(fact.fact().getType()));
-  }
-
-  static FactList selectSharingCode(FactList codes, FactList reference) {
-    if (reference.isEmpty()) {
-      return reference;
-    }
-    var referenceCodes = new HashSet<Code>();
-    reference.facts().forEach(fact -> referenceCodes.add(Code.of(fact)));
-    return codes.filter(
-        fact -> !fact.fact().getCode().isEmpty() && referenceCodes.contains(Code.of(fact)));
+    return selectStatements(codes, Selectors::isAllergyOrCondition, /* negated= */ true);
   }
 
   private static FactList selectAffirmed(FactList codes, Predicate<Fact.Type> typeFilter) {
-    return codes.filter(
-        fact -> !fact.fact().getNegated() && typeFilter.test(fact.fact().getType()));
+    return selectStatements(codes, typeFilter, /* negated= */ false);
+  }
+
+  private static FactList selectStatements(
+      FactList codes, Predicate<Fact.Type> typeFilter, boolean negated) {
+    FactList selected =
+        codes.filter(fact -> fact.fact().getNegated() == negated && fact.mayHaveType(typeFilter));
+    // The type is the one filter that also applies to a wildcard.
+    return selected.candidates().isEmpty()
+        ? selected
+        : selected.withCandidates(
+            FactList.selectItems(
+                selected.candidates(), item -> item.fact().mayHaveType(typeFilter)));
   }
 
   /**
@@ -142,14 +174,14 @@ final class Selectors {
     var selectedStarts = new HashMap<SourceCode, Long>();
     List<IndexedFact> selected = new ArrayList<>();
     for (IndexedFact fact : newestFirst ? list.facts().reversed() : list.facts()) {
-      var key = new SourceCode(fact.fact().getSourceId(), Code.of(fact));
+      var key = new SourceCode(fact.fact().getSourceId(), fact.getCode());
       Long selectedStart = selectedStarts.get(key);
       if ((selectedStart == null || selectedStart == fact.start()) && isCurrent.test(fact)) {
         selectedStarts.put(key, fact.start());
         selected.add(fact);
       }
     }
-    return list.withFacts(newestFirst ? selected.reversed() : selected);
+    return list.withFacts(newestFirst ? selected.reversed() : selected).filterCandidates(isCurrent);
   }
 
   private static boolean isAllergyOrCondition(Fact.Type type) {

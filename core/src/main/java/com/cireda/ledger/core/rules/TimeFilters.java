@@ -33,30 +33,33 @@ final class TimeFilters {
 
   static FactList selectLatest(FactList list) {
     var facts = list.facts();
-    if (facts.size() < 2) {
+    if (facts.isEmpty()) {
       return list;
     }
     int firstIndex = facts.size() - 1;
     while (firstIndex > 0 && facts.get(firstIndex - 1).start() == facts.getLast().start()) {
       firstIndex--;
     }
-    return list.withFacts(facts.subList(firstIndex, facts.size()));
+    return list.withFacts(facts.subList(firstIndex, facts.size()))
+        .filterCandidates(fact -> fact.start() >= facts.getLast().start());
   }
 
   static FactList selectHoursBefore(FactList list, FactList reference, long hours) {
     long window = convertHoursToMicros(hours);
     if (reference.isEmpty()) {
-      return reference;
+      return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
-    return list.filter(fact -> fact.start() < time && fact.start() >= time - window);
+    return list.filter(fact -> fact.start() < time && fact.start() >= time - window)
+        .addDependencyOn(reference);
   }
 
   static FactList selectSince(FactList list, FactList reference) {
     if (reference.isEmpty()) {
-      return reference;
+      return reference.addDependencyOn(reference);
     }
-    return list.filter(fact -> fact.start() >= reference.facts().getFirst().start());
+    return list.filter(fact -> fact.start() >= reference.facts().getFirst().start())
+        .addDependencyOn(reference);
   }
 
   static FactList selectLastEndedWithin(FactList list, long days) {
@@ -64,15 +67,19 @@ final class TimeFilters {
     FactList ended = list.filter(fact -> !list.context().isBefore(fact.getFirstInstantOfEnd()));
     long lastEnd = findLastEnd(ended);
     return ended.filter(fact ->
-        fact.getFirstInstantOfEnd() == lastEnd && list.context().isBefore(lastEnd + window));
+        fact.getFirstInstantOfEnd() >= lastEnd
+            && list.context().isBefore(fact.getFirstInstantOfEnd() + window));
   }
 
   static FactList selectAfterEndOf(FactList list, FactList reference) {
     if (reference.isEmpty()) {
-      return reference;
+      return reference.addDependencyOn(reference);
     }
     long lastEnd = findLastEnd(reference);
-    return list.filter(fact -> fact.getLastInstantOfStart() >= lastEnd);
+    // A candidate may end later than all of these facts start.
+    return list.filter(
+            fact -> reference.candidates().isEmpty() && fact.getLastInstantOfStart() >= lastEnd)
+        .addDependencyOn(reference);
   }
 
   private static long findLastEnd(FactList list) {

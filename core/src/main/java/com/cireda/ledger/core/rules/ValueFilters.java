@@ -1,42 +1,68 @@
 package com.cireda.ledger.core.rules;
 
-import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
+import com.cireda.ledger.core.rules.Candidate.Mode;
 import com.cireda.ledger.core.rules.FactList.Basis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoublePredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Filters by value. Each keeps the facts that certainly match, and marks the list indeterminate
- * when another one may.
+ * Filters by value. Each keeps the facts that certainly match, and makes candidates of the others
+ * that may.
  */
 final class ValueFilters {
-  /** The closed range of possible values in the value set's first unit. */
-  private record Interval(double minimum, double maximum) {
-    boolean isExact() {
-      return minimum == maximum;
-    }
-  }
-
   private ValueFilters() {}
+
+  /** Separates the tests without a value, and drops candidates that must be other tests. */
+  static FactList selectUsableResults(FactList tests) {
+    if (tests.isCertainlyEmpty() || !tests.context().getFormat().usesTerminology()) {
+      return tests;
+    }
+    var results = new ArrayList<IndexedFact>(tests.facts().size());
+    var candidates = new ArrayList<Candidate>();
+    for (IndexedFact test : tests.facts()) {
+      if (Interval.hasNumber(test)) {
+        results.add(test);
+      } else {
+        candidates.add(new Candidate(test, Reason.NO_USABLE_RESULT, Mode.NO_VALUE));
+      }
+    }
+    for (Candidate test : tests.filterCandidates(fact -> mayBelongTo(fact, tests)).candidates()) {
+      candidates.add(
+          test.isWildcard() || Interval.hasNumber(test.fact())
+              ? test
+              : test.withMode(Mode.NO_VALUE));
+    }
+    return tests.withFacts(results).withCandidates(candidates);
+  }
 
   /** {@code predicate} must be monotonic, so that an interval's ends decide it. */
   static FactList selectMatching(FactList list, DoublePredicate predicate) {
-    if (list.isEmpty()) {
+    if (list.isCertainlyEmpty()) {
       return list;
     }
-    boolean isIndeterminate = list.basis() == Basis.INDETERMINATE;
+    var candidates = new ArrayList<Candidate>();
+    for (Candidate candidate : list.candidates()) {
+      Interval value = candidate.isWildcard() ? null : Interval.readValue(candidate.fact(), list);
+      if (value == null || predicate.test(value.minimum()) || predicate.test(value.maximum())) {
+        candidates.add(candidate.isWildcard() ? candidate : candidate.withMode(Mode.FILTERED));
+      }
+    }
     var selected = new ArrayList<IndexedFact>();
+    var incomparable = new ArrayList<IndexedFact>();
     for (IndexedFact fact : list.facts()) {
-      Interval value = readValue(fact.fact(), list.units());
-      if (value == null || predicate.test(value.minimum) != predicate.test(value.maximum)) {
-        isIndeterminate = true;
-      } else if (predicate.test(value.minimum)) {
+      Interval value = Interval.readValue(fact, list);
+      if (value == null || predicate.test(value.minimum()) != predicate.test(value.maximum())) {
+        incomparable.add(fact);
+      } else if (predicate.test(value.minimum())) {
         selected.add(fact);
       }
     }
-    return list.withFacts(selected, isIndeterminate ? Basis.INDETERMINATE : Basis.COMPARISON);
+    Basis basis =
+        list.isEmpty() || list.basis() == Basis.INDETERMINATE ? list.basis() : Basis.COMPARISON;
+    return addIncomparable(
+        list.withFacts(selected, basis).withCandidates(candidates), incomparable);
   }
 
   static FactList selectHighest(FactList list) {
@@ -48,60 +74,60 @@ final class ValueFilters {
   static FactList selectLowerThan(FactList list, FactList reference, double difference) {
     FactList exactReference = selectExact(reference);
     if (exactReference.isEmpty()) {
-      return exactReference;
+      return exactReference.addDependencyOn(exactReference);
     }
     double highest = findHighest(exactReference);
     FactList lower =
-        selectMatching(selectExact(list), value -> roundValue(highest - value) >= difference);
+        selectMatching(
+                selectExact(list), value -> Interval.roundValue(highest - value) >= difference)
+            .addDependencyOn(exactReference);
     return exactReference.basis() == Basis.INDETERMINATE
         ? lower.withFacts(lower.facts(), Basis.INDETERMINATE)
         : lower;
   }
 
+  /** Returns false if the unit or the magnitude of {@code test} rules out the list's value set. */
+  private static boolean mayBelongTo(IndexedFact test, FactList list) {
+    ValueSet valueSet = list.valueSet();
+    String unit = test.fact().getUnit();
+    if (Units.findUnit(valueSet.units(), unit, list.context().getFormat()) == null) {
+      return valueSet.units().isEmpty() || !Units.isCommon(unit);
+    }
+    Interval value = Interval.readValue(test, list);
+    return value == null || value.minimum() <= valueSet.maxValue();
+  }
+
   private static FactList selectExact(FactList list) {
     FactList exact =
-        list.filter(fact -> {
-          Interval value = readValue(fact.fact(), list.units());
+        list.filterFacts(fact -> {
+          Interval value = Interval.readValue(fact, list);
           return value != null && value.isExact();
         });
     return exact.facts().size() == list.facts().size()
         ? list
-        : list.withFacts(exact.facts(), Basis.INDETERMINATE);
+        : addIncomparable(exact, list.except(exact).facts());
+  }
+
+  private static FactList addIncomparable(FactList list, List<IndexedFact> incomparable) {
+    if (incomparable.isEmpty()) {
+      return list;
+    }
+    return list.context().getFormat().usesTerminology()
+        ? list.addCandidates(
+            incomparable.stream()
+                .map(fact -> new Candidate(fact, Reason.NO_USABLE_RESULT, Mode.FILTERED))
+                .toList())
+        : list.withFacts(list.facts(), Basis.INDETERMINATE);
   }
 
   private static double findHighest(FactList list) {
     double highest = Double.NEGATIVE_INFINITY;
     for (IndexedFact fact : list.facts()) {
-      Interval value = readValue(fact.fact(), list.units());
+      Interval value = Interval.readValue(fact, list);
       if (value != null) {
-        highest = Math.max(highest, value.maximum);
+        highest = Math.max(highest, value.maximum());
       }
     }
     return highest;
-  }
-
-  private static @Nullable Interval readValue(Fact fact, List<ValueSet.Unit> units) {
-    if (!fact.hasValue() || !Double.isFinite(fact.getValue())) {
-      return null;
-    }
-    for (ValueSet.Unit unit : units) {
-      if (unit.name().equalsIgnoreCase(fact.getUnit())) {
-        double value = roundValue(fact.getValue() * unit.factor() + unit.offset());
-        return switch (fact.getComparator()) {
-          case "" -> new Interval(value, value);
-          case "<" -> new Interval(Double.NEGATIVE_INFINITY, Math.nextDown(value));
-          case "<=" -> new Interval(Double.NEGATIVE_INFINITY, value);
-          case ">" -> new Interval(Math.nextUp(value), Double.POSITIVE_INFINITY);
-          case ">=" -> new Interval(value, Double.POSITIVE_INFINITY);
-          default -> null;
-        };
-      }
-    }
-    return null;
-  }
-
-  /** Removes binary rounding error, which would otherwise decide a value at its threshold. */
-  private static double roundValue(double value) {
-    return Math.rint(value * 1e6) / 1e6;
   }
 }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
 
@@ -8,13 +9,28 @@ import java.util.SortedSet;
  * A named set of codes.
  *
  * @param index unique in the bundle, counted from zero
+ * @param ingredients RxCUIs; every product that contains one is in the set
  * @param units the units in which results with these codes can be compared
+ * @param maxValue an unclassified result above this is another test
  */
-record ValueSet(int index, SortedSet<Pattern> patterns, List<Unit> units) {
+record ValueSet(
+    int index,
+    SortedSet<Pattern> patterns,
+    List<Integer> ingredients,
+    List<Unit> units,
+    double maxValue) {
   /** The predefined set of every medication and allergy fact, whatever its code. */
   static final String DRUGS_AND_ALLERGIES = "drugsAndAllergies";
 
   static final int DRUGS_AND_ALLERGIES_INDEX = 0;
+
+  static final ValueSet ALL_DRUGS_AND_ALLERGIES =
+      new ValueSet(
+          DRUGS_AND_ALLERGIES_INDEX,
+          Collections.emptySortedSet(),
+          List.of(),
+          List.of(),
+          Double.POSITIVE_INFINITY);
 
   /** A code without its dots, or a prefix of such codes. */
   record Pattern(String system, String code, boolean isPrefix) implements Comparable<Pattern> {
@@ -26,8 +42,12 @@ record ValueSet(int index, SortedSet<Pattern> patterns, List<Unit> units) {
     }
   }
 
-  /** A value in this unit is compared as {@code value * factor + offset}. */
-  record Unit(String name, double factor, double offset) {}
+  /**
+   * A value in this unit is compared as {@code value * factor + offset}.
+   *
+   * @param isDistinctive whether a result in this unit is unclassified if no value set has its code
+   */
+  record Unit(String name, double factor, double offset, boolean isDistinctive) {}
 
   static boolean isDrugOrAllergy(Fact fact) {
     return IndexedFact.isMedication(fact.getType()) || fact.getType() == Fact.Type.ALLERGY;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.terminology.Code;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,28 +12,39 @@ final class ValueSetParser {
   private static final int MAX_SET_COUNT = 500;
   private static final int MAX_PATTERN_COUNT = 200_000;
   private static final int MAX_UNIT_COUNT = 32;
+  private static final String RXCUI_REGEX = "[1-9][0-9]{0,8}";
 
+  /** An entry of {@code ingredients}, which the terminology must confirm. */
+  record Ingredient(String name, int rxcui, int line) {}
+
+  private final BundleFormat format;
   private final SequencedMap<String, String> systems = new LinkedHashMap<>();
   private final SequencedMap<String, ValueSet> valueSets = new LinkedHashMap<>();
+  private final List<Ingredient> declaredIngredients = new ArrayList<>();
   private int patternCount;
 
-  private ValueSetParser() {}
+  ValueSetParser(YamlNode bundle, BundleFormat format) {
+    this.format = format;
+    bundle.getOptionalMap("systems").forEach((name, uri) -> systems.put(name, uri.asText(256)));
+    bundle.getOptionalMap("valueSets").forEach(this::addValueSet);
+    valueSets.put(ValueSet.DRUGS_AND_ALLERGIES, ValueSet.ALL_DRUGS_AND_ALLERGIES);
+  }
 
-  static SequencedMap<String, ValueSet> parseValueSets(YamlNode bundle) {
-    var parser = new ValueSetParser();
-    bundle
-        .getOptionalMap("systems")
-        .forEach((name, uri) -> parser.systems.put(name, uri.asText(256)));
-    bundle.getOptionalMap("valueSets").forEach(parser::addValueSet);
-    parser.valueSets.put(
-        ValueSet.DRUGS_AND_ALLERGIES,
-        new ValueSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX, new TreeSet<>(), List.of()));
-    return parser.valueSets;
+  SequencedMap<String, ValueSet> getValueSets() {
+    return valueSets;
+  }
+
+  List<Ingredient> getDeclaredIngredients() {
+    return declaredIngredients;
   }
 
   private void addValueSet(String name, YamlNode node) {
     Scope.checkName(name, node);
-    node.checkKeys("include", "codes", "units");
+    if (format.usesTerminology()) {
+      node.checkKeys("include", "codes", "units", "ingredients", "maxValue");
+    } else {
+      node.checkKeys("include", "codes", "units");
+    }
     var patterns = new TreeSet<ValueSet.Pattern>();
     // Only earlier sets can be included, which excludes cycles.
     for (YamlNode include : node.getOptionalList("include")) {
@@ -41,13 +53,26 @@ final class ValueSetParser {
     node.getOptionalMap("codes")
         .forEach((system, codes) ->
             codes.asList().forEach(code -> patterns.add(parsePattern(system, code))));
+    node.getOptionalMap("ingredients")
+        .forEach((label, rxcui) -> patterns.add(parseIngredient(label, rxcui)));
     if (patterns.isEmpty()) {
-      throw node.createError("a value set needs 'codes' or 'include'");
+      throw node.createError("a value set needs 'codes', 'ingredients' or 'include'");
     }
     if (valueSets.size() == MAX_SET_COUNT) {
       throw node.createError("bundle exceeds " + MAX_SET_COUNT + " value sets");
     }
-    var valueSet = new ValueSet(valueSets.size() + 1, patterns, parseUnits(node));
+    // An RxCUI under 'codes' counts as an ingredient too, if the terminology has it as one.
+    List<Integer> ingredients =
+        patterns.stream()
+            .filter(pattern -> pattern.system().equals(Code.RXNORM) && !pattern.isPrefix())
+            .map(ValueSet.Pattern::code)
+            .filter(code -> code.matches(RXCUI_REGEX))
+            .map(Integer::valueOf)
+            .toList();
+    double maxValue =
+        node.findField("maxValue").map(YamlNode::asDecimal).orElse(Double.POSITIVE_INFINITY);
+    var valueSet =
+        new ValueSet(valueSets.size() + 1, patterns, ingredients, parseUnits(node), maxValue);
     valueSets.put(name, countPatterns(valueSet, node));
   }
 
@@ -59,27 +84,44 @@ final class ValueSetParser {
     return valueSet;
   }
 
+  private ValueSet.Pattern parseIngredient(String name, YamlNode node) {
+    String rxcui = node.asMatch(RXCUI_REGEX);
+    declaredIngredients.add(new Ingredient(name, Integer.parseInt(rxcui), node.getLine()));
+    return new ValueSet.Pattern(Code.RXNORM, rxcui, false);
+  }
+
   private ValueSet.Pattern parsePattern(String systemName, YamlNode node) {
     String system = systems.get(systemName);
     if (system == null) {
       throw node.createError("unknown system; expected one of " + systems.keySet());
     }
     // No whitespace, so that a missing comma between two codes is an error.
-    String code = ValueSet.normalizeCode(node.asMatch("[^\\s*.][^\\s*]{0,63}\\*?"));
-    return new ValueSet.Pattern(system, code.replace("*", ""), code.endsWith("*"));
+    String text = node.asMatch("[^\\s*.][^\\s*]{0,63}\\*?");
+    String stem = text.replace("*", "");
+    Code code =
+        format.usesTerminology()
+            ? Code.normalize(system, stem)
+            : new Code(system, ValueSet.normalizeCode(stem));
+    return new ValueSet.Pattern(code.system(), code.code(), text.endsWith("*"));
   }
 
-  private static List<ValueSet.Unit> parseUnits(YamlNode valueSet) {
+  private List<ValueSet.Unit> parseUnits(YamlNode valueSet) {
     var units = new ArrayList<ValueSet.Unit>();
     for (YamlNode node : valueSet.getOptionalList("units")) {
-      node.checkKeys("names", "factor", "offset");
+      node.checkKeys("names", "factor", "offset", "distinctive");
       double factor = node.findField("factor").map(YamlNode::asDecimal).orElse(1.0);
       double offset = node.findField("offset").map(YamlNode::asDecimal).orElse(0.0);
+      boolean isDistinctive =
+          node.findField("distinctive")
+              .map(flag -> Boolean.valueOf(flag.asMatch("true|false")))
+              .orElse(false);
       if (factor <= 0) {
         throw node.createError("factor must be positive, found " + factor);
       }
-      for (YamlNode name : node.getField("names").asList()) {
-        units.add(new ValueSet.Unit(name.asString(), factor, offset));
+      for (YamlNode item : node.getField("names").asList()) {
+        String name =
+            format.usesTerminology() ? Units.normalizeName(item.asString()) : item.asString();
+        units.add(new ValueSet.Unit(name, factor, offset, isDistinctive));
       }
       if (units.size() > MAX_UNIT_COUNT) {
         throw node.createError("value set exceeds " + MAX_UNIT_COUNT + " unit names");

@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
@@ -75,14 +76,16 @@ final class AdviceAssembler {
     RuleFlags flags = getFlags(freshness, pending);
     Evaluation evaluation = state.getEvaluation();
     var cannotAssess = new ArrayList<Advice.CannotAssess>();
-    flags
-        .byRule()
-        .forEach((ruleId, staleness) -> {
-          boolean indeterminate = evaluation.getIndeterminateRuleIdsList().contains(ruleId);
-          if (indeterminate || staleness.isSourceBehind()) {
-            cannotAssess.add(new Advice.CannotAssess(ruleId, staleness, indeterminate));
-          }
-        });
+    for (Rule rule : environment.rules().getRules()) {
+      Staleness staleness = flags.byRule().getOrDefault(rule.id(), flags.member());
+      var records = UnknownRecordTable.getExcerpt(evaluation.getUnknown(), rule.id());
+      boolean indeterminate =
+          records.recordCount() > 0 || evaluation.getIndeterminateRuleIdsList().contains(rule.id());
+      if (indeterminate || staleness.isSourceBehind()) {
+        cannotAssess.add(
+            new Advice.CannotAssess(rule.id(), rule.title(), staleness, indeterminate, records));
+      }
+    }
     var recommendations = new ArrayList<RecommendationView>();
     for (RecommendationState standing : state.getRecommendationsList()) {
       if (!standing.hasWithdrawal()) {

@@ -63,6 +63,8 @@ final class AmbiguousReports {
   private static QuarantineItem createItem(Fact report) {
     return QuarantineItem.newBuilder()
         .setQuarantineId(formatItemId(report))
+        .addPatientIds(report.getPatientId())
+        .addTypes(report.getType())
         .setCause(
             "revision "
                 + report.getRevision()

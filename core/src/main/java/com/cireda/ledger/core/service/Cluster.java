@@ -45,6 +45,12 @@ public interface Cluster {
   void awaitCatalog(long index);
 
   /**
+   * Waits for the nodes to prepare the rules that were staged at {@code index}. It returns normally
+   * on a timeout, since no result depends on it.
+   */
+  default void awaitPreparedRules(long index) {}
+
+  /**
    * Runs each read on any replica of its partition that has reached {@code index}, and returns the
    * rows in the order of {@code reads}.
    */

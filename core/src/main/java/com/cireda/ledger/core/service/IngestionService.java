@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
@@ -83,11 +82,37 @@ public final class IngestionService {
               .setSourceId(sourceId)
               .addResolvedIds(quarantineId)
               .setResolution(resolution);
+          List<Fact> markers = QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
+          if (!markers.isEmpty()) {
+            addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, markers), proposal);
+          }
           String detail = sourceId + '/' + quarantineId + ": " + reason;
           return Transactions.addAudit(
               proposal, snapshot, principal, "resolveQuarantine", "", detail);
         };
     return transactions.commitPlan(principal, planner).systemTime();
+  }
+
+  private static List<HolderFacts> routeFacts(Snapshot snapshot, List<Fact> facts) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .routeFacts(facts, snapshot.asOf(), snapshot.getEnvironment());
+  }
+
+  private static void addRoutedFacts(
+      Snapshot snapshot, String sourceId, List<HolderFacts> groups, Proposal proposal) {
+    long rulesActivatedAt = snapshot.getEnvironment().rulesActivatedAt();
+    for (HolderFacts group : groups) {
+      proposal
+          .editSlice(snapshot.catalog().getPartition(group.getHolder()))
+          .setFactsRulesActivatedAt(rulesActivatedAt)
+          .addFacts(group);
+      if (!Keys.isMember(group.getHolder())) {
+        proposal.claimShared(ClaimKeys.hashUnlinkedChart(group.getHolder()));
+      }
+    }
+    proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
   }
 
   private static final class Plan {
@@ -115,7 +140,7 @@ public final class IngestionService {
       var proposal = new Proposal();
       addProgress(snapshot, proposal);
       if (batch.facts().isEmpty()) {
-        return proposal;
+        return addFacts(snapshot, List.of(), proposal);
       }
       // Registering the source, which sets its time zone, changes this register.
       proposal.requireUnchanged(
@@ -127,24 +152,19 @@ public final class IngestionService {
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 
-    private Proposal addFacts(Snapshot snapshot, List<Fact> facts, Proposal proposal) {
+    private Proposal addFacts(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+      List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, rows, proposal);
+      if (facts.isEmpty()) {
+        return proposal;
+      }
       Catalog catalog = snapshot.catalog();
       staleRoutingCount += catalog.getDirectory().getLinksChangedAt() > plannedAt ? 1 : 0;
       plannedAt = snapshot.asOf();
-      Environment environment = snapshot.getEnvironment();
-      List<HolderFacts> groups =
-          catalog.getDirectory().routeFacts(facts, snapshot.asOf(), environment);
+      UnclassifiedCodeLog.addCodes(snapshot, batch.sourceId(), batch.facts(), proposal);
+      List<HolderFacts> groups = routeFacts(snapshot, facts);
       if (staleRoutingCount < MAX_ROUTING_ATTEMPTS) {
-        for (HolderFacts group : groups) {
-          proposal
-              .editSlice(catalog.getPartition(group.getHolder()))
-              .setFactsRulesActivatedAt(environment.rulesActivatedAt())
-              .addFacts(group);
-          if (!Keys.isMember(group.getHolder())) {
-            proposal.claimShared(ClaimKeys.hashUnlinkedChart(group.getHolder()));
-          }
-        }
-        return proposal.requireUnchanged(Registers.formatLinks(batch.sourceId()), snapshot.index());
+        addRoutedFacts(snapshot, batch.sourceId(), groups, proposal);
+        return proposal;
       }
       // This entry depends on no link, so a burst of link changes cannot livelock ingestion.
       proposal.editCatalog().addAllUnroutedFacts(facts);

@@ -53,6 +53,11 @@ public final class Ledger {
         new PatientService(transactions));
   }
 
+  /** A write through the result is applied at most once if {@code requestId} is given. */
+  public TerminologyService getTerminology(@Nullable String requestId) {
+    return new TerminologyService(new Transactions(cluster, requestId));
+  }
+
   public SyncService getSync() {
     return sync;
   }

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.StagedRules;
 import com.cireda.ledger.core.rules.InvalidBundleException;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -11,6 +12,8 @@ import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.terminology.Terminology;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
@@ -46,13 +49,14 @@ public final class RuleService {
   /** Activates {@code text} unless the cluster has rules already. Every node may call it. */
   public void bootstrapRules(String text) {
     if (transactions.getLocalSnapshot().getEnvironment().rulesActivatedAt() == 0) {
+      var staging = new RuleStaging();
       Position position =
           transactions.commitExclusive(
               Principal.ROOT,
               Registers.RULES,
               snapshot ->
                   snapshot.getEnvironment().rulesActivatedAt() == 0
-                      ? planActivation(snapshot, text)
+                      ? planActivation(snapshot, text, staging)
                       : new Proposal());
       transactions.awaitSnapshot(position);
     }
@@ -72,11 +76,34 @@ public final class RuleService {
     return compileBundle(transactions.beginRead(admin, OptionalLong.empty()), text).getRules();
   }
 
+  /** Returns whether the rules that this node last saw activated match codes literally. */
+  public boolean needsUpgrade() {
+    return !transactions.getLocalSnapshot().getEnvironment().rules().usesTerminology();
+  }
+
+  /** Activates the bundled rules. Edited ones are replaced only with {@code replacesEdits}. */
+  public long upgradeBundle(Principal admin, boolean replacesEdits) {
+    var staging = new RuleStaging();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          String text = RuleUpgrade.createBundle(snapshot, getActiveText(snapshot), replacesEdits);
+          return Transactions.addAudit(
+              planActivation(snapshot, text, staging),
+              snapshot,
+              admin,
+              "activateRules",
+              "",
+              "bundled");
+        };
+    return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
+  }
+
   public long activateBundle(Principal admin, String text) {
+    var staging = new RuleStaging();
     Function<Snapshot, Proposal> planner =
         snapshot ->
             Transactions.addAudit(
-                planActivation(snapshot, text), snapshot, admin, "activateRules", "", "");
+                planActivation(snapshot, text, staging), snapshot, admin, "activateRules", "", "");
     return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
   }
 
@@ -148,15 +175,23 @@ public final class RuleService {
     return findings;
   }
 
-  private static Proposal planActivation(Snapshot snapshot, String text) {
-    compileBundle(snapshot, text);
-    var proposal = new Proposal();
-    long activatedAt = snapshot.getEnvironment().rulesActivatedAt();
+  private static Proposal planActivation(Snapshot snapshot, String text, RuleStaging staging) {
+    RuleBundle bundle = compileBundle(snapshot, text);
     // A resend must not make every member pending again.
-    if (!snapshot.catalog().getEnvironments().getBundleText(activatedAt).equals(text)) {
-      proposal.editCatalog().setRuleBundle(text);
+    if (getActiveText(snapshot).equals(text)) {
+      return new Proposal();
     }
-    return proposal;
+    var staged = StagedRules.newBuilder().setRuleBundle(text);
+    if (bundle.usesTerminology()
+        && RuleStaging.getTableSet(snapshot).getDrugTableDigest().isEmpty()) {
+      staged.setDrugTable(Terminology.readBundledTable());
+    }
+    return staging.stageRules(snapshot, staged.build());
+  }
+
+  private static String getActiveText(Snapshot snapshot) {
+    long activatedAt = snapshot.getEnvironment().rulesActivatedAt();
+    return snapshot.catalog().getEnvironments().getBundleText(activatedAt);
   }
 
   /**
@@ -164,7 +199,12 @@ public final class RuleService {
    */
   private static RuleBundle compileBundle(Snapshot snapshot, String text) {
     try {
-      RuleBundle bundle = snapshot.catalog().compileRules(text);
+      var vocabulary =
+          new Vocabulary(
+              TerminologyService.getBaseTable(snapshot),
+              snapshot.getEnvironment().rules().getVocabulary().localCodesBySource());
+      RuleBundle bundle = snapshot.catalog().compileRules(text).withVocabulary(vocabulary);
+      bundle.checkIngredients();
       snapshot
           .catalog()
           .getEnvironments()

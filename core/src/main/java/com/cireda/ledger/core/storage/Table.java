@@ -51,6 +51,12 @@ public enum Table {
   SOURCE_IDS(33),
   /** Catalog: activation time to the rule bundle's text. */
   RULE_BUNDLES(34),
+  /** Catalog: digest to a drug table or a code map. */
+  CODE_TABLES(47),
+  /** Catalog: activation time to {@code CodeTableSet}. */
+  CODE_TABLE_SETS(48),
+  /** Catalog: source and system time to {@code UnclassifiedCodes}. */
+  UNCLASSIFIED_CODES(49),
   /** Catalog: member to a history of {@code Member}. */
   MEMBERS(35),
   /** Catalog: identifier to a history of its member id. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -19,6 +20,11 @@ public record Advice(
     OptionalLong reassessAt,
     List<CannotAssess> cannotAssess,
     List<RecommendationView> recommendations) {
-  /** A rule whose silence means nothing: a source is behind, or a value cannot be compared. */
-  public record CannotAssess(String ruleId, Staleness staleness, boolean indeterminate) {}
+  /** A rule whose conclusion may be wrong: a source is behind, or a record is not understood. */
+  public record CannotAssess(
+      String ruleId,
+      String title,
+      Staleness staleness,
+      boolean indeterminate,
+      UnknownRecordTable.Excerpt records) {}
 }

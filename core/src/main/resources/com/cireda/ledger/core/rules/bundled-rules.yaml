@@ -1,6 +1,9 @@
-# The bundled rules. Thresholds, windows and value sets are incomplete examples that need clinical
-# review before use with patients. docs/rules.md defines the rules; docs/rule-bundles.md, the format.
-format: 1
+# The bundled rules. Thresholds, windows and value sets are model-selected, and need clinical review
+# before use with patients. docs/rules.md defines the rules; docs/rule-bundles.md, the format; and
+# docs/terminology.md has the notices for RxNorm and LOINC content.
+format: 2
+orderExpiryDays: 3650
+unrelated: nonDrugAllergy
 
 systems:
   RxNorm: http://www.nlm.nih.gov/research/umls/rxnorm
@@ -13,110 +16,217 @@ systems:
 
 valueSets:
   metformin:
-    codes:
-      RxNorm: [6809, 860975, 860981, 861004, 861007, 861010]
-      NDC: [000931048*, 000876060*]
+    ingredients: {metformin: 6809}
   diabetesDrug:
     include: [metformin]
-    codes:
-      RxNorm: [4821, 310490]
+    ingredients: {acetohexamide: 173, albiglutide: 1534763, alogliptin: 1368001,
+      bexagliflozin: 2627044, canagliflozin: 1373458, chlorpropamide: 2404, dapagliflozin: 1488564,
+      dulaglutide: 1551291, empagliflozin: 1545653, ertugliflozin: 1992672, exenatide: 60548,
+      gliclazide: 4816, glimepiride: 25789, glipizide: 4821, gliquidone: 25793, glyburide: 4815,
+      linagliptin: 1100699, liraglutide: 475968, lixisenatide: 1440051, nateglinide: 274332,
+      orforglipron: 2739838, pioglitazone: 33738, repaglinide: 73044, rosiglitazone: 84108,
+      saxagliptin: 857974, semaglutide: 1991302, sitagliptin: 593411, sotagliflozin: 2638675,
+      tirzepatide: 2601723, tolazamide: 10633, tolbutamide: 10635, vildagliptin: 596554}
   aceInhibitor:
-    codes:
-      RxNorm: [29046, 311354, 314076, 314077, 197884]
-      NDC: [681800514*]
+    ingredients: {benazepril: 18867, captopril: 1998, cilazapril: 21102, enalapril: 3827,
+      enalaprilat: 3829, fosinopril: 50166, fosinoprilat: 1546393, imidapril: 60245,
+      lisinopril: 29046, moexipril: 30131, moexiprilat: 1546358, perindopril: 54552,
+      perindoprilat: 1546400, quinapril: 35208, quinaprilat: 1546359, ramipril: 35296,
+      ramiprilat: 1546377, spirapril: 36908, trandolapril: 38454, trandolaprilat: 1546379,
+      zofenopril: 39990}
   aceInhibitorOrArb:
     include: [aceInhibitor]
-    codes:
-      RxNorm: [52175, 979480, 979485, 979492]
+    ingredients: {azilsartan: 1091643, candesartan: 214354, eprosartan: 83515, irbesartan: 83818,
+      losartan: 52175, olmesartan: 321064, sparsentan: 2630535, telmisartan: 73494,
+      valsartan: 69749}
   raasInhibitor:
     include: [aceInhibitorOrArb]
-    codes:
-      RxNorm: [9997, 313096, 198222, 198223]
+    ingredients: {aliskiren: 325646, baxdrostat: 2743398, canrenoate: 618970, canrenone: 1982,
+      eplerenone: 298869, finerenone: 2562811, spironolactone: 9997}
   warfarin:
-    codes:
-      RxNorm: [11289, 855288, 855302, 855312, 855318, 855332]
-      NDC: [000560172*]
+    ingredients: {warfarin: 11289}
   anticoagulant:
     include: [warfarin]
-    codes:
-      RxNorm: [1364430, 1364435, 1364445, 1114195, 1232086]
-      NDC: [000030894*]
+    ingredients: {acenocoumarol: 154, anisindione: 17941, apixaban: 1364430, ardeparin: 87866,
+      argatroban: 15202, bemiparin: 280611, betrixaban: 1927851, bivalirudin: 60819,
+      certoparin: 152610, dabigatran: 1546356, dabigatran etexilate: 1037042, dalteparin: 67109,
+      danaparoid: 78484, desirudin: 114934, dicumarol: 1598, edoxaban: 1599538, enoxaparin: 67108,
+      fluindione: 50097, fondaparinux: 321208, heparin: 5224, lepirudin: 237057, nadroparin: 67031,
+      parnaparin: 69528, phenindione: 8130, phenprocoumon: 8150, reviparin: 75960,
+      rivaroxaban: 1114195, tinzaparin: 69646}
   nsaid:
-    codes:
-      RxNorm: [5640, 310965, 197805, 197806, 197807, 198405, 206905, 7258, 849574, 198014]
+    ingredients: {aceclofenac: 16689, acemetacin: 16695, apazone: 1029, bromfenac: 19737,
+      celecoxib: 140587, choline magnesium trisalicylate: 215799, dexketoprofen: 237162,
+      diclofenac: 3355, diflunisal: 3393, etodolac: 24605, etoricoxib: 307296, fenbufen: 24830,
+      fenoprofen: 4331, flurbiprofen: 4502, ibuprofen: 5640, indomethacin: 5781, ketoprofen: 6142,
+      ketorolac: 35827, lornoxicam: 20890, loxoprofen: 28908, magnesium salicylate: 52364,
+      meclofenamate: 588003, meclofenamic acid: 6678, mefenamate: 257844, meloxicam: 41493,
+      nabumetone: 31448, naproxen: 7258, nepafenac: 298665, niflumic acid: 7418, nimesulide: 53694,
+      oxaprozin: 32613, oxyphenbutazone: 7816, parecoxib: 279950, phenylbutazone: 8160,
+      piroxicam: 8356, rofecoxib: 232158, salsalate: 36108, sulindac: 10237, suprofen: 10255,
+      tenoxicam: 37790, tiaprofenate: 618442, tolfenamic acid: 38377, tolmetin: 10636,
+      valdecoxib: 278567}
   nsaidOrAspirin:
     include: [nsaid]
-    codes:
-      RxNorm: [1191, 243670]
+    ingredients: {aspirin: 1191}
   corticosteroid:
-    codes:
-      RxNorm: [8640, 312615, 312617]
+    ingredients: {betamethasone: 1514, cortisone: 2878, deflazacort: 22396, dexamethasone: 3264,
+      hydrocortisone: 5492, methylprednisolone: 6902, prednisolone: 8638, prednisone: 8640,
+      triamcinolone: 10759, vamorolone: 2669799}
   protonPumpInhibitor:
-    codes:
-      RxNorm: [7646, 198051, 40790, 314200]
+    ingredients: {dexlansoprazole: 816346, esomeprazole: 283742, lansoprazole: 17128,
+      omeprazole: 7646, pantoprazole: 40790, rabeprazole: 114979}
   opioid:
-    codes:
-      RxNorm: [7804, 1049221, 1049621, 5489, 856987, 857002, 861467, 10689, 835603]
-      NDC: [004060512*]
+    ingredients: {alfentanil: 480, anileridine: 17933, benzhydrocodone: 2001352,
+      buprenorphine: 1819, butorphanol: 1841, codeine: 2670, dextromoramide: 3290,
+      dihydrocodeine: 23088, dipipanone: 23405, ethylmorphine: 4166, fentanyl: 4337, heroin: 3304,
+      hydrocodone: 5489, hydromorphone: 3423, levomethadone: 236913, levomethadyl: 237005,
+      levorphanol: 6378, meperidine: 6754, meptazinol: 6761, methadone: 6813, morphine: 7052,
+      nalbuphine: 7238, oliceridine: 2392230, opium: 7676, oxycodone: 7804, oxymorphone: 7814,
+      papaveretum: 7894, paregoric: 32926, pentazocine: 8001, propoxyphene: 8785,
+      remifentanil: 73032, sufentanil: 56795, tapentadol: 787390, tilidine: 10597, tramadol: 10689}
   benzodiazepine:
-    codes:
-      RxNorm: [3322, 197589, 197590, 197591, 2598, 197527, 197528, 204892, 6470, 197900, 197901,
-        596, 308047, 308048]
+    ingredients: {alprazolam: 596, bromazepam: 1749, brotizolam: 19790, chlordiazepoxide: 2356,
+      clobazam: 21241, clonazepam: 2598, clorazepate: 2353, clotiazepam: 2622, diazepam: 3322,
+      estazolam: 4077, flunitrazepam: 4460, flurazepam: 4501, halazepam: 26412, ketazolam: 28181,
+      lorazepam: 6470, lormetazepam: 28894, medazepam: 6680, midazolam: 6960, nitrazepam: 7440,
+      nordazepam: 3155, oxazepam: 7781, prazepam: 8627, quazepam: 35185, remimazolam: 2383941,
+      temazepam: 10355, tetrazepam: 37985, triazolam: 10767}
   otherDepressant:
-    codes:
-      RxNorm: [39993, 854873, 854876, 25480, 310431]
+    ingredients: {eszopiclone: 461016, gabapentin: 25480, pregabalin: 187832, zaleplon: 74667,
+      zolpidem: 39993, zopiclone: 40001}
+  # Antidepressants (SSRI, SNRI, tricyclic), antipsychotics and antiepileptics.
   fallRiskDrug:
     include: [benzodiazepine, otherDepressant]
-    codes:
-      RxNorm: [36437, 312938, 312940, 312941, 4493, 310384, 310385, 72625, 704, 51272, 35636]
+    ingredients: {amitriptyline: 704, amoxapine: 722, aripiprazole: 89013,
+      aripiprazole lauroxil: 1673265, asenapine: 784649, brexpiprazole: 1658314,
+      brivaracetam: 1739745, carbamazepine: 2002, cariprazine: 1667655, cenobamate: 2265690,
+      chlorpromazine: 2403, citalopram: 2556, clomipramine: 2597, clozapine: 2626,
+      desipramine: 3247, desvenlafaxine: 734064, dothiepin: 3634, doxepin: 3638, duloxetine: 72625,
+      escitalopram: 321988, eslicarbazepine: 1482502, ethosuximide: 4135, ethotoin: 4136,
+      ezogabine: 1112990, felbamate: 24812, fluoxetine: 4493, fluphenazine: 4496,
+      fluvoxamine: 42355, fosphenytoin: 72236, haloperidol: 5093, iloperidone: 73178,
+      imipramine: 5691, lacosamide: 623400, lamotrigine: 28439, levetiracetam: 114477,
+      levomilnacipran: 1433212, loxapine: 6475, lumateperone: 2275602, lurasidone: 1040028,
+      maprotiline: 6646, methsuximide: 47858, milnacipran: 588250, milsaperidone: 2745765,
+      molindone: 7019, nefazodone: 31565, nortriptyline: 7531, olanzapine: 61381,
+      oxcarbazepine: 32624, paliperidone: 679314, paroxetine: 32937, perampanel: 1356552,
+      perphenazine: 8076, phenobarbital: 8134, phenytoin: 8183, pimavanserin: 1791685,
+      pimozide: 8331, primidone: 8691, protriptyline: 8886, quetiapine: 51272, risperidone: 35636,
+      rufinamide: 69036, sertraline: 36437, stiripentol: 2054968, thioridazine: 10502,
+      thiothixene: 10510, tiagabine: 31914, topiramate: 38404, trazodone: 10737,
+      trifluoperazine: 10800, trimipramine: 10834, valproate: 40254, venlafaxine: 39786,
+      vigabatrin: 14851, vilazodone: 1086769, vortioxetine: 1455099, ziprasidone: 115698,
+      zonisamide: 39998}
   statin:
-    codes:
-      RxNorm: [36567, 314231, 312961, 198211, 83367, 617310, 617311, 617312, 259255, 301542]
-      NDC: [000710155*]
+    ingredients: {atorvastatin: 83367, cerivastatin: 596723, fluvastatin: 41127, lovastatin: 6472,
+      pitavastatin: 861634, pravastatin: 42463, rosuvastatin: 301542, simvastatin: 36567}
   penicillin:
-    codes:
-      RxNorm: [7984, 834061, 834102, 723, 308182, 308191, 308192, 562251]
-      NDC: [000933109*]
+    ingredients: {amdinocillin: 626, amdinocillin pivoxil: 627, amoxicillin: 723, ampicillin: 733,
+      azlocillin: 1266, bacampicillin: 18687, carbenicillin: 2015, cloxacillin: 2625,
+      cyclacillin: 2968, dicloxacillin: 3356, floxacillin: 4448, hetacillin: 26797,
+      methicillin: 2181306, mezlocillin: 6927, nafcillin: 7233, oxacillin: 7773, penicillin G: 7980,
+      penicillin V: 7984, piperacillin: 8339, pivampicillin: 8372, temocillin: 37775,
+      ticarcillin: 10591}
   sulfonamide:
-    codes:
-      RxNorm: [10831, 198335]
+    ingredients: {mafenide: 6572, silver sulfadiazine: 9793, sulfabenzamide: 37320,
+      sulfacetamide: 10169, sulfadiazine: 10171, sulfadimethoxine: 10172, sulfadoxine: 10173,
+      sulfamerazine: 10176, sulfamethazine: 10178, sulfamethizole: 10179, sulfamethoxazole: 10180,
+      sulfanilamide: 10184, sulfapyridine: 10188, sulfasalazine: 9524, sulfathiazole: 10193,
+      sulfisoxazole: 10207}
   penicillinAllergy:
     include: [penicillin]
     codes:
-      SNOMED: [91936005]
+      RxNorm: [70618]
+      SNOMED: [91936005, 294497009, 294499007, 294505008, 294506009, 294515002, 870712009, 871508005,
+        764146007, 323389000, 372725003, 372687004, 387170002, 372836004]
       ICD: [Z88.0]
   sulfonamideAllergy:
     include: [sulfonamide]
     codes:
-      SNOMED: [91939003]
+      SNOMED: [91939003, 294573002, 870714005, 387406002, 363528007, 74523009]
       ICD: [Z88.2]
   nsaidOrAspirinAllergy:
     include: [nsaidOrAspirin]
     codes:
+      SNOMED: [293610009, 293586001, 293585002, 293613006, 293619005, 293620004, 293625009,
+        372665008, 387458008, 387207008, 372588000, 7034005]
       ICD: [Z88.6]
   opioidAllergy:
     include: [opioid]
     codes:
       ICD: [Z88.5]
+  nonDrugAllergy:
+    codes:
+      SNOMED: [
+        # No known allergy: any, drug, food, environmental.
+        716186003, 160244002, 409137002, 429625007, 428607008,
+        # Foods.
+        102263004, 442571000124108, 762952008, 735029006, 735971005, 3718001, 412071004, 256355007,
+        414285001, 91930004, 91934008, 91935009, 300913006, 417532002, 420174000, 425525006, 714035009,
+        # Latex, mites, dander, venom, pollen and mold.
+        111088007, 260147004, 264287008, 288328004, 782576004, 256277009, 84489001, 300916003,
+        232350006, 232347008, 424213003, 419263009, 418689008, 419474003]
   egfr:
     codes:
-      LOINC: [33914-3, 98979-8, 62238-1, 48642-3, 48643-1]
+      LOINC:
+        - 33914-3  # Glomerular filtration rate [Volume Rate/Area] in Serum or Plasma by Creatinine-based formula (MDRD)/1.73 sq M
+        - 48642-3  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (MDRD)/1.73 sq M among non black population
+        - 48643-1  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (MDRD)/1.73 sq M among black population
+        - 50044-7  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (MDRD)/1.73 sq M among female population
+        - 50210-4  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Cystatin C-based formula/1.73 sq M
+        - 50384-7  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (Schwartz)/1.73 sq M
+        - 62238-1  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (CKD-EPI)/1.73 sq M
+        - 69405-9  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by based on 1.73 sq M
+        - 70969-1  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (MDRD)/1.73 sq M among male population
+        - 76633-7  # Glomerular filtration rate/1.73 sq M.predicted by Creatinine-based formula (MDRD) in Blood
+        - 77147-7  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (MDRD)/1.73 sq M
+        - 88293-6  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (CKD-EPI)/1.73 sq M among black population
+        - 88294-4  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (CKD-EPI)/1.73 sq M among non black population
+        - 94677-2  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine and Cystatin C-based formula (CKD-EPI)/1.73 sq M
+        - 98979-8  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine-based formula (CKD-EPI 2021)/1.73 sq M
+        - 98980-6  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine and Cystatin C-based formula (CKD-EPI 2021)/1.73 sq M
+        - 102097-3  # Glomerular filtration rate [Volume Rate/Area] in Serum, Plasma or Blood by Creatinine, Cystatin C and Urea-based formula (CKiD)/1.73 sq M
     units:
-      - {names: ['mL/min/{1.73_m2}', mL/min/1.73m2, mL/min/1.73 m2, mL/min, '']}
+      - names: ['mL/min/{1.73_m2}', mL/min/1.73, mL/min/1.73m, mL/min/1.73 sq m, mL/min per 1.73 m2,
+          mL/minute/1.73 m2]
+        distinctive: true
+      - {names: [mL/min, mL/minute, '']}
   potassium:
     codes:
-      LOINC: [2823-3, 6298-4]
+      LOINC:
+        - 2823-3  # Potassium [Moles/volume] in Serum or Plasma
+        - 6298-4  # Potassium [Moles/volume] in Blood
+        - 32713-0  # Potassium [Moles/volume] in Arterial blood
+        - 39789-3  # Potassium [Moles/volume] in Venous blood
+        - 39790-1  # Potassium [Moles/volume] in Capillary blood
+        - 41656-0  # Potassium [Moles/volume] in Mixed venous blood
+        - 77142-8  # Potassium [Moles/volume] in Serum, Plasma or Blood
     units:
       - {names: [mmol/L, meq/L, '']}
+    maxValue: 15
   inr:
     codes:
-      LOINC: [6301-6, 34714-6]
+      LOINC:
+        - 6301-6  # INR in Platelet poor plasma by Coagulation assay
+        - 34714-6  # INR in Blood by Coagulation assay
+        - 38875-1  # INR in Platelet poor plasma or blood by Coagulation assay
+        - 46418-0  # INR in Capillary blood by Coagulation assay
+    units:
+      - {names: ['{INR}', '{ratio}', '1', '']}
+    maxValue: 20
   hba1c:
     codes:
-      LOINC: [4548-4, 17856-6, 59261-8]
+      LOINC:
+        - 4548-4  # Hemoglobin A1c/Hemoglobin.total in Blood
+        - 4549-2  # Hemoglobin A1c/Hemoglobin.total in Blood by Electrophoresis
+        - 17855-8  # Hemoglobin A1c/Hemoglobin.total in Blood by calculation
+        - 17856-6  # Hemoglobin A1c/Hemoglobin.total in Blood by HPLC
+        - 59261-8  # Hemoglobin A1c/Hemoglobin.total standardized per IFCC-RMP for CDT in Blood
     units:
-      - {names: ['%']}
+      - {names: ['%', percent, '%{HbA1c}', '%{Hb}', '% of total Hgb']}
       - {names: [mmol/mol], factor: 0.09148, offset: 2.152}
+    maxValue: 25
   ldl:
     codes:
       LOINC: [18262-6, 13457-7, 2089-1]
@@ -125,11 +235,16 @@ valueSets:
       - {names: [mmol/L], factor: 38.67}
   weight:
     codes:
-      LOINC: [29463-7, 3141-9]
+      LOINC:
+        - 29463-7  # Body weight
+        - 3141-9  # Body weight Measured
+        - 8350-1  # Body weight Measured --with clothes
+        - 8351-9  # Body weight Measured --without clothes
     units:
-      - {names: ['[lb_av]', lb, lbs]}
-      - {names: [kg], factor: 2.20462262}
+      - {names: ['[lb_av]', lb, lbs, pound, pounds]}
+      - {names: [kg, kgs, kilogram, kilograms], factor: 2.20462262}
       - {names: [g], factor: 0.00220462262}
+      - {names: ['[oz_av]', oz], factor: 0.0625}
   advancedKidneyDisease:
     codes:
       SNOMED: [431857002, 433146000, 46177005]
@@ -166,6 +281,10 @@ valueSets:
   hospice:
     codes:
       SNOMED: [385763009, 305336008]
+      CPT: [T2042, T2043, T2044, T2045, T2046, G0182]
+  palliativeCare:
+    include: [hospice]
+    codes:
       ICD: [Z51.5]
   inpatientStay:
     codes:
@@ -184,7 +303,7 @@ valueSets:
 
 rules:
   - id: metformin-renal
-    version: 1
+    version: 2
     title: Metformin with reduced kidney function
     citations:
       - FDA drug safety communication on metformin in reduced kidney function (2016)
@@ -212,7 +331,7 @@ rules:
       - metformin.negatedMedications().since(drugs)
 
   - id: hyperkalemia-raas
-    version: 1
+    version: 2
     title: High potassium on an ACE inhibitor, ARB or aldosterone antagonist
     citations:
       - Potassium above 5.5 mmol/L on renin-angiotensin-aldosterone inhibitors; local thresholds
@@ -241,7 +360,7 @@ rules:
       - raasInhibitor.negatedMedications().since(drugs)
 
   - id: anticoagulant-nsaid
-    version: 1
+    version: 2
     title: Anticoagulant with a systemic NSAID
     citations:
       - HL7 Potential Drug-Drug Interaction CDS guide, warfarin and NSAIDs
@@ -265,7 +384,7 @@ rules:
       - nsaid.negatedMedications().since(nsaids)
 
   - id: inr-overdue
-    version: 1
+    version: 2
     title: INR overdue on warfarin
     citations:
       - Pharmacy Quality Alliance, INR monitoring for individuals on warfarin
@@ -284,7 +403,7 @@ rules:
       - warfarin.negatedMedications().since(drugs)
 
   - id: opioid-benzodiazepine
-    version: 1
+    version: 2
     title: Opioid with a benzodiazepine
     citations:
       - CDC Clinical Practice Guideline for Prescribing Opioids for Pain (2022), recommendation 11
@@ -294,7 +413,7 @@ rules:
       benzodiazepines: benzodiazepine.taking(30)
     when: >-
       opioids.exists() && benzodiazepines.exists() && age >= 18
-      && hospice.events().latest().within(365).isEmpty()
+      && hospice.events().latest().within(90).isEmpty()
     findings:
       - severity: critical
         summary: Opioid and benzodiazepine together can depress breathing. Review both and offer naloxone.
@@ -304,11 +423,12 @@ rules:
       - otherDepressant.taking(30)
     contradicting:
       - cancerOrSickleCell.diagnoses()
+      - palliativeCare.events().latest().within(365)
       - opioid.negatedMedications().since(opioids)
       - benzodiazepine.negatedMedications().since(benzodiazepines)
 
   - id: fall-risk-medication
-    version: 1
+    version: 2
     title: Fall-risk medication after a fall
     citations:
       - NCQA HEDIS, potentially harmful drug-disease interactions in older adults
@@ -318,7 +438,7 @@ rules:
       lastFall: fall.events().latest().within(365)
     when: >-
       lastFall.exists() && drugs.exists() && age >= 65
-      && hospice.events().latest().within(365).isEmpty()
+      && palliativeCare.events().latest().within(365).isEmpty()
     findings:
       - severity: warning
         summary: Fell within a year and takes a drug that raises the risk of falls. Review the drug.
@@ -328,7 +448,7 @@ rules:
       - fallRiskDrug.negatedMedications().since(drugs)
 
   - id: hba1c-overdue
-    version: 1
+    version: 2
     title: HbA1c overdue in diabetes
     citations:
       - Diabetes practice guidelines, HbA1c every three to six months; local thresholds
@@ -349,7 +469,7 @@ rules:
       - diabetes.negated()
 
   - id: statin-gap
-    version: 1
+    version: 2
     title: Diabetes without a statin
     citations:
       - CMS MIPS quality measure 438, statin therapy
@@ -358,7 +478,7 @@ rules:
       diagnoses: diabetes.diagnoses()
     when: >-
       diagnoses.exists() && !statin.taking(30).exists() && age >= 40 && age <= 75
-      && hospice.events().latest().within(365).isEmpty()
+      && palliativeCare.events().latest().within(365).isEmpty()
       && statin.allergies().isEmpty() && dialysis.diagnoses().isEmpty()
     findings:
       - severity: info
@@ -370,7 +490,7 @@ rules:
       - diabetes.negated()
 
   - id: refill-gap
-    version: 1
+    version: 2
     title: Refill gap in a long-term medication
     citations:
       - Pharmacy Quality Alliance, proportion of days covered
@@ -391,7 +511,7 @@ rules:
       - drugClass.ofType('medicationStatement').active()
 
   - id: heart-failure-weight
-    version: 1
+    version: 2
     title: Rapid weight gain in heart failure
     citations:
       - Heart failure self-care guidance, 3 lb in a day or 5 lb in a week
@@ -415,7 +535,7 @@ rules:
       - heartFailure.negated()
 
   - id: discharge-reconciliation
-    version: 1
+    version: 2
     title: Medication reconciliation after discharge
     citations:
       - NCQA HEDIS, transitions of care, medication reconciliation post-discharge
@@ -432,7 +552,7 @@ rules:
       - stays.afterEndOf(discharge).except(discharge)
 
   - id: drug-allergy
-    version: 1
+    version: 2
     title: Current drug matches an allergy
     citations:
       - 45 CFR 170.315(a)(4), drug-allergy interaction checks
@@ -444,10 +564,12 @@ rules:
       - {allergen: opioidAllergy, drugClass: opioid, graceDays: 0}
       - {allergen: statin, drugClass: statin, graceDays: 30}
       - {allergen: aceInhibitor, drugClass: aceInhibitor, graceDays: 30}
-      # Any other drug that has exactly the code of an allergy.
-      - drugClass: >-
-          drugsAndAllergies.sharingCode(drugsAndAllergies.ofType('allergy').active()).excluding(opioid)
+      # Any drug with an ingredient or the code of an allergy.
+      - drugClass: drugsAndAllergies.sharingCode(drugsAndAllergies.allergies()).excluding(opioid)
         graceDays: 30
+        allergen: drugsAndAllergies.sharingCode(drugClass.takingByAnyRoute(graceDays))
+      - drugClass: opioid.sharingCode(drugsAndAllergies.allergies())
+        graceDays: 0
         allergen: drugsAndAllergies.sharingCode(drugClass.takingByAnyRoute(graceDays))
     let:
       allergies: allergen.allergies()

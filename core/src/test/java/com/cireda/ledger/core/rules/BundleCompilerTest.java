@@ -61,7 +61,7 @@ class BundleCompilerTest {
       quoteCharacter = '"',
       textBlock =
           """
-          format: 1          | format: 2                    | 1  | only format 1
+          format: 1          | format: 3                    | 1  | formats 1 to 2
           needs: [lab]       | needs: [lab                  | 14 | invalid YAML
           needs: [lab]       | needs: [labs]                | 13 | 'labs' is not one of [lab, pharmacy
           needs: [lab]       | needs: []                    | 13 | at least one item

@@ -16,7 +16,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BundledRulesTest {
   @ParameterizedTest(name = "{0}: {1}")
-  @CsvFileSource(resources = "rule-cases.csv", delimiter = '|')
+  @CsvFileSource(
+      resources = {"rule-cases.csv", "code-cases.csv"},
+      delimiter = '|')
   void evaluatesCase(String ruleId, String chart, String expectedOutcome) {
     assertThat(formatOutcome(evaluateRule(BUNDLED, ruleId, parseInput(chart))))
         .isEqualTo(expectedOutcome);
@@ -53,7 +55,8 @@ class BundledRulesTest {
   @CsvSource({
     "a lab loinc:33914-3 1, true",
     "a lab loinc:2160-0 1, false",
-    "a lab sct:33914-3 1, false",
+    "a lab sct:33914-3 1, true",
+    "a condition local:1 1, false",
     "a claim icd:E119 1, true",
     "a claim icd:E12.9 1, false",
     "a claim icd:E1 1, false",

@@ -1,8 +1,12 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.terminology.Terminology;
+import com.cireda.ledger.core.terminology.Vocabulary;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -24,7 +28,10 @@ import java.util.stream.Stream;
 final class FactNotation {
   static final long DAY = TimeFilters.DAY_MICROS;
   static final long NOW = Instant.parse("2027-01-07T12:00:00Z").getEpochSecond() * 1_000_000;
-  static final RuleBundle BUNDLED = RuleBundles.compile(RuleBundles.readBundledSource());
+  static final RuleBundle BUNDLED =
+      RuleBundles.compile(RuleBundles.readBundledSource())
+          .withVocabulary(
+              new Vocabulary(Terminology.decode(Terminology.readBundledTable()), Map.of()));
 
   private static final Map<String, String> SYSTEMS =
       Map.of(
@@ -68,7 +75,7 @@ final class FactNotation {
 
   static Fact parseFact(String text) {
     String[] words = text.split(" +", -1);
-    String[] coding = words[2].split(":", -1);
+    Coding coding = parseCoding(words[2]);
     var fact =
         Fact.newBuilder()
             .setSourceId("source")
@@ -77,8 +84,8 @@ final class FactNotation {
             .setType(
                 Fact.Type.valueOf(
                     TYPE_ALIASES.getOrDefault(words[1], words[1]).toUpperCase(Locale.ROOT)))
-            .setSystem(SYSTEMS.get(coding[0]))
-            .setCode(coding[1])
+            .setSystem(coding.getSystem())
+            .setCode(coding.getCode())
             .setValidFrom(parseTime(words[3]))
             .setValidFromDate(words[3].startsWith("@") ? words[3].substring(1) : "")
             .setSystemTime(NOW);
@@ -86,22 +93,37 @@ final class FactNotation {
     return fact.build();
   }
 
-  /** Formats an outcome as {@code SEVERITY +SUPPORTING -CONTRADICTING}, or as its kind. */
+  /**
+   * Formats an outcome as {@code SEVERITY +SUPPORTING -CONTRADICTING}, or as its kind, then {@code
+   * ?UNKNOWN}.
+   */
   static String formatOutcome(RuleOutcome outcome) {
-    return switch (outcome) {
-      case RuleOutcome.Clear _ -> "clear";
-      case RuleOutcome.Unknown(boolean indeterminate) ->
-          indeterminate ? "indeterminate" : "unknown";
-      case RuleOutcome.Fires fires ->
-          fires.severity().name().toLowerCase(Locale.ROOT)
-              + formatRecords(" +", fires.supporting())
-              + formatRecords(" -", fires.contradicting());
-    };
+    String conclusion =
+        switch (outcome) {
+          case RuleOutcome.Clear _ -> "clear";
+          case RuleOutcome.Unknown(boolean indeterminate, _) ->
+              indeterminate ? "indeterminate" : "unknown";
+          case RuleOutcome.Fires fires ->
+              fires.severity().name().toLowerCase(Locale.ROOT)
+                  + formatRecords(" +", fires.supporting())
+                  + formatRecords(" -", fires.contradicting());
+        };
+    return conclusion
+        + formatRecords(
+            " ?", outcome.unknownRecords().stream().map(UnknownRecords.Item::getFact).toList());
   }
 
   static RuleOutcome evaluateRule(RuleBundle bundle, String ruleId, RuleInput input) {
     int index = bundle.getRules().stream().map(Rule::id).toList().indexOf(ruleId);
     return bundle.evaluate(input).outcomes().get(index);
+  }
+
+  private static Coding parseCoding(String text) {
+    String system = text.substring(0, text.lastIndexOf(':'));
+    return Coding.newBuilder()
+        .setSystem(SYSTEMS.getOrDefault(system, system))
+        .setCode(text.substring(system.length() + 1))
+        .build();
   }
 
   private static String formatRecords(String prefix, List<Fact> facts) {
@@ -112,6 +134,12 @@ final class FactNotation {
     String[] parts = option.split("=", 2);
     switch (parts[0]) {
       case "negated" -> fact.setNegated(true);
+      case "also" -> fact.addOtherCodings(parseCoding(parts[1]));
+      case "quarantined" ->
+          fact.setQuarantineId("item")
+              .addPossibleTypes(fact.getType())
+              .clearType()
+              .clearValidFrom();
       case "supply" -> fact.setDaysSupply(Integer.parseInt(parts[1]));
       case "source" -> fact.setSourceId(parts[1]);
       case "arrived" -> fact.setSystemTime(parseTime(parts[1]));

@@ -6,7 +6,9 @@ import static com.cireda.ledger.core.rules.FactNotation.NOW;
 import static com.cireda.ledger.core.rules.FactNotation.parseInput;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Source;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -56,12 +58,46 @@ class NextChangeTest {
       for (int index = 0; index < fresh.size(); index++) {
         assertThat(fresh.get(index))
             .as("seed %d", seed)
-            .isNotEqualTo(new RuleOutcome.Unknown(false));
+            .isNotEqualTo(new RuleOutcome.Unknown(false, List.of()));
         if (!(behind.get(index) instanceof RuleOutcome.Unknown)) {
-          assertThat(behind.get(index)).as("seed %d", seed).isEqualTo(fresh.get(index));
+          assertThat(removeUnknownRecords(behind.get(index)))
+              .as("seed %d", seed)
+              .isEqualTo(removeUnknownRecords(fresh.get(index)));
+          assertThat(behind.get(index).unknownRecords())
+              .containsAll(fresh.get(index).unknownRecords());
         }
       }
     }
+  }
+
+  @Test
+  void hidingACodeOrQuarantiningARecordNeverClearsARuleThatFires() {
+    int hiddenEvidenceCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      RuleInput input = RandomCharts.generateInput(new Random(seed), 20);
+      List<RuleOutcome> outcomes = BUNDLED.evaluate(input).outcomes();
+      for (int index = 0; index < outcomes.size(); index++) {
+        if (outcomes.get(index) instanceof RuleOutcome.Fires fires) {
+          Fact cited = fires.supporting().get(seed % fires.supporting().size());
+          Fact hidden =
+              IndexedFact.needsClassification(cited) && seed % 3 > 0
+                  ? cited.toBuilder().setSystem("hidden").build()
+                  : Fact.newBuilder()
+                      .setQuarantineId("item")
+                      .addPossibleTypes(cited.getType())
+                      .build();
+          var facts = new ArrayList<>(input.facts());
+          facts.set(facts.indexOf(cited), hidden);
+          var changed =
+              new RuleInput(input.demographics(), facts, NOW, input.behindKinds(), _ -> List.of());
+          assertThat(BUNDLED.evaluate(changed).outcomes().get(index))
+              .as("seed %d, rule %d", seed, index)
+              .isNotInstanceOf(RuleOutcome.Clear.class);
+          hiddenEvidenceCount++;
+        }
+      }
+    }
+    assertThat(hiddenEvidenceCount).isGreaterThan(SEED_COUNT / 2);
   }
 
   @ParameterizedTest
@@ -80,8 +116,15 @@ class NextChangeTest {
 
   @Test
   void setsNoTimerWhenNothingCanChange() {
-    var input = parseInput("a order rx:860975 9; b lab loinc:33914-3 400 value=20");
+    var input = parseInput("a statement rx:860975 9; b lab loinc:33914-3 400 value=20");
     assertThat(BUNDLED.evaluate(input).nextChangeAt()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static RuleOutcome removeUnknownRecords(RuleOutcome outcome) {
+    return outcome instanceof RuleOutcome.Fires fires
+        ? new RuleOutcome.Fires(
+            fires.severity(), fires.summary(), fires.supporting(), fires.contradicting(), List.of())
+        : outcome;
   }
 
   private static RuleInput copyInput(RuleInput input, long now, Set<Source.Kind> behindKinds) {

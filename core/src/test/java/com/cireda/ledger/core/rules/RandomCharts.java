@@ -11,7 +11,7 @@ final class RandomCharts {
   private static final List<String> DRUGS =
       List.of(
           "860975", "314076", "855332", "310965", "1049221", "197591", "312938", "314231", "308182",
-          "312615", "198051", "197361");
+          "312615", "198051", "197361", "0");
   private static final List<String> EVENTS =
       List.of(
           "condition sct:44054006",
@@ -25,6 +25,9 @@ final class RandomCharts {
           "encounter act:IMP",
           "allergy rx:7984",
           "allergy rx:197361",
+          "allergy local:1",
+          "lab local:1",
+          "lab loinc:2823-3",
           "procedure sct:385763009");
 
   private RandomCharts() {}

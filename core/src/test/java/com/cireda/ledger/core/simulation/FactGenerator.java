@@ -28,6 +28,7 @@ final class FactGenerator {
           "pharmacy",
               List.of(
                   METFORMIN_FILL,
+                  new Concept(Fact.Type.MEDICATION_DISPENSE, "urn:local", "unclassified"),
                   new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "314231"),
                   new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "308182")),
           "linkedPharmacy", List.of(METFORMIN_FILL),

@@ -93,33 +93,57 @@ final class MemberModel {
   private Map<String, Version> computeStanding(RuleBundle bundle, long time) {
     var result = new TreeMap<String, Version>();
     List<RuleOutcome> outcomes =
-        evaluateRules(bundle, time, facts.listBehindKinds(identifiers, time));
+        bundle
+            .evaluate(createInput(bundle, time, facts.listBehindKinds(identifiers, time)))
+            .outcomes();
     for (int index = 0; index < outcomes.size() && mergedInto.isEmpty(); index++) {
       Rule rule = bundle.getRules().get(index);
       Version current = standing.get(rule.id());
+      Content content = null;
       if (outcomes.get(index) instanceof RuleOutcome.Fires fires) {
-        var content =
-            new Content(
-                rule.version(),
-                identityVersion,
-                fires.severity(),
-                Set.copyOf(fires.supporting()),
-                Set.copyOf(fires.contradicting()));
+        content = createContent(rule, fires);
+      } else if (outcomes.get(index) instanceof RuleOutcome.Unknown
+          && current != null
+          && current.content.identityVersion == identityVersion) {
+        content = reviseContent(bundle, index, current.content, time);
+      }
+      if (content != null) {
         result.put(
             rule.id(),
             current != null && current.content.equals(content)
                 ? current
                 : createVersion(rule, content, time));
-      } else if (outcomes.get(index) instanceof RuleOutcome.Unknown
-          && current != null
-          && current.content.identityVersion == identityVersion
-          && current.content.supporting.stream().noneMatch(facts::isWithdrawn)
-          && (current.content.supporting.stream().noneMatch(facts::isReplaced)
-              || evaluateRules(bundle, time, Set.of()).get(index) instanceof RuleOutcome.Fires)) {
-        result.put(rule.id(), current);
       }
     }
     return result;
+  }
+
+  /** Returns what stands while the rule is unknown, or null. It cites no replaced fact. */
+  private Content reviseContent(RuleBundle bundle, int ruleIndex, Content current, long time) {
+    Rule rule = bundle.getRules().get(ruleIndex);
+    RuleInput input = createInput(bundle, time, Set.of());
+    if (bundle.evaluateFactsInHand(ruleIndex, input).outcomes().getFirst()
+        instanceof RuleOutcome.Fires fires) {
+      return createContent(rule, fires);
+    }
+    List<Fact> effective = listRelevantFacts(bundle);
+    if (!effective.containsAll(current.supporting)) {
+      return null;
+    }
+    var contradicting = new LinkedHashSet<>(current.contradicting);
+    return contradicting.retainAll(effective)
+        ? new Content(
+            rule.version(), identityVersion, current.severity, current.supporting, contradicting)
+        : current;
+  }
+
+  private Content createContent(Rule rule, RuleOutcome.Fires fires) {
+    return new Content(
+        rule.version(),
+        identityVersion,
+        fires.severity(),
+        Set.copyOf(fires.supporting()),
+        Set.copyOf(fires.contradicting()));
   }
 
   private Version createVersion(Rule rule, Content content, long time) {
@@ -129,20 +153,17 @@ final class MemberModel {
         rule.id(), number, time, content, facts.listWatermarks(rule.neededKinds(), identifiers));
   }
 
-  private List<RuleOutcome> evaluateRules(
-      RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
-    var input =
-        new RuleInput(
-            demographics,
-            listRelevantFacts(bundle),
-            time,
-            behindKinds,
-            ruleId ->
-                standing.containsKey(ruleId)
-                        && facts.listBehindKinds(identifiers, time).contains(Source.Kind.PHARMACY)
-                    ? List.copyOf(standing.get(ruleId).content.supporting)
-                    : List.of());
-    return bundle.evaluate(input).outcomes();
+  private RuleInput createInput(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
+    return new RuleInput(
+        demographics,
+        listRelevantFacts(bundle),
+        time,
+        behindKinds,
+        ruleId ->
+            standing.containsKey(ruleId)
+                    && facts.listBehindKinds(identifiers, time).contains(Source.Kind.PHARMACY)
+                ? List.copyOf(standing.get(ruleId).content.supporting)
+                : List.of());
   }
 
   private List<Fact> listRelevantFacts(RuleBundle bundle) {

@@ -52,7 +52,11 @@ class RareInterleavingTest {
           .setCode("1")
           .build();
   private static final Fact ORDER =
-      ALLERGY.toBuilder().setRecordId("order").setType(Fact.Type.MEDICATION_ORDER).build();
+      ALLERGY.toBuilder()
+          .setRecordId("order")
+          .setType(Fact.Type.MEDICATION_ORDER)
+          .setValidFrom(START_TIME - TimeUnit.DAYS.toMicros(100))
+          .build();
 
   private final Random random = new Random(0);
   private final SimulatedCluster cluster =
@@ -224,6 +228,7 @@ class RareInterleavingTest {
             .setType(Fact.Type.LAB)
             .setSystem("http://loinc.org")
             .setCode("6301-6")
+            .setValue(2.5)
             .setValidFrom(START_TIME - 100 * day);
     ingestFacts(OptionalLong.empty(), warfarinFill.build(), inr.build());
     assertThat(listRuleIds(downloadPackage(device))).contains("inr-overdue");

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
@@ -116,7 +117,9 @@ final class SimulatedCluster {
   private Cluster.Commit appendEntry(Proposal proposal, LongConsumer onAdmitted) {
     Cluster.Commit commit =
         log.appendProposal(proposal, 1 + random.nextInt(2) * random.nextInt(1000));
-    if (commit.admitted()) {
+    // Staging changes no answer.
+    CatalogChange change = proposal.buildCatalogChange();
+    if (commit.admitted() && (change == null || !change.hasStagedRules())) {
       onAdmitted.accept(commit.position().systemTime());
       if (proposal.buildCatalogChange() != null
           && proposal.buildCatalogChange().getUnroutedFactsCount() > 0) {

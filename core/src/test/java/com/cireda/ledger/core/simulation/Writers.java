@@ -15,6 +15,7 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.IngestionService;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.terminology.SmallDrugTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class Writers {
   /** Changes a threshold, every rule's version, and one rule's id. */
   private static final String NEXT_BUNDLE =
       BUNDLE
-          .replace("version: 1", "version: 2")
+          .replace("version: 2", "version: 3")
           .replace("below(45.0)", "below(35.0)")
           .replace("id: hba1c-overdue", "id: hba1c-due");
 
@@ -68,6 +69,9 @@ final class Writers {
   }
 
   void setUp() {
+    client.executeWrite(
+        ledger -> ledger.getTerminology(null).importTable(ROOT, SmallDrugTable.ENCODED, true),
+        (_, _) -> {});
     activateBundle(BUNDLE);
     // Some runs have no source of the home kind.
     KINDS_BY_SOURCE.keySet().stream()
@@ -179,7 +183,9 @@ final class Writers {
   private void activateBundle(String source) {
     client.executeWrite(
         ledger -> ledger.getRules().activateBundle(ROOT, source),
-        (model, _) -> model.bundle = SimulatedNode.compileBundle(source));
+        (model, _) ->
+            model.bundle =
+                SimulatedNode.compileBundle(source).withVocabulary(SmallDrugTable.VOCABULARY));
   }
 
   private void putSource(String sourceId) {

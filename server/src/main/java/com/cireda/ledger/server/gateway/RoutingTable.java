@@ -15,6 +15,7 @@ import com.cireda.ledger.server.gateway.api.RuleRoutes;
 import com.cireda.ledger.server.gateway.api.SetupRoutes;
 import com.cireda.ledger.server.gateway.api.SourceRoutes;
 import com.cireda.ledger.server.gateway.api.SyncRoutes;
+import com.cireda.ledger.server.gateway.api.TerminologyRoutes;
 import com.cireda.ledger.server.gateway.api.WebRoutes;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -52,8 +53,9 @@ final class RoutingTable {
             new PatientRoutes(ledger, tokens).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),
             new RuleRoutes(ledger).getRoutes(),
+            new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),
-            new NodeRoutes(runtime, meters, admission).getRoutes(),
+            new NodeRoutes(ledger, runtime, meters, admission).getRoutes(),
             new OperationsRoutes(runtime.getMembership(), runtime.getBackups()).getRoutes(),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)

@@ -15,6 +15,7 @@ import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,14 @@ public final class NodeCluster implements Cluster {
   private final LocalReader localReader;
   private final ReadRouter router;
   private final IdleExecutor bulkExecutor = new IdleExecutor("gateway-idle-");
+  private final LongConsumer rulePreparationWaiter;
 
-  public NodeCluster(LogWriter writer, LocalReplicas replicas, ReadRouter router) {
+  public NodeCluster(
+      LogWriter writer,
+      LocalReplicas replicas,
+      ReadRouter router,
+      LongConsumer rulePreparationWaiter) {
+    this.rulePreparationWaiter = rulePreparationWaiter;
     this.writer = writer;
     this.replicas = replicas;
     this.router = router;
@@ -62,6 +69,11 @@ public final class NodeCluster implements Cluster {
   @Override
   public void awaitCatalog(long index) {
     replicas.awaitCatalog(index);
+  }
+
+  @Override
+  public void awaitPreparedRules(long index) {
+    rulePreparationWaiter.accept(index);
   }
 
   @Override

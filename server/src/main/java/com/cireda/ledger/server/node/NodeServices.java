@@ -68,6 +68,7 @@ final class NodeServices implements NodeRuntime {
   private final LocalReplicas replicas;
   private final Reports reports;
   private final BackgroundBudget budget = new BackgroundBudget();
+  private final RulePreparation rulePreparation;
   private final Cluster cluster;
   private final Membership membership;
   private final ReplicaSupervisor supervisor;
@@ -93,7 +94,8 @@ final class NodeServices implements NodeRuntime {
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
     var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
     var writer = new LogWriter(log, replicas);
-    cluster = new NodeCluster(writer, replicas, router);
+    rulePreparation = new RulePreparation(replicas, reports);
+    cluster = new NodeCluster(writer, replicas, router, rulePreparation::awaitNodes);
     membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.
     // Idle threads load bundles too, so the cache must not start threads (see IdleThreads).
@@ -135,6 +137,8 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
     var indexer = new ReviewIndexer(cluster);
     tasks.schedulePeriodicTask("reviews", Duration.ofSeconds(1), () -> indexReviews(indexer));
+    tasks.schedulePeriodicTask(
+        "rules", Duration.ofMillis(100), rulePreparation::prepareStagedRules);
     tasks.schedulePeriodicTask("flush", Duration.ofMillis(200), storage::flushDueReplicas);
     tasks.schedulePeriodicTask(
         "housekeeping",
@@ -176,6 +180,7 @@ final class NodeServices implements NodeRuntime {
             .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
+            .setPreparedRulesIndex(rulePreparation.getPreparedIndex())
             .setDivergenceCount(audit.getDivergenceCount())
             .setStoragePressure(storage.getPressure())
             .setPinsLog(backups.isRunning()));

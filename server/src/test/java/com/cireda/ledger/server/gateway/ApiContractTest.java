@@ -68,12 +68,14 @@ class ApiContractTest {
     checkQuarantine();
     checkPatients();
     checkRules();
+    checkTerminology();
     checkAdministration();
 
-    // CdsHooksTest covers the hooks, and the cluster tests cover membership changes and backups.
+    // CdsHooksTest covers the hooks, and the cluster tests cover membership changes, backups and
+    // drug tables.
     assertThat(node.openApi.operations)
-        .filteredOn(
-            operation -> !operation.path().matches("/cds.*|/v1/admin/(nodes|backups|vouch).*"))
+        .filteredOn(operation ->
+            !operation.path().matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch).*"))
         .isSubsetOf(node.openApi.succeededOperations);
   }
 
@@ -274,17 +276,52 @@ class ApiContractTest {
     String bundle = node.get("/v1/rules", ADMIN).getText("/bundle");
     String changed =
         bundle
-            .replaceFirst("(id: metformin-renal\\s+version:) 1", "$1 2")
+            .replaceFirst("(id: metformin-renal\\s+version:) 2", "$1 3")
             .replace("last.below(45.0)", "last.below(35.0)");
     assertThat(
             node.send("POST", "/v1/rules/validate", ADMIN, changed).getText("/rules/0/ruleVersion"))
-        .isEqualTo("2");
+        .isEqualTo("3");
     assertThat(
             node.send("POST", "/v1/rules/preview", ADMIN, changed)
                 .listTexts("/changes", "memberId"))
         .contains("contract");
     node.send("POST", "/v1/rules/activate", ADMIN, "rules: [").assertProblem(400, "invalidRules");
     assertThat(node.send("POST", "/v1/rules/activate", ADMIN, bundle).status()).isEqualTo(200);
+    assertThat(node.get("/v1/rules/bundled", ADMIN).getText("/bundle")).isEqualTo(bundle);
+    node.post("/v1/rules/upgrade", ADMIN, "{}");
+  }
+
+  private void checkTerminology() {
+    assertThat(node.get("/v1/terminology", ADMIN).getText("/release")).startsWith("RxNorm");
+    var unknown = new TestPatient(node, "unknown");
+    String source = "/v1/sources/unknown-lab";
+    node.post(
+        source + "/observations",
+        unknown.labToken,
+        """
+        {'observations': [{'patientId': 'unknown', 'recordId': 'local', 'revision': 1, 'type': 'lab',
+           'system': 'L', 'code': 'GFR', 'value': 9, 'validFrom': '%s',
+           'otherCodings': [{'system': 'M', 'code': '7'}]}],
+         'quarantine': [{'quarantineId': 'q', 'cause': 'No date', 'patientIds': ['unknown'], 'types': ['lab']}]}
+        """
+            .formatted(node.getSystemTime()));
+    String token = node.putDevice("unknown", "unknown");
+    JsonNode payload =
+        TestNode.parseJson(
+            node.post("/v1/devices/unknown/sync", token, "{}").getText("/packages/0/payload"));
+    node.openApi.validateValue("PackagePayload", payload);
+    assertThat(payload.at("/cannotAssess/0/records").findValuesAsText("reason"))
+        .containsExactly("quarantined", "unclassifiedCode");
+    assertThat(
+            node.get(source + "/unclassified-codes", unknown.labToken).listTexts("/codes", "code"))
+        .containsExactly("GFR");
+    node.send(
+        "PUT",
+        source + "/code-map",
+        ADMIN,
+        "{\"mappings\": [{\"system\": \"L\", \"code\": \"GFR\", \"ignore\": true}]}");
+    assertThat(node.get(source + "/code-map", ADMIN).getText("/mappings/0/ignore"))
+        .isEqualTo("true");
   }
 
   private void checkAdministration() {

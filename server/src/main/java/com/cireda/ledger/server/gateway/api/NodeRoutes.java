@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -11,15 +12,19 @@ import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Health, status and metrics of this node, and the operations on its runtime. */
 public final class NodeRoutes {
+  private final Ledger ledger;
   private final NodeRuntime runtime;
   private final PrometheusMeterRegistry meters;
   private final Admission admission;
 
-  public NodeRoutes(NodeRuntime runtime, PrometheusMeterRegistry meters, Admission admission) {
+  public NodeRoutes(
+      Ledger ledger, NodeRuntime runtime, PrometheusMeterRegistry meters, Admission admission) {
+    this.ledger = ledger;
     this.runtime = runtime;
     this.meters = meters;
     this.admission = admission;
@@ -54,7 +59,7 @@ public final class NodeRoutes {
       json.put("nodeId", status.nodeId());
       json.put("ready", status.ready());
       json.putStrings("waitingFor", status.waitingFor());
-      json.putStrings("warnings", status.listWarnings());
+      json.putStrings("warnings", listWarnings(status));
       json.put("settled", status.settled());
       json.put("leaderId", status.leaderId());
       json.put("voterCount", status.voterCount());
@@ -66,6 +71,14 @@ public final class NodeRoutes {
       json.putValue("clockSkewMillis", status.clockSkewMillis());
       json.putValue("nodes", status.nodes());
     });
+  }
+
+  private List<String> listWarnings(NodeStatus status) {
+    var warnings = new ArrayList<>(status.listWarnings());
+    if (status.ready() && ledger.getRules().needsUpgrade()) {
+      warnings.add("the active rules (format 1) miss most drug codes: run `cireda rules upgrade`");
+    }
+    return warnings;
   }
 
   private Reply compactStores() {

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.RuleService;
@@ -31,6 +32,11 @@ public final class RuleRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/v1/rules", Access.ANY_USER, this::getActive),
+        Route.get(
+            "/v1/rules/bundled",
+            Access.ANY_USER,
+            _ -> Reply.ofJson(json -> json.put("bundle", RuleBundles.readBundledSource()))),
+        Route.post("/v1/rules/upgrade", Access.ADMIN, this::upgradeBundle),
         Route.post("/v1/rules/validate", Access.ADMIN, this::validateBundle),
         // A preview evaluates up to 50,000 members on this node, so it runs as bulk work.
         Route.post("/v1/rules/preview", Access.ADMIN, this::previewBundle)
@@ -72,6 +78,15 @@ public final class RuleRoutes {
             .getRequestServices(request.computeRequestId())
             .rules()
             .activateBundle(request.getCaller(), decodeText(request)));
+  }
+
+  private Reply upgradeBundle(Request request) {
+    boolean replacesEdits = request.decodeBody(body -> body.getFlag("replace"));
+    return Replies.ofCommit(
+        ledger
+            .getRequestServices(request.computeRequestId())
+            .rules()
+            .upgradeBundle(request.getCaller(), replacesEdits));
   }
 
   private static String decodeText(Request request) {

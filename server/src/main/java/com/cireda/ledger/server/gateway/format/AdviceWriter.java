@@ -4,6 +4,7 @@ import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.ByteCache;
@@ -143,9 +144,21 @@ public final class AdviceWriter {
   private static void writeCannotAssess(JsonWriter json, Advice.CannotAssess item)
       throws IOException {
     json.put("ruleId", item.ruleId());
+    json.put("title", item.title());
     json.putStrings(
         "sources", item.staleness().behindSources().stream().map(Source::getSourceId).toList());
     json.putEnums("missingKinds", item.staleness().missingKinds());
     json.put("indeterminate", item.indeterminate());
+    if (item.records().recordCount() > 0) {
+      json.put("recordCount", item.records().recordCount());
+      json.putObjects("records", item.records().items(), AdviceWriter::writeUnknownRecord);
+    }
+  }
+
+  private static void writeUnknownRecord(JsonWriter json, UnknownRecords.Item item)
+      throws IOException {
+    json.put("reason", item.getReason());
+    json.putIfNotEmpty("quarantineId", item.getFact().getQuarantineId());
+    FactJson.writeFact(json, item.getFact());
   }
 }

@@ -85,8 +85,8 @@ public final class FactJson {
           fact.getFilingBuilder().setRestatementRevision(reader.getLong(1, Long.MAX_VALUE));
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));
       case "type" -> fact.setType(TYPES.parse(reader.getString()));
-      case "system" -> fact.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
-      case "code" -> fact.setCode(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
+      case "system" -> fact.setSystem(checkCode(reader.getString()));
+      case "code" -> fact.setCode(checkCode(reader.getString()));
       case "otherCodings" ->
           reader.readArray(MAX_OTHER_CODING_COUNT, () -> fact.addOtherCodings(readCoding(reader)));
       case "value" -> {
@@ -130,9 +130,8 @@ public final class FactJson {
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
-        case "system" ->
-            coding.setSystem(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
-        case "code" -> coding.setCode(Texts.checkIdentifier(reader.getString(), MAX_CODE_BYTES));
+        case "system" -> coding.setSystem(checkCode(reader.getString()));
+        case "code" -> coding.setCode(checkCode(reader.getString()));
         case "display" -> coding.setDisplay(Texts.checkNote(reader.getString()));
         default -> throw InvalidValueException.ofUnknownField();
       }
@@ -142,7 +141,11 @@ public final class FactJson {
     return coding.build();
   }
 
-  private static void writeCoding(JsonWriter json, Coding coding) throws IOException {
+  public static String checkCode(String text) {
+    return Texts.checkIdentifier(text, MAX_CODE_BYTES);
+  }
+
+  public static void writeCoding(JsonWriter json, Coding coding) throws IOException {
     json.put("system", coding.getSystem());
     json.put("code", coding.getCode());
     json.putIfNotEmpty("display", coding.getDisplay());

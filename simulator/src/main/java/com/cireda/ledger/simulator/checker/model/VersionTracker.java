@@ -54,7 +54,8 @@ public final class VersionTracker {
       boolean isNewIdentity,
       BiConsumer<State, VersionRange> collector) {}
 
-  private record Input(Chart chart, boolean isBehind, Set<Evidence> retained) {}
+  private record Input(
+      Chart chart, boolean isBehind, Set<Evidence> retained, boolean readsUnclassified) {}
 
   /** Starts with no version, or in any state if evaluations before the history could have fired. */
   public VersionTracker(Rule rule, boolean mayHaveFired) {
@@ -184,53 +185,79 @@ public final class VersionTracker {
 
   private void addSuccessors(Step step, State state, VersionRange range, Set<Evidence> retained) {
     Conclusion current = state.conclusion;
-    Rule.Evaluation evaluation = evaluateRule(step, step.behindKinds, retained);
+    Rule.Evaluation evaluation = evaluateRule(step, retained, /* isInHand= */ false);
     Conclusion next = evaluation.conclusion();
     possibleTruths.add(evaluation.truth());
+    if (next != null && evaluation.hasUnknownRecord()) {
+      possibleTruths.add(Truth.UNKNOWN);
+    }
     if (state.isUnconstrained
         && step.behindKinds.contains("pharmacy")
         && !Objects.equals(
-            next, evaluateRule(step, step.behindKinds, listEvidence(step.chart)).conclusion())) {
+            next,
+            evaluateRule(step, listEvidence(step.chart), /* isInHand= */ false).conclusion())) {
       // The result depends on expired fills in evidence that no reply has shown.
       possibleTruths.add(Truth.TRUE);
       step.collector.accept(UNCONSTRAINED, new VersionRange(range.min(), range.max() + 1));
-    } else if (next == null) {
-      boolean isKept =
-          evaluation.truth() == Truth.UNKNOWN
-              && !step.isNewIdentity
-              && (current == null || isStillFounded(current, step, retained));
-      step.collector.accept(isKept ? state : INACTIVE, range);
-    } else if (next.equals(current) && !step.isNewIdentity) {
-      step.collector.accept(state, range);
-    } else {
-      boolean mayBeSame =
-          !step.isNewIdentity
-              && (current == null ? state.isUnconstrained : current.hasSameRevisions(next));
+    } else if (next != null) {
+      addVersion(step, state, range, next);
+    } else if (evaluation.truth() != Truth.UNKNOWN || step.isNewIdentity) {
+      step.collector.accept(INACTIVE, range);
+    } else if (current == null) {
+      // A version that no reply has shown may get new evidence.
       step.collector.accept(
-          new State(next, false),
-          new VersionRange(
-              mayBeSame ? Math.max(1, range.min()) : range.min() + 1, range.max() + 1));
+          state, state.isUnconstrained ? new VersionRange(range.min(), range.max() + 1) : range);
+    } else {
+      Conclusion revised = reviseConclusion(current, step, retained);
+      if (revised == null) {
+        step.collector.accept(INACTIVE, range);
+      } else {
+        addVersion(step, state, range, revised);
+      }
     }
   }
 
-  /** While the outcome is unknown, only a retraction or a decisive correction ends a version. */
-  private boolean isStillFounded(Conclusion current, Step step, Set<Evidence> retained) {
-    return listEvidence(step.chart).containsAll(current.supporting())
-        || (current.supporting().stream()
-                .allMatch(item ->
-                    step.chart.getFacts().stream().anyMatch(fact -> fact.isRevisionOf(item)))
-            && evaluateRule(step, Set.of(), retained).truth() == Truth.TRUE);
+  private static void addVersion(Step step, State state, VersionRange range, Conclusion next) {
+    Conclusion current = state.conclusion;
+    if (next.equals(current) && !step.isNewIdentity) {
+      step.collector.accept(state, range);
+      return;
+    }
+    boolean mayBeSame =
+        !step.isNewIdentity
+            && (current == null ? state.isUnconstrained : current.hasSameRevisions(next));
+    step.collector.accept(
+        new State(next, false),
+        new VersionRange(mayBeSame ? Math.max(1, range.min()) : range.min() + 1, range.max() + 1));
   }
 
-  private Rule.Evaluation evaluateRule(Step step, Set<String> behindKinds, Set<Evidence> retained) {
+  /** Returns what stands while the outcome is unknown. It never cites a replaced revision. */
+  private @Nullable Conclusion reviseConclusion(
+      Conclusion current, Step step, Set<Evidence> retained) {
+    Conclusion inHand = evaluateRule(step, retained, /* isInHand= */ true).conclusion();
+    Set<Evidence> effective = listEvidence(step.chart);
+    if (inHand != null || !effective.containsAll(current.supporting())) {
+      return inHand;
+    }
+    Set<Evidence> contradicting = new HashSet<>(current.contradicting());
+    contradicting.retainAll(effective);
+    return new Conclusion(
+        current.severity(), current.supporting(), contradicting, current.variantsHash());
+  }
+
+  /** With {@code isInHand}, late sources and unclassified records are assumed to hide nothing. */
+  private Rule.Evaluation evaluateRule(Step step, Set<Evidence> retained, boolean isInHand) {
+    Set<String> behindKinds = isInHand ? Set.of() : step.behindKinds;
     var input =
         new Input(
             step.chart,
             rule.isBehind(behindKinds),
-            step.behindKinds.contains("pharmacy") ? retained : Set.of());
+            step.behindKinds.contains("pharmacy") ? retained : Set.of(),
+            !isInHand);
     Rule.Evaluation evaluation = evaluations.get(input);
     if (evaluation == null || evaluation.nextChangeTime() <= step.situation.time()) {
-      evaluation = rule.evaluate(step.chart, step.situation.time(), behindKinds, input.retained);
+      evaluation =
+          rule.evaluate(step.chart, step.situation.time(), behindKinds, input.retained, !isInHand);
       evaluations.put(input, evaluation);
     }
     nextChangeTime = Math.min(nextChangeTime, evaluation.nextChangeTime());

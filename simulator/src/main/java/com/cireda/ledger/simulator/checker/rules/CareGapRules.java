@@ -18,16 +18,16 @@ final class CareGapRules {
 
   static Outcome evaluateInrOverdue(Terms terms) {
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.WARFARIN);
-    List<Fact> results = terms.selectResults(ValueSet.INR);
+    LatestResults latest = LatestResults.of(terms, ValueSet.INR);
     return Outcome.of(
         terms
-            .containsAny(drugs)
-            .and(terms.containsAny(terms.selectMedicationsActiveDaysAgo(ValueSet.WARFARIN, 56)))
-            .and(terms.containsAny(terms.selectWithinDays(56, results)).not()),
+            .isTaking(ValueSet.WARFARIN)
+            .and(terms.wasTaking(ValueSet.WARFARIN, 56))
+            .and(latest.selectWithinDays(56).containsAny().not()),
         () ->
             createFinding(
                 "warning",
-                List.of(drugs, selectLatest(results)),
+                List.of(drugs, latest.results()),
                 List.of(
                     terms.selectWithinDays(56, terms.selectEvents(ValueSet.INR_SERVICE)),
                     terms.selectWithinDays(56, terms.selectEvents(ValueSet.INPATIENT_STAY)),
@@ -36,24 +36,21 @@ final class CareGapRules {
 
   static Outcome evaluateHba1cOverdue(Terms terms) {
     List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.DIABETES);
-    List<Fact> latest = selectLatest(terms.selectResults(ValueSet.HBA1C));
+    LatestResults latest = LatestResults.of(terms, ValueSet.HBA1C);
     Truth overdueWhileUncontrolled =
-        terms
-            .containsAny(terms.selectWithinDays(90, latest))
+        latest
+            .selectWithinDays(90)
+            .containsAny()
             .not()
-            .and(terms.compareResults(latest, value -> value >= 8));
+            .and(latest.meetsThreshold(value -> value >= 8));
     return Outcome.of(
         terms
             .containsAny(diagnoses)
-            .and(
-                terms
-                    .containsAny(terms.selectWithinDays(180, latest))
-                    .not()
-                    .or(overdueWhileUncontrolled)),
+            .and(latest.selectWithinDays(180).containsAny().not().or(overdueWhileUncontrolled)),
         () ->
             createFinding(
                 "info",
-                List.of(diagnoses, latest),
+                List.of(diagnoses, latest.results()),
                 List.of(
                     terms.selectWithinDays(90, terms.selectEvents(ValueSet.HBA1C_SERVICE)),
                     terms.selectWithinDays(
@@ -71,13 +68,13 @@ final class CareGapRules {
     boolean isEligible =
         terms.hasReachedAge(40)
             && !terms.hasReachedAge(76)
-            && !terms.isInHospice()
+            && terms.selectPalliativeCare().isEmpty()
             && terms.selectAllergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
             && terms.selectDiagnoses(ValueSet.DIALYSIS).isEmpty();
     return Outcome.of(
         Truth.of(isEligible)
             .and(terms.containsAny(diagnoses))
-            .and(terms.containsAny(terms.selectActiveMedications(ValueSet.STATIN)).not()),
+            .and(terms.isTaking(ValueSet.STATIN).not()),
         () ->
             createFinding(
                 "info",
@@ -92,13 +89,18 @@ final class CareGapRules {
 
   static Outcome evaluateRefillGap(Terms terms) {
     Truth anyGap = Truth.FALSE;
+    int unknownFillCount =
+        terms.selectWithinDays(180, terms.selectUnclassified(Fact::isDispense)).size();
     List<List<Fact>> supporting = new ArrayList<>();
     List<Fact> statements = new ArrayList<>();
     for (ValueSet drugClass :
         List.of(ValueSet.STATIN, ValueSet.ACE_INHIBITOR_OR_ARB, ValueSet.DIABETES_DRUG)) {
       List<Fact> fills =
           terms.selectWithinDays(180, terms.selectFacts(drugClass, Fact::isDispense));
-      Truth gap = detectGap(terms, fills);
+      Truth gap =
+          unknownFillCount > 0 && unknownFillCount + fills.size() > 1
+              ? terms.markUnknown(true)
+              : detectGap(terms, fills);
       anyGap = anyGap.or(gap);
       if (gap == Truth.TRUE) {
         supporting.add(fills);

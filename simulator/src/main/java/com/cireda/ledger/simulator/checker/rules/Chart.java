@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chart {
   private final Map<ValueSet, List<Fact>> factsBySet = new EnumMap<>(ValueSet.class);
   private final List<Fact> facts;
+  private final List<Fact> unclassifiedFacts;
   private final LocalDate birthDate;
   private final long deceasedAt;
   private final @Nullable Chart lateAlternative;
@@ -25,6 +26,7 @@ public final class Chart {
 
   private Chart(Demographics member, List<Fact> facts, @Nullable Chart lateAlternative) {
     this.facts = facts;
+    unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
     this.lateAlternative = lateAlternative;
     birthDate = LocalDate.parse(member.birthDate());
     deceasedAt =
@@ -59,6 +61,10 @@ public final class Chart {
 
   List<Fact> getFacts(ValueSet set) {
     return factsBySet.getOrDefault(set, List.of());
+  }
+
+  List<Fact> getUnclassifiedFacts() {
+    return unclassifiedFacts;
   }
 
   LocalDate getBirthDate() {

@@ -102,7 +102,10 @@ public record Fact(
 
   /** Whether some rule could read this fact. */
   public boolean isRelevant() {
-    return isMedication() || type.equals("allergy") || !ValueSet.findAll(this).isEmpty();
+    return isMedication()
+        || type.equals("allergy")
+        || !ValueSet.findAll(this).isEmpty()
+        || ValueSet.isUnclassified(this);
   }
 
   public Identifier getIdentifier() {
@@ -120,14 +123,20 @@ public record Fact(
         && revision >= item.revision();
   }
 
+  /** Ignores a variant that no rule can read, which is never evidence. */
   boolean isVariantOf(Fact other) {
     return recordId.equals(other.recordId)
         && getIdentifier().equals(other.getIdentifier())
-        && !equals(other);
+        && !equals(other)
+        && other.isRelevant();
   }
 
   boolean isMedication() {
     return type.startsWith("medication");
+  }
+
+  boolean isTest() {
+    return type.equals("lab") || type.equals("vital");
   }
 
   boolean isDispense() {
@@ -139,10 +148,10 @@ public record Fact(
   }
 
   long getSupplyEnd() {
-    if (daysSupply != null) {
+    if (daysSupply != null && daysSupply != 0) {
       return validFrom + daysSupply * Micros.DAY;
     }
-    return validTo == Micros.NEVER ? validFrom + 30 * Micros.DAY : validTo;
+    return validTo == Micros.NEVER || validTo == validFrom ? validFrom + 30 * Micros.DAY : validTo;
   }
 
   String getCodeKey() {

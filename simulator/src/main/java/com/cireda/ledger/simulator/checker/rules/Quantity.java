@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.DoublePredicate;
 import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Unit conversion, and comparisons of results whose comparator makes them intervals. */
 final class Quantity {
@@ -25,6 +26,8 @@ final class Quantity {
               SAME),
           ValueSet.POTASSIUM,
           Map.of("mmol/l", SAME, "meq/l", SAME, "", SAME),
+          ValueSet.INR,
+          Map.of("{inr}", SAME, "", SAME),
           ValueSet.HBA1C,
           Map.of("%", SAME, "mmol/mol", value -> value * 0.09148 + 2.152),
           ValueSet.LDL,
@@ -42,18 +45,31 @@ final class Quantity {
               "g",
               value -> value * 0.00220462262));
 
+  private static final Map<ValueSet, Double> MAX_VALUES =
+      Map.of(ValueSet.POTASSIUM, 15.0, ValueSet.INR, 20.0, ValueSet.HBA1C, 25.0);
+
   private Quantity() {}
 
-  /** Returns the value in its value set's unit, or NaN if it cannot be compared. */
-  static double convertUnit(Fact fact) {
-    for (ValueSet set : ValueSet.findAll(fact)) {
-      DoubleUnaryOperator conversion =
-          CONVERSIONS.getOrDefault(set, Map.of()).get(fact.unit().toLowerCase(Locale.ROOT));
-      if (conversion != null && fact.number() != null) {
-        return roundValue(conversion.applyAsDouble(fact.number()));
-      }
+  /** Returns the value in the unit of {@code set}, or NaN if it cannot be compared. */
+  static double convertUnit(Fact fact, ValueSet set) {
+    DoubleUnaryOperator conversion = findConversion(fact, set);
+    return conversion == null || fact.number() == null
+        ? Double.NaN
+        : roundValue(conversion.applyAsDouble(fact.number()));
+  }
+
+  /** Whether neither the unit nor the value of an unclassified test excludes it from the set. */
+  static boolean mayBelongTo(Fact test, ValueSet set) {
+    if (findConversion(test, set) == null) {
+      return test.unit().isEmpty()
+          || CONVERSIONS.keySet().stream().allMatch(other -> findConversion(test, other) == null);
     }
-    return Double.NaN;
+    double maxValue = MAX_VALUES.getOrDefault(set, Double.POSITIVE_INFINITY);
+    return compareToThreshold(test, set, value -> value <= maxValue) != Truth.FALSE;
+  }
+
+  private static @Nullable DoubleUnaryOperator findConversion(Fact fact, ValueSet set) {
+    return CONVERSIONS.getOrDefault(set, Map.of()).get(fact.unit().toLowerCase(Locale.ROOT));
   }
 
   static double roundValue(double value) {
@@ -61,8 +77,8 @@ final class Quantity {
   }
 
   /** Applies the monotonic {@code threshold} to both ends of the fact's interval. */
-  static Truth compareToThreshold(Fact fact, DoublePredicate threshold) {
-    double value = convertUnit(fact);
+  static Truth compareToThreshold(Fact fact, ValueSet set, DoublePredicate threshold) {
+    double value = convertUnit(fact, set);
     if (Double.isNaN(value)) {
       return Truth.UNKNOWN;
     }
@@ -78,6 +94,9 @@ final class Quantity {
   }
 
   static List<Fact> selectMeeting(List<Fact> results, DoublePredicate threshold) {
-    return Terms.filterFacts(results, fact -> compareToThreshold(fact, threshold) == Truth.TRUE);
+    return Terms.filterFacts(
+        results,
+        fact ->
+            compareToThreshold(fact, ValueSet.findAll(fact).getFirst(), threshold) == Truth.TRUE);
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.simulator.checker.rules;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -41,8 +42,13 @@ public enum Rule {
    * A result that holds until {@code nextChangeTime} unless facts or freshness change.
    *
    * @param conclusion present exactly if {@code truth} is true
+   * @param hasUnknownRecord whether a record that was not understood could change the conclusion
    */
-  public record Evaluation(Truth truth, @Nullable Conclusion conclusion, long nextChangeTime) {}
+  public record Evaluation(
+      Truth truth,
+      @Nullable Conclusion conclusion,
+      boolean hasUnknownRecord,
+      long nextChangeTime) {}
 
   Rule(Function<Terms, Outcome> logic, String... neededKinds) {
     this.logic = logic;
@@ -71,13 +77,18 @@ public enum Rule {
 
   /** Evaluates the rule at {@code now}. The dispenses in {@code retained} do not expire. */
   public Evaluation evaluate(
-      Chart chart, long now, Set<String> behindKinds, Set<Evidence> retained) {
-    var terms = new Terms(chart, now, isBehind(behindKinds), retained);
+      Chart chart,
+      long now,
+      Set<String> behindKinds,
+      Set<Evidence> retained,
+      boolean readsUnclassified) {
+    List<Fact> unclassified = readsUnclassified ? chart.getUnclassifiedFacts() : List.of();
+    var terms = new Terms(chart, unclassified, now, isBehind(behindKinds), retained);
     Outcome outcome = terms.hasReached(chart.getDeceasedAt()) ? Outcome.CLEAR : logic.apply(terms);
     long nextChangeTime = terms.getNextChangeTime();
     Chart lateAlternative = chart.getLateAlternative();
     if (lateAlternative != null) {
-      Evaluation late = evaluate(lateAlternative, now, behindKinds, retained);
+      Evaluation late = evaluate(lateAlternative, now, behindKinds, retained, readsUnclassified);
       nextChangeTime = Math.min(nextChangeTime, late.nextChangeTime());
       if (late.truth() != outcome.truth()) {
         outcome = new Outcome(Truth.UNKNOWN, null);
@@ -85,6 +96,9 @@ public enum Rule {
     }
     Outcome.Finding finding = outcome.finding();
     return new Evaluation(
-        outcome.truth(), finding == null ? null : finding.toConclusion(chart), nextChangeTime);
+        outcome.truth(),
+        finding == null ? null : finding.toConclusion(chart),
+        terms.hasUnknownRecord(),
+        nextChangeTime);
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** The rules that fire on the presence of facts. */
@@ -31,9 +32,10 @@ final class SafetyRules {
   static Outcome evaluateMetforminRenal(Terms terms) {
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.METFORMIN);
     List<Fact> results = terms.selectResults(ValueSet.EGFR);
-    List<Fact> latest = terms.selectWithinDays(365, selectLatest(results));
+    LatestResults recent = LatestResults.of(terms, ValueSet.EGFR).selectWithinDays(365);
+    List<Fact> latest = recent.results();
     return Outcome.of(
-        terms.containsAny(drugs).and(terms.compareResults(latest, value -> value < 45)),
+        terms.isTaking(ValueSet.METFORMIN).and(recent.meetsThreshold(value -> value < 45)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value < 30);
           List<Fact> low =
@@ -52,9 +54,10 @@ final class SafetyRules {
   static Outcome evaluateHyperkalemia(Terms terms) {
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.RAAS_INHIBITOR);
     List<Fact> results = terms.selectResults(ValueSet.POTASSIUM);
-    List<Fact> latest = terms.selectWithinDays(30, selectLatest(results));
+    LatestResults recent = LatestResults.of(terms, ValueSet.POTASSIUM).selectWithinDays(30);
+    List<Fact> latest = recent.results();
     return Outcome.of(
-        terms.containsAny(drugs).and(terms.compareResults(latest, value -> value > 5.5)),
+        terms.isTaking(ValueSet.RAAS_INHIBITOR).and(recent.meetsThreshold(value -> value > 5.5)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value >= 6);
           List<Fact> high =
@@ -80,7 +83,7 @@ final class SafetyRules {
     List<Fact> anticoagulants = terms.selectActiveMedications(ValueSet.ANTICOAGULANT);
     List<Fact> nsaids = terms.selectActiveMedications(ValueSet.NSAID);
     return Outcome.of(
-        terms.containsAny(anticoagulants).and(terms.containsAny(nsaids)),
+        terms.isTaking(ValueSet.ANTICOAGULANT).and(terms.isTaking(ValueSet.NSAID)),
         () -> {
           List<Fact> bleeds = terms.selectDiagnoses(ValueSet.BLEEDING);
           List<Fact> steroids = terms.selectActiveMedications(ValueSet.CORTICOSTEROID);
@@ -100,9 +103,11 @@ final class SafetyRules {
     List<Fact> opioids = terms.selectActiveMedications(ValueSet.OPIOID);
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return Outcome.of(
-        Truth.of(terms.hasReachedAge(18) && !terms.isInHospice())
-            .and(terms.containsAny(opioids))
-            .and(terms.containsAny(benzodiazepines)),
+        Truth.of(
+                terms.hasReachedAge(18)
+                    && terms.selectWithinDays(90, terms.selectEvents(ValueSet.HOSPICE)).isEmpty())
+            .and(terms.isTaking(ValueSet.OPIOID))
+            .and(terms.isTaking(ValueSet.BENZODIAZEPINE)),
         () ->
             createFinding(
                 "critical",
@@ -112,6 +117,7 @@ final class SafetyRules {
                     terms.selectActiveMedications(ValueSet.OTHER_DEPRESSANT)),
                 List.of(
                     terms.selectDiagnoses(ValueSet.CANCER_OR_SICKLE_CELL),
+                    terms.selectPalliativeCare(),
                     terms.selectNegatedSince(ValueSet.OPIOID, opioids),
                     terms.selectNegatedSince(ValueSet.BENZODIAZEPINE, benzodiazepines))));
   }
@@ -120,9 +126,9 @@ final class SafetyRules {
     List<Fact> falls = terms.selectWithinDays(365, terms.selectEvents(ValueSet.FALL));
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.FALL_RISK_DRUG);
     return Outcome.of(
-        Truth.of(terms.hasReachedAge(65) && !terms.isInHospice())
+        Truth.of(terms.hasReachedAge(65) && terms.selectPalliativeCare().isEmpty())
             .and(terms.containsAny(falls))
-            .and(terms.containsAny(drugs)),
+            .and(terms.isTaking(ValueSet.FALL_RISK_DRUG)),
         () ->
             createFinding(
                 "warning",
@@ -135,25 +141,25 @@ final class SafetyRules {
   static Outcome evaluateWeightGain(Terms terms) {
     List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.HEART_FAILURE);
     List<Fact> weights = terms.selectResults(ValueSet.WEIGHT);
-    List<Fact> latest = terms.selectWithinDays(7, selectLatest(weights));
+    LatestResults recent = LatestResults.of(terms, ValueSet.WEIGHT).selectWithinDays(7);
+    List<Fact> latest = recent.results();
     List<Fact> earlier =
         latest.isEmpty() ? List.of() : selectPreceding(weights, latest.getFirst(), 180 * HOUR);
     List<Fact> highest =
         Terms.selectMaximal(
             filterFacts(latest, SafetyRules::isExact),
-            fact -> Math.round(Quantity.convertUnit(fact) * 1e6));
+            fact -> Math.round(Quantity.convertUnit(fact, ValueSet.WEIGHT) * 1e6));
     List<Fact> baselines =
         highest.isEmpty()
             ? List.of()
             : filterFacts(earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst()));
-    Truth gain;
-    if (!baselines.isEmpty()) {
-      gain = Truth.TRUE;
-    } else if (!Stream.concat(latest.stream(), earlier.stream()).allMatch(SafetyRules::isExact)) {
-      gain = Truth.UNKNOWN;
-    } else {
-      gain = earlier.isEmpty() ? terms.containsAny(earlier) : Truth.FALSE;
-    }
+    boolean mayHaveGained =
+        !recent.unknownTests().isEmpty()
+            || !Stream.concat(latest.stream(), earlier.stream()).allMatch(SafetyRules::isExact)
+            || (!highest.isEmpty() && hasUnknownBaseline(terms, highest.getFirst()));
+    Truth gain =
+        (earlier.isEmpty() ? terms.containsAny(earlier) : Truth.of(!baselines.isEmpty()))
+            .or(terms.markUnknown(mayHaveGained));
     return Outcome.of(
         terms.containsAny(diagnoses).and(gain),
         () ->
@@ -184,17 +190,47 @@ final class SafetyRules {
     List<Fact> sharedCodeClass = terms.selectSharedCodeClass();
     matcher.accept(sharedCodeClass, sharedCodeClass);
     return Outcome.of(
-        terms.containsAny(supporting),
+        terms.containsAny(supporting).or(terms.markUnknown(mayMatchUnknownRecord(terms))),
         () -> createFinding("critical", List.of(supporting), List.of(contradicting)));
   }
 
+  /** An unclassified allergy could be to any drug, and an unclassified drug could be any. */
+  private static boolean mayMatchUnknownRecord(Terms terms) {
+    List<Fact> unclassified = terms.selectUnclassified(_ -> true);
+    if (unclassified.isEmpty()) {
+      return false;
+    }
+    List<Fact> allFacts = terms.getAllFacts();
+    BiPredicate<List<Fact>, Boolean> mayTakeAllergen =
+        (allergens, isOpioid) ->
+            !terms.selectAllergies(allergens).isEmpty()
+                && unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, isOpioid, 0));
+    return (!terms.selectAllergies(unclassified).isEmpty()
+            && allFacts.stream()
+                .anyMatch(fact ->
+                    terms.isCurrent(fact, ValueSet.findAll(fact).contains(ValueSet.OPIOID), 0)))
+        || mayTakeAllergen.test(filterFacts(allFacts, fact -> fact.type().equals("allergy")), false)
+        || ALLERGIES_BY_DRUG_CLASS.entrySet().stream()
+            .anyMatch(entry ->
+                mayTakeAllergen.test(
+                    terms.getFacts(entry.getValue()), entry.getKey() == ValueSet.OPIOID));
+  }
+
+  private static boolean hasUnknownBaseline(Terms terms, Fact highest) {
+    return selectPreceding(terms.selectUnknownTests(ValueSet.WEIGHT), highest, 180 * HOUR).stream()
+        .anyMatch(test -> !isExact(test) || isGain(test, highest));
+  }
+
   private static boolean isExact(Fact weight) {
-    return weight.comparator().equals("=") && !Double.isNaN(Quantity.convertUnit(weight));
+    return weight.comparator().equals("=")
+        && !Double.isNaN(Quantity.convertUnit(weight, ValueSet.WEIGHT));
   }
 
   private static boolean isGain(Fact earlier, Fact later) {
     double pounds =
-        Quantity.roundValue(Quantity.convertUnit(later) - Quantity.convertUnit(earlier));
+        Quantity.roundValue(
+            Quantity.convertUnit(later, ValueSet.WEIGHT)
+                - Quantity.convertUnit(earlier, ValueSet.WEIGHT));
     return pounds >= (later.validFrom() - earlier.validFrom() <= 36 * HOUR ? 3 : 5);
   }
 }

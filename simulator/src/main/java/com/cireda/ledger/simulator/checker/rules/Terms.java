@@ -9,21 +9,25 @@ import java.time.Period;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.DoublePredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The terms of docs/rules.md for one evaluation. Every comparison with the evaluation time goes
  * through {@link #hasReached}, which records when the result can next change.
  */
 final class Terms {
+  private static final int ORDER_EXPIRY_DAYS = 3650;
+
   private final Chart chart;
+  private final List<Fact> unclassifiedFacts;
   private final long now;
   private final boolean isBehind;
   private final Set<Evidence> retainedDispenses;
   private long nextChangeTime = Micros.NEVER;
+  private boolean hasUnknownRecord;
 
   /**
    * Creates the terms as of {@code now}.
@@ -32,8 +36,14 @@ final class Terms {
    * @param retainedDispenses the records that count in {@link #selectActiveMedications} even when
    *     expired
    */
-  Terms(Chart chart, long now, boolean isBehind, Set<Evidence> retainedDispenses) {
+  Terms(
+      Chart chart,
+      List<Fact> unclassifiedFacts,
+      long now,
+      boolean isBehind,
+      Set<Evidence> retainedDispenses) {
     this.chart = chart;
+    this.unclassifiedFacts = unclassifiedFacts;
     this.now = now;
     this.isBehind = isBehind;
     this.retainedDispenses = retainedDispenses;
@@ -66,11 +76,61 @@ final class Terms {
     return facts.isEmpty() ? concludeFromAbsence(false) : Truth.TRUE;
   }
 
-  Truth compareResults(List<Fact> results, DoublePredicate threshold) {
-    return results.stream()
-        .map(fact -> Quantity.compareToThreshold(fact, threshold))
-        .reduce(Truth::or)
-        .orElse(concludeFromAbsence(false));
+  /**
+   * Returns unknown if {@code isUnknown}, because of a record in the chart, and otherwise false.
+   */
+  Truth markUnknown(boolean isUnknown) {
+    hasUnknownRecord |= isUnknown;
+    return isUnknown ? Truth.UNKNOWN : Truth.FALSE;
+  }
+
+  boolean hasUnknownRecord() {
+    return hasUnknownRecord;
+  }
+
+  Truth isTaking(ValueSet set) {
+    return wasTaking(set, 0);
+  }
+
+  Truth wasTaking(ValueSet set, int daysAgo) {
+    if (!selectMedicationsActiveDaysAgo(set, daysAgo).isEmpty()) {
+      return Truth.TRUE;
+    }
+    // Any current fact of the set itself is now an unconfirmed order.
+    boolean mayTake =
+        Stream.concat(chart.getFacts(set).stream(), unclassifiedFacts.stream())
+            .anyMatch(fact ->
+                !fact.qualifiers().contains("topical")
+                    && isCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY));
+    return concludeFromAbsence(false).or(markUnknown(mayTake));
+  }
+
+  /** Whether {@code fact} is a medication in use, counting unconfirmed orders. */
+  boolean isCurrent(Fact fact, boolean isOpioid, long timeShift) {
+    long endOfUse =
+        fact.isDispense() ? fact.getSupplyEnd() + (isOpioid ? 0 : 30 * DAY) : fact.validTo();
+    return fact.isMedication()
+        && !fact.negated()
+        && hasReached(fact.validFrom() + timeShift)
+        && (!hasReached(endOfUse + timeShift) || isRetained(fact));
+  }
+
+  List<Fact> selectUnclassified(Predicate<Fact> predicate) {
+    return filterFacts(
+        unclassifiedFacts,
+        fact -> !fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
+  }
+
+  /** Returns the set's tests without a value, and the unclassified tests that could be in it. */
+  List<Fact> selectUnknownTests(ValueSet set) {
+    List<Fact> tests = selectFacts(set, fact -> isFinishedTest(fact) && fact.number() == null);
+    tests.addAll(
+        selectUnclassified(fact -> isFinishedTest(fact) && Quantity.mayBelongTo(fact, set)));
+    return tests;
+  }
+
+  List<Fact> getAllFacts() {
+    return chart.getFacts();
   }
 
   List<Fact> selectFacts(ValueSet set, Predicate<Fact> predicate) {
@@ -111,7 +171,11 @@ final class Terms {
     for (Fact allergy :
         selectAllergies(filterFacts(chart.getFacts(), fact -> fact.type().equals("allergy")))) {
       List<Fact> sameCode =
-          filterFacts(chart.getFacts(), fact -> fact.getCodeKey().equals(allergy.getCodeKey()));
+          filterFacts(
+              chart.getFacts(),
+              fact ->
+                  (fact.isMedication() || fact.type().equals("allergy"))
+                      && fact.getCodeKey().equals(allergy.getCodeKey()));
       if (!ValueSet.findAll(allergy).contains(ValueSet.OPIOID)
           && !selectActiveMedicationsOfAnyRoute(sameCode).isEmpty()) {
         drugClass.addAll(sameCode);
@@ -144,9 +208,8 @@ final class Terms {
         candidates,
         fact ->
             !fact.negated()
-                && isAllergyOrCondition(fact)
                 && hasReached(fact.validFrom())
-                && isActive(fact));
+                && (fact.type().equals("claim") || (isAllergyOrCondition(fact) && isActive(fact))));
   }
 
   List<Fact> selectNegated(List<Fact> candidates) {
@@ -158,11 +221,11 @@ final class Terms {
   }
 
   List<Fact> selectResults(ValueSet set) {
-    return selectFacts(
-        set,
-        fact ->
-            (fact.type().equals("lab") || fact.type().equals("vital"))
-                && !fact.qualifiers().contains("pending"));
+    return selectFacts(set, fact -> isFinishedTest(fact) && fact.number() != null);
+  }
+
+  private static boolean isFinishedTest(Fact fact) {
+    return fact.isTest() && !fact.qualifiers().contains("pending");
   }
 
   List<Fact> selectEvents(ValueSet set) {
@@ -170,8 +233,8 @@ final class Terms {
         set, fact -> List.of("procedure", "encounter", "claim", "condition").contains(fact.type()));
   }
 
-  boolean isInHospice() {
-    return !selectWithinDays(365, selectEvents(ValueSet.HOSPICE)).isEmpty();
+  List<Fact> selectPalliativeCare() {
+    return selectWithinDays(365, selectLatest(selectEvents(ValueSet.PALLIATIVE_CARE)));
   }
 
   static List<Fact> selectLatest(List<Fact> facts) {
@@ -214,18 +277,15 @@ final class Terms {
         filterFacts(
             candidates,
             fact ->
-                fact.isMedication()
-                    && !fact.negated()
-                    && hasReached(fact.validFrom() + timeShift)
-                    && (!hasReached(getEndOfUse(fact) + timeShift) || isRetained(fact))),
+                isCurrent(fact, ValueSet.findAll(fact).contains(ValueSet.OPIOID), timeShift)
+                    && !isUnconfirmedOrder(fact, timeShift)),
         Fact::validFrom);
   }
 
-  private static long getEndOfUse(Fact drug) {
-    if (!drug.isDispense()) {
-      return drug.validTo();
-    }
-    return drug.getSupplyEnd() + (ValueSet.findAll(drug).contains(ValueSet.OPIOID) ? 0 : 30 * DAY);
+  private boolean isUnconfirmedOrder(Fact fact, long timeShift) {
+    return fact.type().equals("medicationOrder")
+        && fact.validTo() == Micros.NEVER
+        && hasReached(fact.validFrom() + ORDER_EXPIRY_DAYS * DAY + timeShift);
   }
 
   private boolean isRetained(Fact drug) {

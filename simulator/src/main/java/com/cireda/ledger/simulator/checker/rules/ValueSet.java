@@ -6,7 +6,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The value sets of docs/rules.md: codes by system, followed by the included sets. */
+/**
+ * The codes that the workloads send, by the value sets of docs/rules.md that they are in. They are
+ * listed by system, followed by the included sets, so that the checker needs no terminology.
+ */
 enum ValueSet {
   METFORMIN("RxNorm 6809 860975 860981 861004 861007 861010; NDC 000931048* 000876060*"),
   DIABETES_DRUG("RxNorm 4821 310490", METFORMIN),
@@ -51,7 +54,8 @@ enum ValueSet {
   SEIZURE_OR_PSYCHOSIS("SNOMED 128613002 84757009 58214004; ICD G40* F20* F25*"),
   FALL(
       "SNOMED 1912002 217082002 161898004 359817006; ICD Z91.81 R29.6 W0* W1* S72.0* S72.1* S72.2*"),
-  HOSPICE("SNOMED 385763009 305336008; ICD Z51.5"),
+  HOSPICE("SNOMED 385763009 305336008"),
+  PALLIATIVE_CARE("ICD Z51.5", HOSPICE),
   INPATIENT_STAY("ActCode IMP ACUTE NONAC; SNOMED 32485007 308540004"),
   INR_SERVICE("CPT 85610 93792 93793 G0248 G0249 G0250"),
   HBA1C_SERVICE("CPT 83036 83037"),
@@ -83,6 +87,13 @@ enum ValueSet {
     return SETS_BY_CODING.computeIfAbsent(
         new Coding(fact.system(), fact.code()),
         coding -> Stream.of(values()).filter(set -> set.contains(coding)).toList());
+  }
+
+  /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
+  static boolean isUnclassified(Fact fact) {
+    return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
+        && !List.of("RxNorm", "NDC", "LOINC").contains(SYSTEM_NAMES.getOrDefault(fact.system(), ""))
+        && findAll(fact).isEmpty();
   }
 
   private boolean contains(Coding coding) {

@@ -1,0 +1,38 @@
+package com.cireda.ledger.core.rules;
+
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * What a fact's codings mean to one bundle. The bit sets hold value set indexes, and are never
+ * modified.
+ *
+ * @param topicalSets those of {@code sets} that the fact is in only through a topical dose form
+ * @param ingredients RxCUIs
+ */
+record Classification(Status status, BitSet sets, BitSet topicalSets, List<Integer> ingredients) {
+  static final BitSet NO_SETS = new BitSet(0);
+
+  /** In ascending precedence among the codings of one fact. */
+  enum Status {
+    /** The fact may belong to any value set. */
+    UNCLASSIFIED,
+    /** Known to be no drug and no drug allergy. */
+    IGNORED,
+    CLASSIFIED
+  }
+
+  static Classification of(Status status, BitSet sets) {
+    return new Classification(status, sets, NO_SETS, List.of());
+  }
+
+  /** Returns the union, which may be one of the arguments. */
+  static BitSet uniteSets(BitSet first, BitSet second) {
+    if (first.isEmpty() || second.isEmpty()) {
+      return first.isEmpty() ? second : first;
+    }
+    var union = (BitSet) first.clone();
+    union.or(second);
+    return union;
+  }
+}

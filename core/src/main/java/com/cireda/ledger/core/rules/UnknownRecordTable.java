@@ -1,0 +1,68 @@
+package com.cireda.ledger.core.rules;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnknownRecords;
+import java.util.List;
+
+/** Builds and reads the bounded table of unknown records in a member's evaluation. */
+public final class UnknownRecordTable {
+  private static final int MAX_ITEMS_PER_RULE = 3;
+  private static final int MAX_TEXT_CODE_POINTS = 200;
+
+  /** The newest records of one rule, and how many it has in all. */
+  public record Excerpt(List<UnknownRecords.Item> items, int recordCount) {
+    public static final Excerpt EMPTY = new Excerpt(List.of(), 0);
+  }
+
+  private UnknownRecordTable() {}
+
+  public static void addRecords(
+      UnknownRecords.Builder table, String ruleId, List<UnknownRecords.Item> records) {
+    var rule = table.addRulesBuilder().setRuleId(ruleId).setRecordCount(records.size());
+    for (UnknownRecords.Item record : records.stream().limit(MAX_ITEMS_PER_RULE).toList()) {
+      UnknownRecords.Item item = record.toBuilder().setFact(truncateFact(record.getFact())).build();
+      if (!table.getItemsList().contains(item)) {
+        table.addItems(item);
+      }
+      rule.addItemIndexes(table.getItemsList().indexOf(item));
+    }
+  }
+
+  public static Excerpt getExcerpt(UnknownRecords table, String ruleId) {
+    for (int index = 0; index < table.getRulesCount(); index++) {
+      UnknownRecords.RuleItems rule = table.getRules(index);
+      if (rule.getRuleId().equals(ruleId)) {
+        return new Excerpt(
+            rule.getItemIndexesList().stream().map(table::getItems).toList(),
+            rule.getRecordCount());
+      }
+    }
+    return Excerpt.EMPTY;
+  }
+
+  public static String truncateText(String text) {
+    return text.codePointCount(0, text.length()) <= MAX_TEXT_CODE_POINTS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_TEXT_CODE_POINTS)) + '…';
+  }
+
+  private static Fact.Builder truncateFact(Fact fact) {
+    Fact.Builder shown = fact.toBuilder();
+    if (!fact.getQuarantineId().isEmpty()) {
+      // A marker has no content of its own, so it is shown with its item's id and arrival.
+      shown
+          .setRecordId(fact.getQuarantineId())
+          .setValidFrom(fact.getSystemTime())
+          .clearPossibleTypes();
+      if (fact.getPossibleTypesCount() == 1) {
+        shown.setType(fact.getPossibleTypes(0));
+      }
+    }
+    return shown
+        .clearOtherCodings()
+        .clearQualifiers()
+        .setDisplay(truncateText(fact.getDisplay()))
+        .setValueText(truncateText(fact.getValueText()))
+        .setUnit(truncateText(fact.getUnit()));
+  }
+}

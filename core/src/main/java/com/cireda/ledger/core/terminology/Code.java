@@ -1,0 +1,112 @@
+package com.cireda.ledger.core.terminology;
+
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * A code in its canonical spelling. Evaluations depend on the spellings that {@link #normalize}
+ * accepts, so adding one takes an engine version.
+ */
+public record Code(String system, String code) {
+  public static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
+  public static final String NDC = "http://hl7.org/fhir/sid/ndc";
+  public static final String LOINC = "http://loinc.org";
+  public static final String SNOMED = "http://snomed.info/sct";
+  public static final String ICD_10 = "http://hl7.org/fhir/sid/icd-10-cm";
+  public static final String CPT = "http://www.ama-assn.org/go/cpt";
+  public static final String ACT_CODE = "http://terminology.hl7.org/CodeSystem/v3-ActCode";
+
+  /** OIDs, HL7 table 0396 names and alternative URIs. HCPCS includes CPT, and shares its URI. */
+  private static final Map<String, String> ALIASES_BY_SYSTEM =
+      Map.of(
+          RXNORM,
+          "2.16.840.1.113883.6.88 RxNorm RXN RxCUI",
+          NDC,
+          "2.16.840.1.113883.6.69 NDC NDC11",
+          LOINC,
+          "2.16.840.1.113883.6.1 LOINC LN",
+          SNOMED,
+          "2.16.840.1.113883.6.96 SNOMED SNOMED-CT SNOMEDCT_US SCT SNM3",
+          ICD_10,
+          "2.16.840.1.113883.6.90 2.16.840.1.113883.6.3 ICD-10 ICD-10-CM I10 I10C"
+              + " hl7.org/fhir/sid/icd-10",
+          CPT,
+          "2.16.840.1.113883.6.12 2.16.840.1.113883.6.14 2.16.840.1.113883.6.285 CPT CPT4 C4 HCPCS"
+              + " HPC cms.gov/Medicare/Coding/HCPCSReleaseCodeSets"
+              + " bluebutton.cms.gov/resources/codesystem/hcpcs",
+          ACT_CODE,
+          "2.16.840.1.113883.5.4 ActCode hl7.org/fhir/v3/ActCode");
+
+  /** A scheme, a version suffix, an encoded character, or punctuation other than a dot. */
+  private static final Pattern IGNORED_IN_SYSTEM =
+      Pattern.compile(
+          "^(urn:cireda:local:|urn:oid:|https?://(www\\.)?)|\\|.*|%[0-9a-f]{2}|[^a-z0-9.]");
+
+  private static final int MAX_CACHED_SYSTEM_COUNT = 4096;
+  private static final Map<String, String> SYSTEMS_BY_ALIAS = indexAliases();
+  private static final Map<String, String> SYSTEMS_BY_SPELLING = new ConcurrentHashMap<>();
+
+  public static Code normalize(String system, String code) {
+    String uri = normalizeSystem(system);
+    String text = code.strip();
+    return new Code(
+        uri,
+        switch (uri) {
+          case RXNORM, LOINC, SNOMED -> text;
+          case NDC -> DrugKeys.normalizeNdc(text);
+          case ICD_10, CPT, ACT_CODE -> text.replace(".", "").toUpperCase(Locale.ROOT);
+          default -> text.replace(".", "");
+        });
+  }
+
+  /** Returns the URI of a standard system in any of its spellings, and any other name unchanged. */
+  public static String normalizeSystem(String system) {
+    String uri = SYSTEMS_BY_SPELLING.get(system);
+    if (uri == null) {
+      uri = SYSTEMS_BY_ALIAS.getOrDefault(toAlias(system), system);
+      if (SYSTEMS_BY_SPELLING.size() >= MAX_CACHED_SYSTEM_COUNT) {
+        SYSTEMS_BY_SPELLING.clear();
+      }
+      SYSTEMS_BY_SPELLING.put(system, uri);
+    }
+    return uri;
+  }
+
+  public boolean hasStandardSystem() {
+    return ALIASES_BY_SYSTEM.containsKey(system);
+  }
+
+  /** Returns whether this is a LOINC code with a correct check digit. */
+  public boolean isValidLoinc() {
+    int hyphenIndex = code.length() - 2;
+    if (!system.equals(LOINC) || hyphenIndex < 1 || code.charAt(hyphenIndex) != '-') {
+      return false;
+    }
+    int sum = 0;
+    for (int index = 0; index < hyphenIndex; index++) {
+      int digit = code.charAt(index) - '0';
+      if (digit < 0 || digit > 9) {
+        return false;
+      }
+      sum += (hyphenIndex - index) % 2 == 0 ? digit : digit * 2 % 10 + digit / 5;
+    }
+    return code.charAt(hyphenIndex + 1) - '0' == (10 - sum % 10) % 10;
+  }
+
+  private static String toAlias(String system) {
+    return IGNORED_IN_SYSTEM.matcher(system.strip().toLowerCase(Locale.ROOT)).replaceAll("");
+  }
+
+  private static Map<String, String> indexAliases() {
+    var systems = new HashMap<String, String>();
+    ALIASES_BY_SYSTEM.forEach((system, aliases) -> {
+      for (String alias : (system + ' ' + aliases).split(" ", -1)) {
+        systems.put(toAlias(alias), system);
+      }
+    });
+    return systems;
+  }
+}

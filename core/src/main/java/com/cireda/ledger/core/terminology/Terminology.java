@@ -1,0 +1,177 @@
+package com.cireda.ledger.core.terminology;
+
+import com.cireda.ledger.core.model.DrugTable;
+import com.cireda.ledger.core.model.DrugTable.Composition;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves RxNorm concepts and NDCs to their ingredients. Immutable. */
+public final class Terminology {
+  public static final Terminology EMPTY = new Terminology(DrugTable.getDefaultInstance());
+
+  /** About four times the size of all RxNorm with its retired codes. */
+  private static final int MAX_TABLE_BYTES = 8 << 20;
+
+  private static final int MAX_RELEASE_LENGTH = 200;
+
+  private final String release;
+  private final List<Composition> compositions;
+  private final long[] keys;
+  private final int[] compositionIndexes;
+
+  private Terminology(DrugTable table) {
+    release = table.getRelease();
+    compositions = table.getCompositionsList();
+    keys = new long[table.getKeyDeltasCount()];
+    compositionIndexes = new int[keys.length];
+    checkTable(table.getCompositionIndexesCount() == keys.length, "its columns differ in length");
+    checkTable(
+        release.length() <= MAX_RELEASE_LENGTH,
+        "its release name exceeds " + MAX_RELEASE_LENGTH + " characters");
+    for (int index = 0; index < keys.length; index++) {
+      long previousKey = index == 0 ? 0 : keys[index - 1];
+      keys[index] = previousKey + table.getKeyDeltas(index);
+      compositionIndexes[index] = table.getCompositionIndexes(index);
+      checkTable(keys[index] > previousKey, "its keys do not ascend");
+      checkTable(
+          Integer.compareUnsigned(compositionIndexes[index], compositions.size()) < 0,
+          "a composition index is out of range");
+    }
+  }
+
+  /**
+   * Decodes a table.
+   *
+   * @throws IllegalArgumentException if {@code encoded} is not a valid table
+   */
+  public static Terminology decode(ByteString encoded) {
+    try (var input = new GZIPInputStream(encoded.newInput(), 1 << 16)) {
+      byte[] table = input.readNBytes(MAX_TABLE_BYTES + 1);
+      checkTable(table.length <= MAX_TABLE_BYTES, "it exceeds " + MAX_TABLE_BYTES + " bytes");
+      return new Terminology(DrugTable.parseFrom(table));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("invalid drug table: " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the encoded table that a new cluster starts with. */
+  public static ByteString readBundledTable() {
+    try (InputStream table = Terminology.class.getResourceAsStream("drug-table.pb.gz")) {
+      return ByteString.readFrom(Objects.requireNonNull(table));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static ByteString encodeTable(String release, SortedMap<Long, Composition> compositionsByKey) {
+    var table = DrugTable.newBuilder().setRelease(release);
+    var indexes = new HashMap<Composition, Integer>();
+    long previousKey = 0;
+    for (var entry : compositionsByKey.entrySet()) {
+      int index = indexes.computeIfAbsent(entry.getValue(), _ -> table.getCompositionsCount());
+      if (index == table.getCompositionsCount()) {
+        table.addCompositions(entry.getValue());
+      }
+      table.addKeyDeltas(entry.getKey() - previousKey).addCompositionIndexes(index);
+      previousKey = entry.getKey();
+    }
+    ByteString.Output encoded = ByteString.newOutput();
+    try (var output = new GZIPOutputStream(encoded)) {
+      table.build().writeTo(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return encoded.toByteString();
+  }
+
+  /**
+   * Encodes this table with the codes that only {@code earlier} has. A release drops retired codes,
+   * which charts still hold.
+   */
+  public ByteString encodeMergedWith(Terminology earlier) {
+    var merged = new TreeMap<Long, Composition>();
+    for (int index = 0; index < earlier.keys.length; index++) {
+      if (findByKey(DrugKeys.getProductKey(earlier.keys[index])) == null) {
+        merged.put(earlier.keys[index], earlier.getComposition(index));
+      }
+    }
+    for (int index = 0; index < keys.length; index++) {
+      merged.put(keys[index], getComposition(index));
+    }
+    return encodeTable(release, merged);
+  }
+
+  public String getRelease() {
+    return release;
+  }
+
+  public int countConcepts() {
+    return (int) LongStream.of(keys).filter(DrugKeys::isRxcui).count();
+  }
+
+  /** Counts NDC products, and the packages of products whose packages differ in content. */
+  public int countNdcs() {
+    return keys.length - countConcepts();
+  }
+
+  /** Returns null unless {@code code} is an RxCUI or an NDC whose ingredients are all known. */
+  public @Nullable Composition findComposition(Code code) {
+    return switch (code.system()) {
+      case Code.RXNORM -> findByKey(DrugKeys.encodeRxcui(code.code()));
+      case Code.NDC ->
+          code.code().length() == 10 ? findUnpaddedNdc(code.code()) : findNdc(code.code());
+      default -> null;
+    };
+  }
+
+  public boolean isIngredient(int rxcui) {
+    Composition composition = findByKey(rxcui);
+    return composition != null && composition.getSystemicIngredientsList().equals(List.of(rxcui));
+  }
+
+  /** A package that the table lacks is another size of its product. */
+  private @Nullable Composition findNdc(String ndc) {
+    long key = DrugKeys.encodeNdc(ndc);
+    Composition composition = findByKey(key);
+    return composition != null ? composition : findByKey(DrugKeys.getProductKey(key));
+  }
+
+  /** Ten digits do not say which segment is short, so every known reading must agree. */
+  private @Nullable Composition findUnpaddedNdc(String ndc) {
+    List<Composition> readings =
+        Stream.of(0, 5, DrugKeys.PRODUCT_LENGTH)
+            .map(index -> findNdc(ndc.substring(0, index) + '0' + ndc.substring(index)))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    return readings.size() == 1 ? readings.getFirst() : null;
+  }
+
+  private @Nullable Composition findByKey(long key) {
+    int index = Arrays.binarySearch(keys, key);
+    return index < 0 ? null : getComposition(index);
+  }
+
+  private Composition getComposition(int keyIndex) {
+    return compositions.get(compositionIndexes[keyIndex]);
+  }
+
+  private static void checkTable(boolean condition, String cause) {
+    if (!condition) {
+      throw new IllegalArgumentException("invalid drug table: " + cause);
+    }
+  }
+}
