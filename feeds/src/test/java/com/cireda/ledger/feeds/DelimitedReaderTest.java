@@ -51,6 +51,23 @@ class DelimitedReaderTest {
         .containsExactly("Jo Doe", "1950-01-02", "female", null);
   }
 
+  @Test
+  void quarantinesADamagedSexOrANegativeQuantity() throws IOException {
+    assertThat(
+            translateText(
+                    "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD\np,Jo,Doe,1950,2E+00\n")
+                .errors())
+        .singleElement()
+        .asString()
+        .contains("BENE_SEX_IDENT_CD is '2E+00'");
+    assertThat(
+            translateText(CLEAN.replace("display", "quantity").replace("Métformin", "-90"))
+                .errors())
+        .singleElement()
+        .asString()
+        .contains("quantity is '-90'");
+  }
+
   static Stream<String> listEquivalentFiles() {
     return Stream.of(
         "\ufeff" + CLEAN,

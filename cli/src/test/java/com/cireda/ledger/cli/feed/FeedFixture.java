@@ -4,13 +4,16 @@ import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,6 +92,22 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
 
   List<String> readFactField(String memberId, String field) {
     return readFacts(memberId).stream().map(fact -> fact.path(field).asText()).toList();
+  }
+
+  /** Recomputation is asynchronous, so this waits until the member is no longer pending. */
+  JsonNode awaitAdvice(String memberId) {
+    return new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+        .waitForValue(
+            "the member is recomputed",
+            () -> readJson("/v1/members/" + memberId + "/recommendations"),
+            advice -> !advice.toString().contains("pendingRecompute"));
+  }
+
+  static JsonNode findByRule(JsonNode list, String ruleId) {
+    return list.valueStream()
+        .filter(item -> item.path("ruleId").asText().equals(ruleId))
+        .findFirst()
+        .orElse(Json.MAPPER.missingNode());
   }
 
   String readWatermark() {

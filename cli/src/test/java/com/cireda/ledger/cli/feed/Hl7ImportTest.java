@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.feed;
 
 import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
+import static com.cireda.ledger.cli.feed.FeedFixture.findByRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,11 +11,8 @@ import ca.uhn.hl7v2.parser.GenericModelClassFactory;
 import ca.uhn.hl7v2.util.Terser;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -76,24 +74,8 @@ class Hl7ImportTest {
                 + "|30|||rx"));
   }
 
-  /** Recomputation is asynchronous, so this waits until the member is no longer pending. */
-  private JsonNode awaitAdvice() {
-    return new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
-        .waitForValue(
-            "the member is recomputed",
-            () -> feed.readJson("/v1/members/@/recommendations"),
-            advice -> !advice.toString().contains("pendingRecompute"));
-  }
-
-  private static JsonNode findByRule(JsonNode list, String ruleId) {
-    return list.valueStream()
-        .filter(item -> item.path("ruleId").asText().equals(ruleId))
-        .findFirst()
-        .orElse(Json.MAPPER.missingNode());
-  }
-
   private JsonNode awaitAlert(String ruleId) throws InterruptedException {
-    return findByRule(awaitAdvice().path("recommendations"), ruleId);
+    return findByRule(feed.awaitAdvice("@").path("recommendations"), ruleId);
   }
 
   @Test
@@ -219,14 +201,14 @@ class Hl7ImportTest {
     importMessages(createResult("@", "o", "33914-3", ">^60", "C"));
     assertThat(awaitAlert("metformin-renal").isMissingNode()).isTrue();
     assertThat(
-            findByRule(awaitAdvice().path("cannotAssess"), "metformin-renal")
+            findByRule(feed.awaitAdvice("@").path("cannotAssess"), "metformin-renal")
                 .path("indeterminate")
                 .asBoolean())
         .isFalse();
     importMessages(createResult("@", "o", "33914-3", "<^60", "C"));
     assertThat(awaitAlert("metformin-renal").isMissingNode()).isTrue();
     assertThat(
-            findByRule(awaitAdvice().path("cannotAssess"), "metformin-renal")
+            findByRule(feed.awaitAdvice("@").path("cannotAssess"), "metformin-renal")
                 .path("indeterminate")
                 .asBoolean())
         .isTrue();

@@ -93,6 +93,18 @@ class RecordFilingTest {
   }
 
   @Test
+  void aResendWithFurtherCodingsIsNoContradiction() throws IOException {
+    String result = createResult("@", "1", 1, "1", "F");
+    importMessages(result);
+    importMessages(result.replace("|K|", "|K^^^K2|"));
+    assertThat(feed.readFacts("@"))
+        .singleElement()
+        .asString()
+        .contains("K2")
+        .doesNotContain("contradicted");
+  }
+
+  @Test
   void aFillThatIsBilledAgainOnTheDayOfItsReversalStands() throws IOException {
     String[] rows = {"@,B1,30", "@,B2,30", "@,B1,30", "@2,B1,30"};
     importFills(MAPPING, rows).requireSuccess();

@@ -67,7 +67,9 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
     if (firstWords.isEmpty() || secondWords.isEmpty()) {
       return Agreement.UNKNOWN;
     }
-    if (firstWords.containsAll(secondWords) || secondWords.containsAll(firstWords)) {
+    // A family name alone does not tell relatives apart.
+    if ((firstWords.containsAll(secondWords) || secondWords.containsAll(firstWords))
+        && (firstWords.size() == 1) == (secondWords.size() == 1)) {
       return Agreement.SAME;
     }
     return Collections.disjoint(firstWords, secondWords) ? Agreement.DIFFERENT : Agreement.PARTIAL;

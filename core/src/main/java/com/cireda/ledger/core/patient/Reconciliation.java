@@ -39,7 +39,7 @@ public final class Reconciliation {
       List.of(
           new Field(
               DemographicsOrBuilder::getName,
-              Demographics.Builder::setName,
+              Reconciliation::refineName,
               DemographicMatch::compareNames),
           new Field(
               DemographicsOrBuilder::getBirthDate,
@@ -179,6 +179,13 @@ public final class Reconciliation {
         known.removeAccepted(0);
       }
       known.addAccepted(demographics.toBuilder().clearDeceasedAt());
+    }
+  }
+
+  /** A part of a name, as from a file with a blank column, never replaces the whole. */
+  private static void refineName(Demographics.Builder demographics, String name) {
+    if (!(" " + demographics.getName() + " ").contains(" " + name + " ")) {
+      demographics.setName(name);
     }
   }
 

@@ -22,6 +22,9 @@ public final class RecordHistory {
   /** The revisions without their system times; built only once one may be a redelivery. */
   private @Nullable Set<ByteString> contents;
 
+  /** The contents that were sent again with further codings, which replace them. */
+  private @Nullable Set<ByteString> recodedContents;
+
   /** The record whose id is the longest retracted prefix of this one's. */
   private @Nullable RecordHistory coveringRecord;
 
@@ -47,6 +50,12 @@ public final class RecordHistory {
       return;
     }
     revisions.add(fact);
+    if (contents != null && fact.getOtherCodingsCount() > 0) {
+      if (recodedContents == null) {
+        recodedContents = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+      }
+      recodedContents.add(getContent(fact.toBuilder().clearOtherCodings().build()));
+    }
     highestRevision = Math.max(highestRevision, fact.getRevision());
     if (fact.getPrefix()) {
       highestPrefixRevision = Math.max(highestPrefixRevision, fact.getRevision());
@@ -72,7 +81,13 @@ public final class RecordHistory {
 
   /** Returns whether {@code fact}, one of this record's, is an active variant of the highest. */
   public boolean isEffective(Fact fact) {
-    return fact.getStatus() == Fact.Status.ACTIVE && fact.getRevision() == findHighestRevision();
+    return fact.getStatus() == Fact.Status.ACTIVE
+        && fact.getRevision() == findHighestRevision()
+        && !isRecoded(fact);
+  }
+
+  private boolean isRecoded(Fact fact) {
+    return recodedContents != null && recodedContents.contains(getContent(fact));
   }
 
   /** Returns whether the source sent the revision of {@code fact} with other content too. */
@@ -83,7 +98,8 @@ public final class RecordHistory {
     if (variantCounts == null) {
       variantCounts =
           revisions.stream()
-              .filter(variant -> variant.getStatus() != Fact.Status.REASSIGNED)
+              .filter(
+                  variant -> variant.getStatus() != Fact.Status.REASSIGNED && !isRecoded(variant))
               .collect(Collectors.toMap(Fact::getRevision, _ -> 1, Integer::sum));
     }
     return variantCounts.getOrDefault(fact.getRevision(), 0) > 1;

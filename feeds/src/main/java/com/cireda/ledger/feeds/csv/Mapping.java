@@ -143,11 +143,12 @@ public record Mapping(
 
   public static Mapping read(Path file) throws IOException {
     try {
-      Mapping mapping = MAPPER.readValue(Files.readAllBytes(file), Mapping.class);
-      if (mapping == null) {
-        throw new IOException("mapping " + file + " is empty");
+      byte[] text = Files.readAllBytes(file);
+      if (!MAPPER.readTree(text).isObject()) {
+        throw new IOException(
+            "mapping " + file + " must start with a key, a colon and a plain space");
       }
-      return mapping;
+      return MAPPER.readValue(text, Mapping.class);
     } catch (JsonProcessingException e) {
       throw new IOException(
           "mapping "

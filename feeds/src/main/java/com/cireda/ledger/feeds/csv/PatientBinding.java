@@ -1,17 +1,14 @@
 package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.client.api.PatientStatement;
+import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The demographics of a layout, bound to the columns of a file. */
 final class PatientBinding {
-  private static final Map<String, String> SEXES =
-      Map.of(
-          "1", "male", "m", "male", "male", "male", "2", "female", "f", "female", "female",
-          "female", "o", "other", "other", "other");
 
   private final DateParser dates;
   private final List<Cell> name;
@@ -44,11 +41,24 @@ final class PatientBinding {
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining(" ")),
         dates.findDate(birthDate, row),
-        SEXES.get(sex.readValue(row).toLowerCase(Locale.ROOT)),
+        readSex(row),
         updates && deathTime == null && deceasedAt.index() >= 0 ? "unknown" : null,
         deathTime,
         updates || deathTime != null ? dates.findTime(revisedAt, row) : null,
         medicareNumber.readValue(row),
         socialSecurityNumber.readValue(row));
+  }
+
+  /** A value that is read as unknown would switch off the check against the member's sex. */
+  private @Nullable String readSex(List<String> row) {
+    return switch (Normalizer.normalize(sex.readValue(row), Normalizer.Form.NFKC)
+        .toLowerCase(Locale.ROOT)) {
+      case "1", "1.0", "m", "male", "man" -> "male";
+      case "2", "2.0", "f", "female", "woman" -> "female";
+      case "o", "x", "other", "nonbinary", "non-binary" -> "other";
+      case "", "0", "9", "u", "unk", "unknown", "n/a" -> null;
+      default ->
+          throw sex.createError(row, "female, male, other or unknown, or F, M, O, U, 1 or 2");
+    };
   }
 }
