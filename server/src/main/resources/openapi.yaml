@@ -1453,10 +1453,10 @@ components:
           description: >-
             The issuer of the number in recordId. The first namespace of an id (or groupPrefix) keeps it; another's record is stored
             as `NAME^ID`. An implied namespace separates only different members' records, and a hint only selects a record that is
-            already filed under it. Not returned by reads. Ignored for claims sources, like tie and restatementRevision.
+            already filed under it. Not returned by reads. Ignored for claims sources, like restatementRevision.
           type: object
           required: [name]
-          properties: {name: {$ref: "#/components/schemas/Id"}, match: {enum: [exact, implied, hint]}}
+          properties: {name: {type: string, maxLength: 256}, match: {enum: [exact, implied, hint]}}
         tie:
           description: >-
             The revisions from `from` to below `to`, which the source cannot order. If the record's highest is another of them,

@@ -17,6 +17,7 @@ public final class Translation {
 
   private final Map<PatientStatement.PatientNumber, String> patientIds;
   private @Nullable String subjectId;
+  private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
   private List<String> failedTypes = List.of();
 
@@ -31,6 +32,15 @@ public final class Translation {
   /** Names the patient of a record that has no {@link Instruction.Patient}. */
   public void setSubjectId(String patientId) {
     subjectId = patientId;
+  }
+
+  /** Sets the issuer of the record's id, where the record's container states it. */
+  public void setNamespace(Observation.Namespace namespace) {
+    this.namespace = namespace;
+  }
+
+  public Observation.@Nullable Namespace getNamespace() {
+    return namespace;
   }
 
   /** Sets the observation types that the following errors leave unknown. */

@@ -147,6 +147,15 @@ class DelimitedReaderTest {
   }
 
   @Test
+  void quarantinesAClaimThatFollowsItsCancellationOnOneDay() throws IOException {
+    String row = "|b|c|1|01-Mar-2026|20-Feb-2026|20-Feb-2026|E119|0|||83036\n";
+    assertThat(translateText(CARRIER_HEADER + "DELETE" + row + "INSERT" + row).errors())
+        .singleElement()
+        .asString()
+        .startsWith("3: the row follows a cancellation");
+  }
+
+  @Test
   void appliesASourcesOwnMapping() throws IOException {
     Path file =
         Files.writeString(

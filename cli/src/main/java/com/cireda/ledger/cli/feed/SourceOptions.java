@@ -47,6 +47,13 @@ final class SourceOptions {
   private @Nullable Path tokenFile;
 
   @Option(
+      names = "--steward-token-file",
+      paramLabel = "F",
+      description =
+          "With --url: a file with a steward's token, to enrol, confirm a patient or resolve an item.")
+  private @Nullable Path stewardTokenFile;
+
+  @Option(
       names = "--ca-file",
       paramLabel = "F",
       description =
@@ -107,7 +114,12 @@ final class SourceOptions {
                 .withFailover(HEDGE_DELAY, defaults.failover().suspectDuration())
                 .withTimeouts(defaults.timeouts().attempt(), Duration.ofSeconds(timeoutSeconds)))) {
       if (cluster == null) {
-        return task.run(SourceSession.open(transport, sourceId, readToken(), null));
+        return task.run(
+            SourceSession.open(
+                transport,
+                sourceId,
+                readToken(),
+                stewardTokenFile == null ? null : Files.readString(stewardTokenFile).strip()));
       }
       var admin = new AdminClient(transport, cluster.adminToken());
       configurer.accept(admin);

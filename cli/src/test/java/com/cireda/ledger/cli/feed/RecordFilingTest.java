@@ -11,6 +11,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which record a row belongs to, and which of its rows is the latest. */
 class RecordFilingTest {
@@ -79,6 +81,28 @@ class RecordFilingTest {
   }
 
   @Test
+  void visitPrescriptionAndResourceIdsOfAnotherIssuerAreOtherRecords() throws IOException {
+    for (String issuer : List.of("a", "b")) {
+      importMessages(
+          createMessage(
+              "ADT^A01",
+              minute++,
+              "PID|1||@%s\rPV1|1|I%s1^^^%1$s".formatted(issuer, "|".repeat(17))),
+          createMessage("RDS^O13", minute++, "PID|1||@" + issuer + "\rRXD|1|drug|20260301||||1")
+              .replace("|APP|", "|APP|" + issuer));
+      feed.importText(
+              "bundle.json",
+              """
+              {"resourceType": "Bundle", "entry": [{"fullUrl": "https://%s.example/Condition/1", "resource": {"resourceType": "Condition", "meta": {"versionId": "%d"}, "subject": {"reference": "Patient/@%1$s"}, "code": {"text": "c"}}}]}
+              """
+                  .formatted(issuer, minute))
+          .requireSuccess();
+    }
+    assertThat(feed.readFacts("@a")).hasSize(3);
+    assertThat(feed.readFacts("@b")).hasSize(3);
+  }
+
+  @Test
   void aCorrectionFindsARecordThatWasStoredWithoutItsNamespace() throws IOException {
     importMessages(
         createResult("@", "1", 1, "1", "F"),
@@ -104,8 +128,10 @@ class RecordFilingTest {
         .doesNotContain("contradicted");
   }
 
-  @Test
-  void aFillThatIsBilledAgainOnTheDayOfItsReversalStands() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"pharmacy", "claims"})
+  void aFillThatIsBilledAgainOnTheDayOfItsReversalStands(String kind) throws IOException {
+    feed.createSource(kind);
     String[] rows = {"@,B1,30", "@,B2,30", "@,B1,30", "@2,B1,30"};
     importFills(MAPPING, rows).requireSuccess();
     int revisionCount = countRevisions();
@@ -124,13 +150,6 @@ class RecordFilingTest {
     importFills(MAPPING, "@3,B2,30").requireSuccess();
     importFills(MAPPING, "@3,B1,30").requireSuccess();
     assertThat(feed.readFacts("@3")).as("a reversal that precedes its original").isEmpty();
-  }
-
-  @Test
-  void aClaimsSourceQuarantinesARebill() throws IOException {
-    feed.createSource("claims");
-    assertThat(importFills(MAPPING, "@,B1,30", "@,B2,30", "@,B1,90").errorOutput())
-        .contains("fills.csv:4: quarantined");
   }
 
   @Test

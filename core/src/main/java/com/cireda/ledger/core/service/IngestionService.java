@@ -148,7 +148,7 @@ public final class IngestionService {
       List<Fact> facts =
           tracksRecords
               ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
-              : RecordDirectory.dropFiling(batch.facts());
+              : RecordDirectory.trackClaims(snapshot, batch.facts(), proposal);
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 

@@ -68,11 +68,15 @@ final class RecordDirectory {
     return result;
   }
 
-  /** Returns the facts of a source without a directory, where nothing can complete them. */
-  static List<Fact> dropFiling(List<Fact> facts) {
-    return facts.stream().anyMatch(Fact::hasFiling)
-        ? facts.stream().map(fact -> fact.toBuilder().clearFiling().build()).toList()
-        : facts;
+  /** A claim's key includes its patient, so only its ties need the directory. */
+  static List<Fact> trackClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+    if (rows.stream().noneMatch(Fact::hasFiling)) {
+      return rows;
+    }
+    var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
+    List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, proposal);
+    entries.proposeChanges();
+    return facts.stream().map(fact -> fact.toBuilder().clearFiling().build()).toList();
   }
 
   private static void keepRestatement(Fact fact, long revision, RecordEntries entries) {

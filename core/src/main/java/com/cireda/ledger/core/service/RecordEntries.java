@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
@@ -111,17 +112,25 @@ final class RecordEntries {
     return Objects.requireNonNull(stored.get(recordId));
   }
 
-  /** Reads the stored revisions of loaded records, from each chart once. */
+  /** Reads the stored revisions of loaded records, under every patient that they have named. */
   List<Fact> readRevisions(Collection<String> recordIds) {
-    var keysByHolder = new LinkedHashMap<String, List<RecordKey>>();
-    for (String recordId : recordIds) {
-      for (RecordHolders.Holder patient : getStoredEntry(recordId).getHoldersList()) {
-        keysByHolder
-            .computeIfAbsent(
-                snapshot.getHolder(sourceId, patient.getPatientId()), _ -> new ArrayList<>())
-            .add(new RecordKey(sourceId, patient.getPatientId(), recordId));
-      }
-    }
+    return readRecords(
+        recordIds.stream()
+            .flatMap(id ->
+                getStoredEntry(id).getHoldersList().stream()
+                    .map(patient -> new RecordKey(sourceId, patient.getPatientId(), id)))
+            .toList());
+  }
+
+  /** Reads the stored revisions of {@code records}, from each chart once. */
+  List<Fact> readRecords(List<RecordKey> records) {
+    Map<String, List<RecordKey>> keysByHolder =
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> snapshot.getHolder(sourceId, key.patientId()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
     var revisions = new ArrayList<Fact>();
     keysByHolder.forEach((holder, keys) -> {
       List<Fact> found =

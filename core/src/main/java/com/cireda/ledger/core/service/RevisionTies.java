@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders by arrival the revisions that a source cannot order, such as a fill that is billed,
@@ -21,8 +22,11 @@ final class RevisionTies {
   private static final Comparator<Fact> PRECEDENCE =
       Comparator.comparingLong(Fact::getRevision).thenComparing(RevisionTies::isActive);
 
-  /** The stored revisions of one record, followed by the batch's so far. */
-  private final List<Fact> revisions;
+  /** The highest of the record's stored revisions and the batch's so far. */
+  private @Nullable Fact latest;
+
+  private boolean wasActive;
+  private long highestWithdrawal = -1;
 
   private final Proposal proposal;
 
@@ -33,7 +37,7 @@ final class RevisionTies {
 
   private RevisionTies(List<Fact> stored, List<Fact> rows, Proposal proposal) {
     this.proposal = proposal;
-    revisions = new ArrayList<>(stored);
+    stored.forEach(this::addRevision);
     isRepeat =
         stored.stream()
             .map(RevisionTies::getContent)
@@ -69,7 +73,7 @@ final class RevisionTies {
     var result = new ArrayList<Fact>(facts.size());
     OptionalLong revision = OptionalLong.of(facts.getFirst().getRevision());
     for (Fact fact : facts) {
-      RevisionTies record = records.get(fact.getRecordId());
+      RevisionTies record = records.get(getKey.apply(fact));
       // A tied prefix retraction belongs to the row before it, and shares its outcome.
       if (!(fact.getPrefix() && hasTie(fact))) {
         revision =
@@ -87,13 +91,22 @@ final class RevisionTies {
   private OptionalLong addRow(Fact row) {
     remainingRowCount--;
     OptionalLong revision =
-        revisions.stream()
-            .max(PRECEDENCE)
-            .filter(current -> isTied(row, current.getRevision()))
-            .map(current -> chooseRevision(row, current))
-            .orElse(OptionalLong.of(row.getRevision()));
-    revision.ifPresent(value -> revisions.add(row.toBuilder().setRevision(value).build()));
+        latest != null && isTied(row, latest.getRevision())
+            ? chooseRevision(row, latest)
+            : OptionalLong.of(row.getRevision());
+    revision.ifPresent(value -> addRevision(row.toBuilder().setRevision(value).build()));
     return revision;
+  }
+
+  private void addRevision(Fact fact) {
+    if (latest == null || PRECEDENCE.compare(fact, latest) >= 0) {
+      latest = fact;
+    }
+    if (isActive(fact)) {
+      wasActive = true;
+    } else {
+      highestWithdrawal = Math.max(highestWithdrawal, fact.getRevision());
+    }
   }
 
   private OptionalLong chooseRevision(Fact row, Fact current) {
@@ -111,11 +124,7 @@ final class RevisionTies {
       return OptionalLong.empty();
     }
     // Until something has been withdrawn, a lower revision is an original that arrives late.
-    boolean wasWithdrawn =
-        revisions.stream().anyMatch(RevisionTies::isActive)
-            && revisions.stream()
-                .anyMatch(other ->
-                    !isActive(other) && other.getRevision() >= row.getFiling().getTieFrom());
+    boolean wasWithdrawn = wasActive && highestWithdrawal >= row.getFiling().getTieFrom();
     return OptionalLong.of(
         wasWithdrawn ? Math.max(row.getRevision(), current.getRevision() + 1) : row.getRevision());
   }
@@ -131,7 +140,7 @@ final class RevisionTies {
                 .setQuarantineId(
                     "tie-"
                         + Long.toHexString(
-                            ClaimKeys.hashRecord(row.getSourceId(), row.getRecordId()))
+                            ClaimKeys.hashRecord(active.getPatientId(), row.getRecordId()))
                         + "-"
                         + current.getRevision())
                 .addPatientIds(active.getPatientId())

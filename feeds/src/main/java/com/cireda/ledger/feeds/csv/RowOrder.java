@@ -42,7 +42,7 @@ final class RowOrder {
 
   private final Set<Version> cancelledOriginals = new HashSet<>();
 
-  /** The ledger keeps no directory of the records of a {@code claimsSource}. */
+  /** The records of a {@code claimsSource} are already kept apart by patient. */
   RowOrder(
       Mapping mapping,
       Mapping.Layout layout,
@@ -72,6 +72,10 @@ final class RowOrder {
             && layout.facts() != null
             && layout.facts().stream()
                 .anyMatch(fact -> fact.type().equalsIgnoreCase("medicationDispense"));
+    hasTies =
+        !actionColumns.isEmpty()
+            && layout.lineId() == null
+            && (tracksFills || revisedAt.index() >= 0);
   }
 
   Version readVersion(List<String> row, String patientId, String recordId) {
@@ -94,7 +98,7 @@ final class RowOrder {
     }
     long base = revisionOffset + (time == null ? 0 : dates.toRevisionSecond(time) * RANK_COUNT);
     Observation.Tie tie = null;
-    if (tracksFills && !actionColumns.isEmpty()) {
+    if (hasTies) {
       tie =
           new Observation.Tie(
               base,
@@ -130,13 +134,11 @@ final class RowOrder {
   /** Only an adjustment moves a fill to another patient. */
   Observation buildObservation(Observation.Builder fact, Version version) {
     if (tracksFills) {
-      fact.tie(version.tie())
-          .namespace(
-              new Observation.Namespace(
-                  version.patientId(),
-                  version.action() == RowAction.ADJUSTMENT ? "hint" : "implied"));
+      fact.namespace(
+          new Observation.Namespace(
+              version.patientId(), version.action() == RowAction.ADJUSTMENT ? "hint" : "implied"));
     }
-    return fact.build();
+    return fact.tie(version.tie()).build();
   }
 
   private void checkRebill(Version original, RowAction action) {

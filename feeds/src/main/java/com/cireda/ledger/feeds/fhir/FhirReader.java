@@ -1,7 +1,9 @@
 package com.cireda.ledger.feeds.fhir;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.hl7.fhir.r4.model.IdType;
 import org.jspecify.annotations.Nullable;
 
 /** Splits bundles and NDJSON into resources. HAPI reads a bundle whole, so Jackson streams it. */
@@ -81,14 +84,29 @@ public final class FhirReader implements FeedReader {
       var outline = ResourceTranslator.Outline.of(resource);
       String json = resource.toString();
       return FeedRecord.of(
-          line, json, translation -> translator.translateResource(outline, json, translation));
+          line,
+          json,
+          translation ->
+              translator.translateResource(
+                  outline, json, addNamespace(translation, entry, "implied")));
     }
     ObjectNode bundle = MAPPER.createObjectNode().put("resourceType", "Bundle");
     bundle.putArray("entry").add(entry);
     return FeedRecord.of(
         line,
         bundle.toString(),
-        translation -> translator.translateDeletion(entry.path("request"), translation));
+        translation ->
+            translator.translateDeletion(
+                entry.path("request"), addNamespace(translation, entry, "hint")));
+  }
+
+  /** Two servers may give their resources the same ids. */
+  private static Translation addNamespace(Translation translation, JsonNode entry, String match) {
+    String baseUrl = new IdType(entry.path("fullUrl").asText()).getBaseUrl();
+    if (baseUrl != null && baseUrl.startsWith("http")) {
+      translation.setNamespace(new Observation.Namespace(baseUrl, match));
+    }
+    return translation;
   }
 
   private void readEntries(

@@ -107,17 +107,17 @@ final class ResourceFacts {
   }
 
   void addFact(Observation.Builder fact) {
-    translation.addObservation(fact.build());
+    translation.addObservation(fact.namespace(translation.getNamespace()).build());
   }
 
   void addRetraction(String recordIdSuffix) {
-    translation.addObservation(
-        Observation.ofRetraction(
-            patientId, recordId + recordIdSuffix, getRevision(Stage.RETRACTED)));
+    addFact(
+        Observation.builder(patientId, recordId + recordIdSuffix, getRevision(Stage.RETRACTED))
+            .status("retracted"));
   }
 
   void addPrefixRetraction(String recordIdPrefix, long revision) {
-    translation.addObservation(Observation.ofPrefixRetraction(patientId, recordIdPrefix, revision));
+    addFact(Observation.builder(patientId, recordIdPrefix, revision).status("retracted").prefix());
   }
 
   void addUnsupported(String status) {

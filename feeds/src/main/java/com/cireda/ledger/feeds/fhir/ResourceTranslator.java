@@ -170,16 +170,17 @@ final class ResourceTranslator {
               + " names no patient; replay it as the resource with status entered-in-error");
     }
     String recordId = type + "/" + id.getIdPart();
-    translation.addObservation(startDeletion(recordId).build());
+    translation.addObservation(startDeletion(recordId, translation).build());
     if (type.equals("Observation")) {
-      translation.addObservation(startDeletion(recordId + "#").prefix().build());
+      translation.addObservation(startDeletion(recordId + "#", translation).prefix().build());
     }
   }
 
-  private Observation.Builder startDeletion(String recordId) {
+  private Observation.Builder startDeletion(String recordId, Translation translation) {
     return Observation.builder(DELETED_PATIENT_ID, recordId, deletionRevision)
         .status("retracted")
-        .tie(deletionTie);
+        .tie(deletionTie)
+        .namespace(translation.getNamespace());
   }
 
   private static <T extends Resource>

@@ -77,11 +77,15 @@ final class AdtSegments {
           "PV1-19, PID-18 and PV1-44 are blank, so the visit cannot be identified");
     }
     String recordId = "PV1/" + visitId;
+    Observation.Namespace namespace = context.getNamespace(visit.getAuthority(19, 0));
     String recordedAt = context.getRecordedTime();
     if (event.equals("A11")) {
       context.translation.addObservation(
-          Observation.ofRetraction(
-              context.getPatientId(), recordId, context.toRevision(1, recordedAt, 3)));
+          Observation.builder(
+                  context.getPatientId(), recordId, context.toRevision(1, recordedAt, 3))
+              .status("retracted")
+              .namespace(namespace)
+              .build());
       return;
     }
     String occurredAt = context.getSegment("EVN").findTime(6).orElse(recordedAt);
@@ -112,6 +116,7 @@ final class AdtSegments {
     context.translation.addObservation(
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
+            .namespace(namespace)
             .validFrom(admittedAt)
             .validTo(dischargedAt)
             .build());

@@ -29,10 +29,13 @@ public record SourceSession(
     FeedClient feed,
     PatientClient patients,
     PatientClient privilegedPatients) {
-  /** {@code adminToken}, if there is one, does what the source may not do itself. */
+  /**
+   * An admin's or steward's {@code userToken}, if there is one, does what the source may not do
+   * itself.
+   */
   public static SourceSession open(
-      Transport transport, String sourceId, String token, @Nullable String adminToken) {
-    String privilegedToken = adminToken != null ? adminToken : token;
+      Transport transport, String sourceId, String token, @Nullable String userToken) {
+    String privilegedToken = userToken != null ? userToken : token;
     var api = new AdminClient(transport, privilegedToken);
     return new SourceSession(
         sourceId,

@@ -54,9 +54,16 @@ public final class PatientRoutes {
     if (body.options().confirm() && isSource(request)) {
       throw Problem.FORBIDDEN.toException("confirm requires a steward's or an admin's token");
     }
+    // Only an undated overwrite can undo a later one, and a request id costs a row on every node.
+    boolean overwrites =
+        body.statements().stream()
+            .anyMatch(statement ->
+                statement.statedAt().isEmpty()
+                    && (statement.purpose() == PatientStatement.Purpose.UPDATE
+                        || statement.vitalStatus() != PatientStatement.VitalStatus.UNCHANGED));
     var result =
         ledger
-            .getRequestServices(request.computeRequestId())
+            .getRequestServices(overwrites ? request.computeRequestId() : null)
             .patients()
             .registerPatients(
                 request.getCaller(),

@@ -30,10 +30,12 @@ final class SourceMetrics {
   static void registerMeters(MeterRegistry meters, NodeRuntime runtime) {
     if (runtime.isReady()) {
       for (String sourceId : getSources(runtime.getCluster().getCatalog()).keySet()) {
-        READINGS.forEach((name, reading) ->
-            Gauge.builder(name, () -> readValue(runtime, sourceId, reading))
-                .tag("source", sourceId)
-                .register(meters));
+        if (meters.find("cireda.source.behind").tag("source", sourceId).gauge() == null) {
+          READINGS.forEach((name, reading) ->
+              Gauge.builder(name, () -> readValue(runtime, sourceId, reading))
+                  .tag("source", sourceId)
+                  .register(meters));
+        }
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.EnumSet;
  * Reads the fields of an observation from which the ledger completes its record id and revision.
  */
 final class FilingJson {
+  private static final int MAX_NAMESPACE_BYTES = 256;
   private static final EnumNames<Filing.Match> MATCHES =
       new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.HINT));
   private static final EnumNames<Filing.TieRule> TIE_RULES =
@@ -23,7 +24,8 @@ final class FilingJson {
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
-        case "name" -> filing.setNamespace(Texts.checkIdentifier(reader.getString()));
+        case "name" ->
+            filing.setNamespace(Texts.checkIdentifier(reader.getString(), MAX_NAMESPACE_BYTES));
         case "match" -> filing.setMatch(MATCHES.parse(reader.getString()));
         default -> throw InvalidValueException.ofUnknownField();
       }
