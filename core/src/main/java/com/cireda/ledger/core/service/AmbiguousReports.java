@@ -3,8 +3,11 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.ReissueState;
 import com.cireda.ledger.core.model.SourceProgress;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Keeps a quarantine item open for each report that {@link Reissues} cannot classify. Unlike
@@ -19,50 +22,66 @@ final class AmbiguousReports {
       if (!entry.hasReissues()) {
         return;
       }
-      List<Fact> before = listWithdrawn(snapshot, entries.getStoredEntry(recordId));
-      List<Fact> after = listWithdrawn(snapshot, entry);
-      List<String> openIds = after.stream().map(AmbiguousReports::formatItemId).toList();
-      for (Fact report : after) {
-        // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
-        editProgress(proposal, report).addQuarantined(createItem(report));
-      }
-      for (Fact report : before) {
-        if (!openIds.contains(formatItemId(report))) {
-          SourceProgress.Builder progress = editProgress(proposal, report);
-          if (progress.getResolvedIdsCount() == 0) {
-            progress.setResolution("decided by another revision of the record");
-          }
-          progress.addResolvedIds(formatItemId(report));
-        }
-      }
+      Map<String, Fact> after = findWithdrawn(snapshot, entry);
+      // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
+      after.forEach((itemId, report) ->
+          editProgress(proposal, report).addQuarantined(createItem(itemId, report)));
+      findWithdrawn(snapshot, entries.getStoredEntry(recordId))
+          .forEach((itemId, report) -> {
+            if (!after.containsKey(itemId)) {
+              SourceProgress.Builder progress = editProgress(proposal, report);
+              if (progress.getResolvedIdsCount() == 0) {
+                progress.setResolution("decided by another revision of the record");
+              }
+              progress.addResolvedIds(itemId);
+            }
+          });
     });
   }
 
-  /** A withdrawal from the wrong patient leaves another member's report effective. */
-  private static List<Fact> listWithdrawn(Snapshot snapshot, RecordHolders entry) {
+  /**
+   * Returns reports by item id. A withdrawal from the wrong patient leaves another member's report
+   * effective.
+   */
+  private static Map<String, Fact> findWithdrawn(Snapshot snapshot, RecordHolders entry) {
     Fact latest = entry.getReissues().getLatestSent();
     return Reissues.listAmbiguousReports(entry.getReissues()).stream()
         .filter(report ->
             latest.getStatus() != Fact.Status.REASSIGNED
                 || snapshot.hasSameHolder(
                     report.getSourceId(), latest.getPatientId(), report.getPatientId()))
-        .toList();
+        .collect(
+            Collectors.toMap(
+                report -> formatItemId(report, entry.getReissues()),
+                report -> report,
+                (first, _) -> first,
+                LinkedHashMap::new));
   }
 
   private static SourceProgress.Builder editProgress(Proposal proposal, Fact report) {
     return proposal.editCatalog().getProgressBuilder().setSourceId(report.getSourceId());
   }
 
-  private static String formatItemId(Fact report) {
+  private static String formatItemId(Fact report, ReissueState state) {
+    // An earlier report that arrives late can make a decided repeat ambiguous again, under a new
+    // id.
+    String suffix =
+        report.equals(state.getLatestRepeat())
+            ? "-"
+                + Long.toHexString(
+                    state.getReportsList().stream().mapToLong(Fact::getReissueRevision).sum()
+                        + state.getRetractionRevision())
+            : "";
     return "report-"
         + Long.toHexString(ClaimKeys.hashRecord(report.getSourceId(), report.getRecordId()))
         + "-"
-        + report.getReissueRevision();
+        + report.getReissueRevision()
+        + suffix;
   }
 
-  private static QuarantineItem createItem(Fact report) {
+  private static QuarantineItem createItem(String itemId, Fact report) {
     return QuarantineItem.newBuilder()
-        .setQuarantineId(formatItemId(report))
+        .setQuarantineId(itemId)
         .addPatientIds(report.getPatientId())
         .addTypes(report.getType())
         .setCause(

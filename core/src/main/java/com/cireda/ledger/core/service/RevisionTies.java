@@ -3,6 +3,8 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -51,25 +56,63 @@ final class RevisionTies {
    * nothing.
    */
   static List<Fact> breakTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+    return assignRevisions(
+        facts,
+        Fact::getRecordId,
+        row -> isContested(row, entries),
+        rows -> entries.readRevisions(rows.stream().map(Fact::getRecordId).toList()),
+        proposal);
+  }
+
+  /**
+   * For a claims source, whose directory has only the tied records that were retracted, by patient.
+   */
+  static List<Fact> breakClaimTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+    Function<Fact, String> getKey = fact -> fact.getPatientId() + '\0' + fact.getRecordId();
+    List<Fact> tied = facts.stream().filter(RevisionTies::hasTie).toList();
+    entries.loadEntries(tied.stream().map(getKey).toList());
+    for (Fact row : tied) {
+      if (!isActive(row)) {
+        entries.putEntry(
+            getKey.apply(row),
+            RecordHolders.newBuilder()
+                .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
+                .build());
+      }
+    }
+    return assignRevisions(
+        facts,
+        getKey,
+        row -> entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0,
+        rows -> entries.readRecords(rows.stream().map(RecordKey::of).toList()),
+        proposal);
+  }
+
+  /** {@code readRevisions} takes one row of each record. */
+  private static List<Fact> assignRevisions(
+      List<Fact> facts,
+      Function<Fact, String> getKey,
+      Predicate<Fact> isContested,
+      UnaryOperator<List<Fact>> readRevisions,
+      Proposal proposal) {
     if (facts.stream().noneMatch(RevisionTies::hasTie)) {
       return facts;
     }
     Map<String, List<Fact>> contested =
         facts.stream()
             .filter(fact -> !fact.getPrefix())
-            .collect(
-                Collectors.groupingBy(Fact::getRecordId, LinkedHashMap::new, Collectors.toList()));
+            .collect(Collectors.groupingBy(getKey, LinkedHashMap::new, Collectors.toList()));
     contested
         .values()
         .removeIf(rows ->
             rows.stream()
-                .noneMatch(row -> hasTie(row) && (rows.size() > 1 || isContested(row, entries))));
+                .noneMatch(row -> hasTie(row) && (rows.size() > 1 || isContested.test(row))));
     Map<String, List<Fact>> stored =
-        entries.readRevisions(contested.keySet()).stream()
-            .collect(Collectors.groupingBy(Fact::getRecordId));
+        readRevisions.apply(contested.values().stream().map(List::getFirst).toList()).stream()
+            .collect(Collectors.groupingBy(getKey));
     var records = new HashMap<String, RevisionTies>();
-    contested.forEach((id, rows) ->
-        records.put(id, new RevisionTies(stored.getOrDefault(id, List.of()), rows, proposal)));
+    contested.forEach((key, rows) ->
+        records.put(key, new RevisionTies(stored.getOrDefault(key, List.of()), rows, proposal)));
     var result = new ArrayList<Fact>(facts.size());
     OptionalLong revision = OptionalLong.of(facts.getFirst().getRevision());
     for (Fact fact : facts) {

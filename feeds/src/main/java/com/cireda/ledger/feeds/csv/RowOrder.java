@@ -34,11 +34,11 @@ final class RowOrder {
   private final DateParser dates;
   private final List<ActionColumn> actionColumns = new ArrayList<>();
 
-  /**
-   * Fills are often reversed and billed again within a day, and pharmacies reuse each other's
-   * numbers.
-   */
+  /** Pharmacies reuse each other's prescription numbers. */
   private final boolean tracksFills;
+
+  /** Whether the ledger decides if an original follows a cancellation of the same time. */
+  private final boolean hasTies;
 
   private final Set<Version> cancelledOriginals = new HashSet<>();
 
