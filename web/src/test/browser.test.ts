@@ -8,6 +8,7 @@ import {
   callAsAdmin,
   clickButton,
   launchBrowser,
+  openConsole,
   openPage,
   saveScreenshot,
   startTabletLink,
@@ -18,14 +19,6 @@ const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
 
 const browser = await launchBrowser();
 after(() => browser.close());
-
-async function openConsole(context: TestContext, route: string): Promise<Page> {
-  const page = await openPage(context, browser, CONSOLE_URL);
-  await waitForText(page, "Leader");
-  assert.equal(new URL(page.url()).hash, "");
-  await page.goto(`${page.url()}#/${route}`);
-  return page;
-}
 
 /** Returns a new installation that has downloaded its packages and cached its files. */
 async function openTablet(context: TestContext) {
@@ -61,7 +54,7 @@ test("an offline decision survives a reload, and conflicts with a split", async 
   await waitForText(tablet, "The server cannot be reached");
   await saveScreenshot(tablet, "tablet-offline");
 
-  const page = await openConsole(context, "members/demo-1");
+  const page = await openConsole(context, browser, "steward", "members/demo-1");
   await waitForText(page.getByRole("article", { name: "metformin-renal" }), "riverside-lab");
   await waitForText(page, "Version 1");
   await saveScreenshot(page, "console");
@@ -147,7 +140,7 @@ test("an offline tablet flags an aged package and hides an altered one", async (
 });
 
 test("markup in names and notes stays text", async (context) => {
-  const page = await openConsole(context, "members");
+  const page = await openConsole(context, browser, "auditor", "members");
   const member = { memberId: "demo-3", name: MARKUP, birthDate: "1958-12-21", sex: "female" };
   await callAsAdmin(page, "/v1/members", { members: [{ ...member, identifiers: [] }] });
   const { tablet } = await openTablet(context);
@@ -188,7 +181,7 @@ test("a deferral and a dismissal wait while the tablet works offline", async (co
 });
 
 test("the as-of slider shows a result before its correction", async (context) => {
-  const page = await openConsole(context, "members/demo-2");
+  const page = await openConsole(context, browser, "auditor", "members/demo-2");
   const facts = page.getByRole("region", { name: "Timeline" }).getByRole("table");
   await waitForText(facts, "6.3 mmol/L");
   await page.getByRole("slider").fill("1");
@@ -196,18 +189,18 @@ test("the as-of slider shows a result before its correction", async (context) =>
   assert.equal(await facts.getByText("6.3 mmol/L").count(), 0);
 });
 
-test("a steward resolves a review and a quarantined row, but sees no facts", async (context) => {
-  const page = await openConsole(context, "overview");
-  await waitForText(page.getByRole("row", { name: "riverside-pharmacy" }), "Behind");
-  await saveScreenshot(page, "overview");
+test("a steward resolves a review and a quarantined row", async (context) => {
+  const page = await openPage(context, browser, CONSOLE_URL);
   const steward = { userId: "steward-1", role: "steward" };
   const { token } = await callAsAdmin<Schemas["Registration"]>(page, "/v1/users", steward);
   await clickButton(page, "Sign out");
   await page.getByLabel("token").fill(token);
   await clickButton(page, "Sign in");
   await waitForText(page, "Leader");
+  await waitForText(page.getByRole("row", { name: "riverside-pharmacy" }), "Behind");
+  await saveScreenshot(page, "overview");
   await page.goto(new URL("#/members/demo-2", page.url()).href);
-  await waitForText(page.getByRole("region", { name: "Timeline" }), "Your role may not read this");
+  await waitForText(page.getByRole("region", { name: "Timeline" }), "6.3 mmol/L");
 
   for (const [route, rowText, listPath] of [
     ["reviews/demo-2", "Mild elevation", "/v1/reviews?memberId=demo-2"],
@@ -221,22 +214,4 @@ test("a steward resolves a review and a quarantined row, but sees no facts", asy
     await waitForText(row, /^Resolved$/);
     assert(!JSON.stringify(await callAsAdmin(page, listPath)).includes(rowText));
   }
-});
-
-test("a rule bundle is validated, previewed and activated", async (context) => {
-  const page = await openConsole(context, "rules");
-  const editor = page.getByLabel("Bundle");
-  const bundle = await editor.inputValue();
-  await editor.fill("rules: [");
-  await clickButton(page, "Validate");
-  await waitForText(page.getByRole("alert"), /line/i);
-
-  await editor.fill(`${bundle}\n# Edited in the console.\n`);
-  await clickButton(page, "Preview changes");
-  await waitForText(page, "No finding changes");
-  await saveScreenshot(page, "rules");
-  await clickButton(page, "Activate for all members");
-  await waitForText(page, "The bundle is active.");
-  const active = await callAsAdmin<Schemas["ActiveRules"]>(page, "/v1/rules");
-  assert.match(active.bundle, /Edited in the console/);
 });

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -86,6 +87,23 @@ export function callAsAdmin<Reply>(
     },
     [path, request] as const,
   );
+}
+
+/** Opens `route` of the console as a new user who has `role`. */
+export async function openConsole(
+  test: TestContext,
+  browser: Browser,
+  role: "admin" | "auditor" | "steward",
+  route: string,
+): Promise<Page> {
+  const page = await openPage(test, browser, new URL("/console/", CONSOLE_URL));
+  const user = { userId: `${role}-${randomUUID().slice(0, 4)}`, role };
+  const { token } = await callAsAdmin<{ token: string }>(page, "/v1/users", user);
+  await page.goto(`${page.url()}#token=${token}`);
+  await waitForText(page, "Leader");
+  assert.equal(new URL(page.url()).hash, "");
+  await page.goto(`${page.url()}#/${route}`);
+  return page;
 }
 
 /** Starts a TCP proxy to the node. Unlike emulation, its outage also affects the service worker. */

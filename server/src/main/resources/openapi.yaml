@@ -758,7 +758,7 @@ paths:
   /v1/rules/preview:
     post:
       operationId: previewRules
-      summary: Findings that a bundle would change; post the same body to `next`
+      summary: Recommendations that a bundle would issue, reissue or withdraw; post the same body to `next`
       security: [token: [admin]]
       parameters:
         - $ref: "#/components/parameters/asOf"
@@ -776,6 +776,12 @@ paths:
       summary: Activate a bundle
       security: [token: [admin]]
       parameters:
+        - name: replaces
+          in: query
+          description: >-
+            The activatedAt of the bundle that was edited; 409 rulesChanged if another one is active by now.
+            Required to remove a rule when another user made the last change.
+          schema: {$ref: "#/components/schemas/Time"}
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {$ref: "#/components/requestBodies/RuleBundle"}
       responses:
@@ -2048,8 +2054,10 @@ components:
         bundle: {type: string, description: "The YAML text."}
     RuleChange:
       type: object
-      required: [memberId, ruleId, before, after]
+      required: [memberId, ruleId, effect, before, after]
       properties:
+        effect: {enum: [issued, reissued, withdrawn], description: "A new rule version reissues even an unchanged finding."}
+        reopens: {enum: [accepted, dismissed, deferred], description: "The disposition that a reissue ends."}
         memberId: {$ref: "#/components/schemas/Id"}
         ruleId: {type: string}
         before: {oneOf: [{$ref: "#/components/schemas/Finding"}, {type: "null"}]}

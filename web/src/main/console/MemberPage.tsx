@@ -1,14 +1,11 @@
 import { useState } from "preact/hooks";
 import { Badge, Notice, Panel, Time } from "../shared/components";
-import { formatDemographics, formatLabel } from "../shared/format";
+import { formatCount, formatDemographics, formatLabel } from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
-import {
-  Evidence,
-  FreshnessNotice,
-  RecommendationCard,
-  sortBySeverity,
-} from "../shared/recommendations";
+import { Evidence } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
+import { AdviceView } from "./AdviceView";
+import { PackageList } from "./PackagePage";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
 import { TimeControls } from "./TimeControls";
@@ -26,8 +23,7 @@ function VersionItem({ version }: { version: Schemas["Version"] }) {
       <summary>
         Version {version.version}{" "}
         <Badge tone={version.severity}>{formatLabel(version.severity)}</Badge>{" "}
-        <Time value={version.systemTime} showsSeconds />{" "}
-        {version.withdrawnAt && <Badge>Withdrawn</Badge>}
+        <Time value={version.systemTime} /> {version.withdrawnAt && <Badge>Withdrawn</Badge>}
       </summary>
       <div class="stack">
         <p>{version.summary}</p>
@@ -49,61 +45,53 @@ function VersionList({ memberId, asOf, ruleId }: Snapshot & { ruleId: string }) 
   return (
     <Query<Schemas["VersionList"]> path={appendQuery(path, { asOf })} load={loadJoined}>
       {({ versions }) =>
-        versions.length === 0 ? (
-          <p class="muted">This rule has never fired for this member.</p>
-        ) : (
-          versions
-            .toSorted((a, b) => b.version - a.version)
-            .map((version) => <VersionItem key={version.version} version={version} />)
-        )
+        versions
+          .toSorted((a, b) => b.version - a.version)
+          .map((version) => <VersionItem key={version.version} version={version} />)
       }
     </Query>
   );
 }
 
-/** Covers every rule, because a withdrawn recommendation has versions but no card. */
-function VersionHistory({ initialRuleId, ...snapshot }: Snapshot & { initialRuleId: string }) {
-  const [ruleId, setRuleId] = useState(initialRuleId);
-  return (
-    <Panel title="Version history">
-      <Query<Schemas["ActiveRules"]> path={appendQuery("/v1/rules", { asOf: snapshot.asOf })}>
-        {({ rules }) => (
-          <label>
-            Rule
-            <select value={ruleId} onChange={(event) => setRuleId(event.currentTarget.value)}>
-              <option value="">Select a rule</option>
-              {rules.map((rule) => (
-                <option key={rule.ruleId} value={rule.ruleId}>
-                  {rule.title}
-                </option>
-              ))}
-            </select>
-          </label>
-        )}
-      </Query>
-      {ruleId && <VersionList {...snapshot} ruleId={ruleId} />}
-    </Panel>
+/** Covers every rule that has fired, because a withdrawn recommendation has versions but no card. */
+function VersionHistory({ latest, ...snapshot }: Snapshot & { latest: Schemas["Version"][] }) {
+  const [ruleId, setRuleId] = useState(latest[0]?.ruleId);
+  return ruleId ? (
+    <>
+      <label>
+        Rules that have fired
+        <select value={ruleId} onChange={(event) => setRuleId(event.currentTarget.value)}>
+          {latest.map((item) => (
+            <option key={item.ruleId} value={item.ruleId}>
+              {formatLabel(item.ruleId)}: {formatCount(item.version, "version")},{" "}
+              {item.withdrawnAt ? "withdrawn" : "standing"}
+            </option>
+          ))}
+        </select>
+      </label>
+      <VersionList {...snapshot} ruleId={ruleId} />
+    </>
+  ) : (
+    <p class="muted">No rule has ever fired for this member.</p>
   );
 }
 
-function Recommendations(snapshot: Snapshot) {
-  const path = encodePath`/v1/members/${snapshot.memberId}/recommendations?asOf=${snapshot.asOf}`;
+function Recommendations({ memberId, asOf }: Snapshot) {
   return (
-    <Query<Schemas["AdviceReply"]> path={path}>
-      {(advice) => {
-        const recommendations = sortBySeverity(advice.recommendations);
-        return (
-          <>
-            <FreshnessNotice advice={advice} />
-            {recommendations.length === 0 && <p class="panel">No standing recommendation.</p>}
-            {recommendations.map((item) => (
-              <RecommendationCard key={item.ruleId} recommendation={item} isStale={item.stale} />
-            ))}
-            <VersionHistory {...snapshot} initialRuleId={recommendations[0]?.ruleId ?? ""} />
-          </>
-        );
-      }}
-    </Query>
+    <>
+      <Query<Schemas["AdviceReply"]>
+        path={encodePath`/v1/members/${memberId}/recommendations?asOf=${asOf}`}
+      >
+        {(advice) => <AdviceView advice={advice} />}
+      </Query>
+      <Panel title="Version history">
+        <Query<Schemas["VersionList"]>
+          path={encodePath`/v1/members/${memberId}/versions?asOf=${asOf}`}
+        >
+          {({ versions }) => <VersionHistory memberId={memberId} asOf={asOf} latest={versions} />}
+        </Query>
+      </Panel>
+    </>
   );
 }
 
@@ -129,6 +117,7 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
           </p>
         </div>
         <a href={formatRoute("reviews", memberId)}>Reviews</a>·
+        <a href={formatRoute("audit", memberId)}>Audit trail</a>·
         <a href={formatRoute("split", memberId)}>Split this member</a>
       </div>
       <p class="row">
@@ -148,7 +137,7 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
       {isPast && (
         <Notice tone="info">
           <p>
-            This is what the ledger knew at <Time value={member.asOf} showsSeconds />.
+            This is what the ledger knew at <Time value={member.asOf} />.
           </p>
         </Notice>
       )}
@@ -177,6 +166,9 @@ export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: st
                 </Panel>
                 <Panel title="Actions">
                   <Actions memberId={memberId} asOf={member.asOf} />
+                </Panel>
+                <Panel title="Packages that tablets received">
+                  <PackageList memberId={memberId} asOf={member.asOf} />
                 </Panel>
               </div>
             </div>

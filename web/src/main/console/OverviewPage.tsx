@@ -9,8 +9,8 @@ function NodeTable({ status }: { status: Schemas["Status"] }) {
   return (
     <>
       <p class="muted">
-        System time <Time value={status.systemTime} showsSeconds /> · members awaiting recomputation
-        on {status.nodeId}: {status.pendingRecomputeCount.toLocaleString()}
+        System time <Time value={status.systemTime} /> · members awaiting recomputation on{" "}
+        {status.nodeId}: {status.pendingRecomputeCount.toLocaleString()}
       </p>
       {!status.ready && <Notice tone="warning">Waiting for: {status.waitingFor.join("; ")}</Notice>}
       <Table

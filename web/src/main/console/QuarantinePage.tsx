@@ -1,9 +1,9 @@
-import { Field, Form, Panel } from "../shared/components";
+import { Panel } from "../shared/components";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
+import { IdFilter } from "./IdFilter";
 import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
-import { navigateTo } from "./routes";
 import { Table } from "./tables";
 
 function SourceQuarantine({ sourceId }: { sourceId: string }) {
@@ -65,12 +65,9 @@ export function QuarantinePage({ sourceId }: { sourceId: string }) {
       <h1>Quarantine</h1>
       <p class="muted">
         Unreadable rows hold their source's watermark until they are resolved here or loaded with{" "}
-        <code>cireda quarantine replay</code>. A steward opens a source by its id.
+        <code>cireda quarantine replay</code>.
       </p>
-      <Form onSubmit={({ getText }) => navigateTo("quarantine", getText("sourceId"))}>
-        <Field label="Source" name="sourceId" defaultValue={sourceId} placeholder="All" />
-        <button type="submit">Open</button>
-      </Form>
+      <IdFilter page="quarantine" label="Source" id={sourceId} />
       {sourceId ? <SourceQuarantine sourceId={sourceId} /> : <AllQuarantines />}
     </>
   );

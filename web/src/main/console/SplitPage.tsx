@@ -5,7 +5,7 @@ import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { loadJoined, Query } from "./queries";
 import { navigateTo } from "./routes";
-import { callApi } from "./session";
+import { sendWrite, UnknownOutcomeError } from "./session";
 import { TraceView } from "./TraceView";
 
 function createRequest(member: Schemas["Member"], values: FormValues): Schemas["SplitRequest"] {
@@ -35,20 +35,50 @@ function createRequest(member: Schemas["Member"], values: FormValues): Schemas["
   };
 }
 
+interface Preview {
+  request: Schemas["SplitRequest"];
+  trace: Schemas["SplitPreview"];
+}
+
+function SplitConfirmation({ request, trace: { target, targetExists } }: Preview) {
+  const [mayBeApplied, setMayBeApplied] = useState(false);
+
+  async function performSplit() {
+    const { name, birthDate, sex } = target;
+    setMayBeApplied(true);
+    try {
+      // With the previewed demographics, the split fails if the target is now another person.
+      await sendWrite("/v1/identity/splits", { ...request, member: { name, birthDate, sex } });
+    } catch (error) {
+      setMayBeApplied(mayBeApplied || error instanceof UnknownOutcomeError);
+      throw error;
+    }
+    navigateTo("identity", request.changeId);
+  }
+
+  return (
+    <Notice tone={targetExists ? "warning" : "info"}>
+      <p>
+        {!mayBeApplied && "Nothing has changed yet. "}The split moves the facts below to the{" "}
+        {targetExists ? "existing" : "new"} member <strong>{target.name}</strong> (
+        {formatDemographics(target)} · {target.memberId}), re-evaluates both members and recalls
+        their packages. History is kept.
+      </p>
+      <Form onSubmit={performSplit}>
+        <button type="submit" class="primary">
+          Perform split
+        </button>
+      </Form>
+    </Notice>
+  );
+}
+
 function SplitForm({ member }: { member: Schemas["Member"] }) {
-  const [preview, setPreview] = useState<{
-    request: Schemas["SplitRequest"];
-    trace: Schemas["Trace"];
-  }>();
+  const [preview, setPreview] = useState<Preview>();
 
   async function previewSplit(values: FormValues) {
     const request = createRequest(member, values);
     setPreview({ request, trace: await loadJoined("/v1/identity/splits/preview", request) });
-  }
-
-  async function performSplit(request: Schemas["SplitRequest"]) {
-    await callApi("/v1/identity/splits", request);
-    navigateTo("identity", request.changeId);
   }
 
   return (
@@ -93,18 +123,7 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
       </Panel>
       {preview && (
         <>
-          <Notice tone="info">
-            <p>
-              Nothing has changed yet. The split moves the facts below to{" "}
-              <strong>{preview.request.intoMemberId}</strong>, re-evaluates both members and recalls
-              their packages. History is kept.
-            </p>
-            <Form onSubmit={() => performSplit(preview.request)}>
-              <button type="submit" class="primary">
-                Perform split
-              </button>
-            </Form>
-          </Notice>
+          <SplitConfirmation key={preview.request.changeId} {...preview} />
           <TraceView trace={preview.trace} />
         </>
       )}

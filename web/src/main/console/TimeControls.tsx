@@ -2,6 +2,7 @@ import { useEffect, useState } from "preact/hooks";
 import { Field, Form } from "../shared/components";
 import { formatRoute, navigateTo } from "./routes";
 import { formatFactsPath, loadFacts } from "./Timeline";
+import { parseTypedTime } from "./times";
 
 interface Props {
   memberId: string;
@@ -29,7 +30,10 @@ export function TimeControls({ memberId, asOf, validAt }: Props) {
       <Form
         key={`${asOf} ${validAt}`}
         onSubmit={({ getText }) =>
-          navigateTo("members", memberId, { asOf: getText("asOf"), validAt: getText("validAt") })
+          navigateTo("members", memberId, {
+            asOf: parseTypedTime(getText("asOf")),
+            validAt: parseTypedTime(getText("validAt")),
+          })
         }
       >
         <Field
@@ -42,7 +46,7 @@ export function TimeControls({ memberId, asOf, validAt }: Props) {
           label="True at (valid time)"
           name="validAt"
           defaultValue={validAt}
-          placeholder="Any, or 2027-01-05T09:00:00Z"
+          placeholder="Any, or 2027-01-05 09:00"
         />
         <button type="submit">Apply</button>
         {(asOf || validAt) && <a href={formatRoute("members", memberId)}>Back to now</a>}

@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import { appendQuery, encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
-import { loadPages, Query } from "./queries";
+import { loadJoined, Query } from "./queries";
 import { TimelineChart } from "./TimelineChart";
 import { FactTable } from "./tables";
 
@@ -13,10 +13,8 @@ export function formatFactsPath(memberId: string, query: Record<string, string>)
 
 /** Returns the facts of all pages, newest arrival first. */
 export async function loadFacts(path: string): Promise<Fact[]> {
-  const pages = await loadPages<Schemas["FactPage"]>(path);
-  return pages
-    .flatMap((page) => page.facts)
-    .sort((a, b) => b.systemTime.localeCompare(a.systemTime));
+  const { facts } = await loadJoined<Schemas["FactPage"]>(path);
+  return facts.sort((a, b) => b.systemTime.localeCompare(a.systemTime));
 }
 
 function formatRevisionKey({ sourceId, patientId, recordId, revision, status }: Fact): string {

@@ -52,7 +52,7 @@ export function TimelineChart({ history, isEffective, asOf }: Props) {
           .filter((_, index) => index % labelStep === 0)
           .map((systemTime) => (
             <g key={systemTime} transform={`translate(0 ${computeY(systemTime)})`}>
-              <text y={4}>{formatTime(systemTime, "medium")}</text>
+              <text y={4}>{formatTime(systemTime)}</text>
               <line x1={PLOT.left - 10} x2={PLOT.right + 10} />
             </g>
           ))}

@@ -1,20 +1,33 @@
 import { render } from "preact";
 import { Field, Form, type FormValues, Panel } from "../shared/components";
-import { formatLabel } from "../shared/format";
+import { formatLabel, setInstantFormat } from "../shared/format";
 import { sendRequest, takeSignInFragment } from "../shared/http";
+import { AuditPage } from "./AuditPage";
+import { DevicesPage } from "./DevicesPage";
 import { IdentityPage, TracePage } from "./IdentityPage";
 import { MemberPage } from "./MemberPage";
 import { MemberSearchPage } from "./MemberSearchPage";
 import { OverviewPage } from "./OverviewPage";
+import { PackagePage } from "./PackagePage";
 import { QuarantinePage } from "./QuarantinePage";
 import { ReviewsPage } from "./ReviewsPage";
 import { RulesPage } from "./RulesPage";
 import { formatRoute, parseRoute, type Route } from "./routes";
 import { SplitPage } from "./SplitPage";
-import { deleteToken, getToken, saveToken } from "./session";
+import { clearSession, getToken, saveToken } from "./session";
+import { formatZonedTime } from "./times";
 import "./console.css";
 
-const MENU_PAGES = ["overview", "members", "identity", "reviews", "quarantine", "rules"];
+const MENU_PAGES = [
+  "overview",
+  "members",
+  "identity",
+  "reviews",
+  "quarantine",
+  "rules",
+  "devices",
+  "audit",
+];
 
 function RoutedPage({ page, id, getParameter }: Route) {
   switch (page) {
@@ -32,6 +45,12 @@ function RoutedPage({ page, id, getParameter }: Route) {
       return <ReviewsPage memberId={id} status={getParameter("status")} />;
     case "quarantine":
       return <QuarantinePage sourceId={id} />;
+    case "package":
+      return <PackagePage memberId={id} packageId={getParameter("packageId")} />;
+    case "devices":
+      return <DevicesPage prefix={id} />;
+    case "audit":
+      return <AuditPage memberId={id} />;
     case "rules":
       return <RulesPage />;
     default:
@@ -46,7 +65,7 @@ async function signIn({ getText }: FormValues): Promise<void> {
 }
 
 function signOut(): void {
-  deleteToken();
+  clearSession();
   renderApp();
 }
 
@@ -104,5 +123,6 @@ function renderApp(): void {
   );
 }
 
+setInstantFormat(formatZonedTime);
 addEventListener("hashchange", renderApp);
 renderApp();

@@ -72,7 +72,7 @@ export async function loadJoined<Page extends Schemas["Page"]>(
   body?: object,
 ): Promise<Page> {
   const joined: Record<string, unknown> = {};
-  for (const page of await loadPages<Page>(path, body)) {
+  for await (const page of iteratePages<Page>(path, body)) {
     for (const [name, value] of Object.entries(page)) {
       const earlier = joined[name];
       joined[name] =
@@ -86,17 +86,15 @@ export async function loadJoined<Page extends Schemas["Page"]>(
 }
 
 /** Follows `next` from `path` until the last page. */
-export async function loadPages<Page extends Schemas["Page"]>(
+export async function* iteratePages<Page extends Schemas["Page"]>(
   path: string,
-  body?: object,
-): Promise<Page[]> {
-  const pages: Page[] = [];
+  body?: object | string,
+): AsyncGenerator<Page> {
   for (let next: string | undefined = path; next;) {
     const page: Page = await callApi(next, body);
-    pages.push(page);
+    yield page;
     next = page.next;
   }
-  return pages;
 }
 
 interface PagesProps<Page> {

@@ -1,4 +1,4 @@
-import { sendRequest } from "../shared/http";
+import { ApiError, sendRequest } from "../shared/http";
 
 /** Session storage confines the token to one tab and drops it when the tab closes. */
 const TOKEN_KEY = "cireda-console-token";
@@ -11,10 +11,28 @@ export function saveToken(token: string): void {
   sessionStorage.setItem(TOKEN_KEY, token);
 }
 
-export function deleteToken(): void {
-  sessionStorage.removeItem(TOKEN_KEY);
+/** Deletes the token and any draft. */
+export function clearSession(): void {
+  sessionStorage.clear();
 }
 
 export function callApi<Reply>(path: string, body?: object | string): Promise<Reply> {
   return sendRequest(path, getToken(), body);
+}
+
+/** A write that may or may not have been applied. */
+export class UnknownOutcomeError extends Error {
+  constructor(cause: unknown) {
+    super("Outcome unknown: the request may have been applied. It is safe to repeat.", { cause });
+  }
+}
+
+/** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
+export async function sendWrite(path: string, body: object | string): Promise<void> {
+  try {
+    await callApi(path, body);
+  } catch (error) {
+    const isRefusal = error instanceof ApiError && (error.status < 500 || error.status === 503);
+    throw isRefusal ? error : new UnknownOutcomeError(error);
+  }
 }

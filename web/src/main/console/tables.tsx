@@ -104,7 +104,7 @@ export function FactTable(props: {
             )}
           </>
         ),
-        "System time": (fact) => <Time value={fact.systemTime} showsSeconds />,
+        "System time": (fact) => <Time value={fact.systemTime} />,
       }}
     />
   );

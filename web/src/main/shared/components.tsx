@@ -30,10 +30,10 @@ export function Panel({ title, children }: Parent & { title: string }) {
   );
 }
 
-export function Time({ value, showsSeconds }: { value: string; showsSeconds?: boolean }) {
+export function Time({ value }: { value: string }) {
   return (
     <time dateTime={value} title={value}>
-      {formatTime(value, showsSeconds ? "medium" : "short")}
+      {formatTime(value)}
     </time>
   );
 }

@@ -38,11 +38,17 @@ export function formatIsoDuration(duration: string): string {
     : formatCount(hours, "hour");
 }
 
+let formatInstant = (date: Date) =>
+  date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+
+/** Replaces the format of every time that the application shows. Call it before rendering. */
+export function setInstantFormat(format: typeof formatInstant): void {
+  formatInstant = format;
+}
+
 /** Formats an instant in the browser's time zone. A partial date has no zone and stays as it is. */
-export function formatTime(time: string, timeStyle: "short" | "medium" = "short"): string {
-  return time.includes("T")
-    ? new Date(time).toLocaleString(undefined, { dateStyle: "medium", timeStyle })
-    : time;
+export function formatTime(time: string): string {
+  return time.includes("T") ? formatInstant(new Date(time)) : time;
 }
 
 export function formatDemographics(member: Schemas["Demographics"]): string {

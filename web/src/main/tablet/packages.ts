@@ -1,11 +1,7 @@
 import type { Schemas } from "../shared/schemas";
+import { verifySignature } from "../shared/signatures";
 
 export type MemberPackage = Schemas["PackagePayload"];
-
-function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
-  const bytes = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
-  return Uint8Array.from(bytes, (byte) => byte.charCodeAt(0));
-}
 
 /** Returns the payload if the cluster signed it for `deviceId`, and throws otherwise. */
 export async function verifyPackage(
@@ -13,25 +9,7 @@ export async function verifyPackage(
   keys: Schemas["Key"][],
   deviceId: string,
 ): Promise<MemberPackage> {
-  const header = JSON.parse(new TextDecoder().decode(decodeBase64Url(signed.protected)));
-  // RFC 7515 requires refusing a critical extension that the verifier does not implement.
-  if (header.alg !== "EdDSA" || header.b64 !== false || JSON.stringify(header.crit) !== '["b64"]') {
-    throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
-  }
-  const key = keys.find(({ kid, crv }) => kid === header.kid && crv === "Ed25519");
-  if (!key) {
-    throw new Error(`A package's kid ${header.kid} is not a published key`);
-  }
-  const isAuthentic = await crypto.subtle.verify(
-    "Ed25519",
-    await crypto.subtle.importKey("raw", decodeBase64Url(key.x), "Ed25519", false, ["verify"]),
-    decodeBase64Url(signed.signature),
-    new TextEncoder().encode(`${signed.protected}.${signed.payload}`),
-  );
-  if (!isAuthentic) {
-    throw new Error(`A package's signature does not match kid ${key.kid}`);
-  }
-  const payload: MemberPackage = JSON.parse(signed.payload);
+  const payload = await verifySignature(signed, keys);
   if (payload.deviceId !== deviceId) {
     throw new Error(`A package was issued to device ${payload.deviceId}, not ${deviceId}`);
   }

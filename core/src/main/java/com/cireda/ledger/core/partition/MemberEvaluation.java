@@ -24,6 +24,7 @@ import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class MemberEvaluation {
-  private final MemberStore store;
+  private final Function<RecommendationState, RecommendationVersion> versionReader;
   private final Environment environment;
   private final Freshness freshness;
   private final Member member;
@@ -49,7 +50,23 @@ final class MemberEvaluation {
       MemberStore.Head head,
       Timeline timeline,
       Set<Cause> causes) {
-    this.store = store;
+    this(
+        environment,
+        freshness,
+        state -> store.getVersion(head.member().getMemberId(), state),
+        head,
+        timeline,
+        causes);
+  }
+
+  MemberEvaluation(
+      Environment environment,
+      Freshness freshness,
+      Function<RecommendationState, RecommendationVersion> versionReader,
+      MemberStore.Head head,
+      Timeline timeline,
+      Set<Cause> causes) {
+    this.versionReader = versionReader;
     this.timeline = timeline;
     this.causes = causes;
     this.environment = environment;
@@ -110,7 +127,7 @@ final class MemberEvaluation {
 
   private @Nullable RecommendationVersion findStandingVersion(String ruleId) {
     RecommendationState state = Recommendations.findStanding(previous, ruleId);
-    return state == null ? null : store.getVersion(member.getMemberId(), state);
+    return state == null ? null : versionReader.apply(state);
   }
 
   private List<Fact> listStandingSupport(String ruleId) {

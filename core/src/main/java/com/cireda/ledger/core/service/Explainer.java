@@ -31,6 +31,9 @@ import java.util.stream.Collectors;
 final class Explainer {
   private static final int MAX_CHANGE_COUNT = 20;
 
+  /** Bounds one request. Past it, an explanation that needs a chart lists no changes. */
+  private static final int MAX_READ_RECORD_COUNT = 500_000;
+
   /** What a cited version is compared with. */
   private sealed interface Baseline {
     /** The version that superseded it. */
@@ -49,6 +52,7 @@ final class Explainer {
   private record Subject(VersionId cited, long issuedAt, Baseline baseline) {}
 
   private final Snapshot snapshot;
+  private long readRecordCount;
 
   Explainer(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -185,14 +189,19 @@ final class Explainer {
    * facts that arrived after {@code arrivedAfter}.
    */
   private List<Fact> readFacts(String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
+    if (readRecordCount >= MAX_READ_RECORD_COUNT) {
+      return cited;
+    }
     Snapshot then = snapshot.rewindTo(asOf);
     RuleBundle rules = then.getEnvironment().rules();
     Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
     return then.readTimeline(
         then.catalog().getDirectory().resolveMerges(memberId, asOf),
-        timeline ->
-            timeline.listEffective(fact ->
-                citedKeys.contains(RecordKey.of(fact))
-                    || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact))));
+        timeline -> {
+          readRecordCount += timeline.getRecords().size();
+          return timeline.listEffective(fact ->
+              citedKeys.contains(RecordKey.of(fact))
+                  || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
+        });
   }
 }

@@ -2,40 +2,28 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.freshness.Environment;
-import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.StagedRules;
 import com.cireda.ledger.core.rules.InvalidBundleException;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.rules.RuleInput;
-import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.terminology.Terminology;
 import com.cireda.ledger.core.terminology.Vocabulary;
-import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RuleChange;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeSet;
 import java.util.function.Function;
 
 /** Validates, previews and activates rule bundles. */
 public final class RuleService {
-  private static final int PREVIEW_BATCH_MEMBER_COUNT = 500;
-
-  /** A larger chart is read alone. */
-  private static final int PREVIEW_BATCH_CHART_HEAP_BYTES = 256 << 10;
-
-  /** Bounds one preview request; the page's cursor continues with the next member. */
-  private static final int PREVIEW_MAX_BATCH_COUNT = 100;
 
   /** The bundle in force. */
   public record ActiveBundle(long activatedAt, String text, List<Rule> rules) {}
@@ -99,80 +87,68 @@ public final class RuleService {
   }
 
   public long activateBundle(Principal admin, String text) {
+    return activateBundle(admin, text, OptionalLong.empty());
+  }
+
+  /** {@code baseTime} is a system time at which the bundle that {@code text} edits was active. */
+  public long activateBundle(Principal admin, String text, OptionalLong baseTime) {
     var staging = new RuleStaging();
     Function<Snapshot, Proposal> planner =
-        snapshot ->
-            Transactions.addAudit(
-                planActivation(snapshot, text, staging), snapshot, admin, "activateRules", "", "");
+        snapshot -> {
+          checkNoLostUpdate(snapshot, admin, text, baseTime);
+          return Transactions.addAudit(
+              planActivation(snapshot, text, staging), snapshot, admin, "activateRules", "", "");
+        };
     return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
   }
 
-  /** Lists the findings that {@code text} would change. A page ends with a whole member. */
+  /** Lists the recommendations that {@code text} would issue, reissue or withdraw. */
   public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
-    RuleBundle candidate = compileBundle(snapshot, text);
-    Environment environment = snapshot.getEnvironment();
-    // A rule version has one meaning, so only the rules that differ can change a finding.
-    RuleBundle oldRules = environment.rules().removeRulesOf(candidate);
-    RuleBundle newRules = candidate.removeRulesOf(environment.rules());
-    var changes = new ArrayList<RuleChange>();
-    String cursor = page.cursor();
-    for (int batch = 0; batch < PREVIEW_MAX_BATCH_COUNT; batch++) {
-      List<Member> members =
-          snapshot
-              .catalog()
-              .getDirectory()
-              .listMembers("", cursor, snapshot.asOf(), PREVIEW_BATCH_MEMBER_COUNT);
-      if (members.isEmpty()) {
-        return new Page<>(snapshot.asOf(), changes, null);
-      }
-      List<List<Row>> charts =
-          snapshot.readRows(
-              members.stream()
-                  .map(member ->
-                      snapshot.planChartRead(member.getMemberId(), PREVIEW_BATCH_CHART_HEAP_BYTES))
-                  .toList());
-      for (int i = 0; i < members.size(); i++) {
-        if (changes.size() >= page.limit()) {
-          return new Page<>(snapshot.asOf(), changes, cursor);
-        }
-        Member member = members.get(i);
-        cursor = member.getMemberId();
-        Timeline timeline =
-            snapshot.decodeChart(
-                cursor, charts.get(i), chart -> Timeline.of(chart, snapshot.asOf()));
-        var freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
-        var before = listFindings(oldRules, member, timeline, freshness);
-        var after = listFindings(newRules, member, timeline, freshness);
-        var ruleIds = new TreeSet<>(before.keySet());
-        ruleIds.addAll(after.keySet());
-        for (String ruleId : ruleIds) {
-          if (!Objects.equals(before.get(ruleId), after.get(ruleId))) {
-            changes.add(new RuleChange(cursor, ruleId, before.get(ruleId), after.get(ruleId)));
-          }
-        }
-      }
-    }
-    return new Page<>(snapshot.asOf(), changes, cursor);
+    return new RulePreview(snapshot, compileBundle(snapshot, text)).readPage(page);
   }
 
-  private static Map<String, RuleOutcome.Fires> listFindings(
-      RuleBundle bundle, Member member, Timeline timeline, Freshness freshness) {
-    var input =
-        new RuleInput(
-            member.getDemographics(),
-            timeline.listEffective(bundle::isRelevant),
-            freshness.systemTime(),
-            freshness.getBehindKinds(),
-            ruleId -> List.of());
-    List<RuleOutcome> outcomes = bundle.evaluate(input).outcomes();
-    var findings = new HashMap<String, RuleOutcome.Fires>();
-    for (int i = 0; i < outcomes.size(); i++) {
-      if (outcomes.get(i) instanceof RuleOutcome.Fires fires) {
-        findings.put(bundle.getRules().get(i).id(), fires);
-      }
+  private static void checkNoLostUpdate(
+      Snapshot snapshot, Principal admin, String text, OptionalLong baseTime) {
+    String active = getActiveText(snapshot);
+    if (baseTime.isEmpty()) {
+      checkRemovals(snapshot, admin, text);
+    } else if (!active.equals(text)
+        && (baseTime.getAsLong() > snapshot.asOf()
+            || !active.equals(getActiveText(snapshot.rewindTo(baseTime.getAsLong()))))) {
+      throw new LedgerException(
+          Code.RULES_CHANGED,
+          "another bundle was activated after "
+              + Transactions.formatTime(baseTime.getAsLong())
+              + "; apply your edits to the active one");
     }
-    return findings;
+  }
+
+  /** Versions never fall, so an outdated bundle can undo a change only by lacking a new rule. */
+  private static void checkRemovals(Snapshot snapshot, Principal admin, String text) {
+    Environment environment = snapshot.getEnvironment();
+    var removedIds = new TreeSet<String>();
+    environment.rules().getRules().forEach(rule -> removedIds.add(rule.id()));
+    compileBundle(snapshot, text).getRules().forEach(rule -> removedIds.remove(rule.id()));
+    if (removedIds.isEmpty()) {
+      return;
+    }
+    Read read =
+        new Read.Get(
+            snapshot.catalog().getPartition(""),
+            Table.AUDIT,
+            Keys.encode(environment.rulesActivatedAt()));
+    AuditRecord lastChange = Messages.parseFirst(AuditRecord.parser(), snapshot.readRows(read));
+    if (lastChange != null && !lastChange.getActor().equals(admin.formatActor())) {
+      throw new LedgerException(
+          Code.RULES_CHANGED,
+          "the bundle lacks the active rules "
+              + removedIds
+              + ", and "
+              + lastChange.getActor()
+              + " made the last change; to remove them, add replaces="
+              + Transactions.formatTime(environment.rulesActivatedAt()));
+    }
   }
 
   private static Proposal planActivation(Snapshot snapshot, String text, RuleStaging staging) {

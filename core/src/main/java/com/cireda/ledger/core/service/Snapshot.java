@@ -152,7 +152,14 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   MemberState readState(String memberId) {
-    List<Row> latest = readRows(planHistoryScan(Table.EVENTS, memberId, 0, 1, true));
+    return parseState(readRows(planStateRead(memberId)));
+  }
+
+  Read planStateRead(String memberId) {
+    return planHistoryScan(Table.EVENTS, memberId, 0, 1, true);
+  }
+
+  static MemberState parseState(List<Row> latest) {
     MemberEvent event = Messages.parseFirst(MemberEvent.parser(), latest);
     return event == null ? MemberState.getDefaultInstance() : event.getState();
   }

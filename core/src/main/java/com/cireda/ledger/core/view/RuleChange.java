@@ -1,11 +1,35 @@
 package com.cireda.ledger.core.view;
 
-import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.model.RecommendationVersion;
 import org.jspecify.annotations.Nullable;
 
-/** How a candidate bundle would change one member's finding; null where the rule does not fire. */
+/**
+ * What a candidate bundle would do to one recommendation. A null version is one that does not
+ * stand.
+ *
+ * @param disposition that of {@code before}; a reissued version starts open
+ */
 public record RuleChange(
     String memberId,
     String ruleId,
-    RuleOutcome.@Nullable Fires before,
-    RuleOutcome.@Nullable Fires after) {}
+    @Nullable RecommendationVersion before,
+    @Nullable RecommendationVersion after,
+    RecommendationView.Disposition disposition) {
+  /** Which of the two versions exist. */
+  public enum Effect {
+    ISSUED,
+    REISSUED,
+    WITHDRAWN
+  }
+
+  public Effect getEffect() {
+    if (before == null) {
+      return Effect.ISSUED;
+    }
+    return after == null ? Effect.WITHDRAWN : Effect.REISSUED;
+  }
+
+  public boolean reopensDecision() {
+    return getEffect() == Effect.REISSUED && disposition != RecommendationView.Disposition.OPEN;
+  }
+}

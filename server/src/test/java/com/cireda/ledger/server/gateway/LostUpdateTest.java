@@ -141,6 +141,61 @@ class LostUpdateTest {
         .hasSize(2);
   }
 
+  @Test
+  void activationFromAnOutdatedBundleIsRefused() {
+    Response base = node.get("/v1/rules", ADMIN);
+    String bundle = base.getText("/bundle");
+    String rule = findMetforminRule(bundle);
+    String extended =
+        bundle.replace(
+            rule, rule + rule.replace("metformin-renal", "added").replace("45.0", "0.5"));
+    String path = "/v1/rules/activate?replaces=";
+    String other = node.putUser("other-admin", "admin");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(node.send("POST", path + base.getText("/activatedAt"), other, extended).status())
+          .isEqualTo(200);
+    }
+
+    node.send("POST", path + base.getText("/activatedAt"), ADMIN, bundle)
+        .assertProblem(409, "rulesChanged");
+    node.send("POST", "/v1/rules/activate", ADMIN, bundle).assertProblem(409, "rulesChanged");
+
+    Response active = node.get("/v1/rules", ADMIN);
+    assertThat(active.getText("/bundle")).isEqualTo(extended);
+    assertThat(node.send("POST", path + active.getText("/activatedAt"), ADMIN, bundle).status())
+        .isEqualTo(200);
+  }
+
+  @Test
+  void previewListsReissuesAndRemovals() {
+    var tablet = new TestTablet(node, new TestPatient(node, "previewed"));
+    tablet.sendAcceptance(1, tablet.downloadPayload());
+    String bundle = node.get("/v1/rules", ADMIN).getText("/bundle");
+    String rule = findMetforminRule(bundle);
+
+    assertThat(previewEffects(bundle)).isEmpty();
+    assertThat(
+            previewEffects(bundle.replace(rule, rule.replaceFirst("version: \\d+", "version: 99"))))
+        .containsExactly("reissued accepted");
+    assertThat(previewEffects(bundle.replace(rule, rule.replace("metformin-renal", "renamed"))))
+        .containsExactly("withdrawn ", "issued ");
+  }
+
+  private List<String> previewEffects(String bundle) {
+    return node.send("POST", "/v1/rules/preview", ADMIN, bundle)
+        .json()
+        .required("changes")
+        .valueStream()
+        .filter(change -> change.get("memberId").asText().equals("previewed"))
+        .map(change -> change.get("effect").asText() + " " + change.path("reopens").asText())
+        .toList();
+  }
+
+  private static String findMetforminRule(String bundle) {
+    int start = bundle.indexOf("  - id: metformin-renal");
+    return bundle.substring(start, bundle.indexOf("  - id:", start + 1));
+  }
+
   /** The metric shows only what is indexed, so waiting for it also covers the indexed count. */
   private void assertOpenCountMatchesList() {
     new Polling(Duration.ofMillis(100), Duration.ofMinutes(1))

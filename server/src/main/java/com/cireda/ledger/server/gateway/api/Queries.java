@@ -17,7 +17,11 @@ final class Queries {
   private Queries() {}
 
   static OptionalLong findAsOf(Request request) {
-    return toOptionalLong(request.findQuery("asOf", Queries::parseSystemTime));
+    return findSystemTime(request, "asOf");
+  }
+
+  static OptionalLong findSystemTime(Request request, String name) {
+    return toOptionalLong(request.findQuery(name, Queries::parseSystemTime));
   }
 
   static PageRequest getPage(Request request) {

@@ -2,9 +2,9 @@ package com.cireda.ledger.server.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.RuleService;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -67,6 +67,10 @@ public final class RuleRoutes {
         (json, change) -> {
           json.put("memberId", change.memberId());
           json.put("ruleId", change.ruleId());
+          json.put("effect", change.getEffect());
+          if (change.reopensDecision()) {
+            json.put("reopens", change.disposition());
+          }
           json.putObjectOrNull("before", change.before(), RuleRoutes::writeFinding);
           json.putObjectOrNull("after", change.after(), RuleRoutes::writeFinding);
         });
@@ -77,7 +81,10 @@ public final class RuleRoutes {
         ledger
             .getRequestServices(request.computeRequestId())
             .rules()
-            .activateBundle(request.getCaller(), decodeText(request)));
+            .activateBundle(
+                request.getCaller(),
+                decodeText(request),
+                Queries.findSystemTime(request, "replaces")));
   }
 
   private Reply upgradeBundle(Request request) {
@@ -105,8 +112,9 @@ public final class RuleRoutes {
     json.putStrings("citations", rule.citations());
   }
 
-  private static void writeFinding(JsonWriter json, RuleOutcome.Fires finding) throws IOException {
-    json.put("severity", finding.severity());
-    json.put("summary", finding.summary());
+  private static void writeFinding(JsonWriter json, RecommendationVersion finding)
+      throws IOException {
+    json.put("severity", finding.getSeverity());
+    json.put("summary", finding.getSummary());
   }
 }

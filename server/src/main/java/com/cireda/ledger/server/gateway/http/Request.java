@@ -24,7 +24,16 @@ public final class Request {
   private static final int REQUEST_ID_BYTES = 16;
   private static final List<String> QUERY_NAMES =
       List.of(
-          "asOf", "cursor", "from", "history", "limit", "memberId", "prefix", "status", "validAt");
+          "asOf",
+          "cursor",
+          "from",
+          "history",
+          "limit",
+          "memberId",
+          "prefix",
+          "replaces",
+          "status",
+          "validAt");
 
   private final String path;
   private final Map<String, String> pathParameters;

@@ -1,0 +1,14 @@
+import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
+import type { Schemas } from "../shared/schemas";
+
+export function AdviceView({ advice }: { advice: Schemas["Advice"] }) {
+  return (
+    <>
+      <FreshnessNotice advice={advice} />
+      {advice.recommendations.length === 0 && <p class="panel">No standing recommendation.</p>}
+      {sortBySeverity(advice.recommendations).map((item) => (
+        <RecommendationCard key={item.ruleId} recommendation={item} isStale={item.stale} />
+      ))}
+    </>
+  );
+}

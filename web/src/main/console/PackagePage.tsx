@@ -1,0 +1,67 @@
+import { Badge, Time } from "../shared/components";
+import { formatDemographics } from "../shared/format";
+import { encodePath } from "../shared/http";
+import type { Schemas } from "../shared/schemas";
+import { verifySignature } from "../shared/signatures";
+import { AdviceView } from "./AdviceView";
+import { PagedQuery, Query } from "./queries";
+import { formatRoute } from "./routes";
+import { callApi } from "./session";
+import { MemberLink, Table } from "./tables";
+
+export function PackageList({ memberId, asOf }: { memberId: string; asOf: string }) {
+  return (
+    <PagedQuery<Schemas["PackagePage"]>
+      path={encodePath`/v1/members/${memberId}/packages?asOf=${asOf}`}
+    >
+      {(pages) => (
+        <Table
+          rows={pages.flatMap((page) => page.packages)}
+          columns={{
+            Issued: ({ packageId, systemTime }) => (
+              <a href={formatRoute("package", memberId, { packageId })}>
+                <Time value={systemTime} />
+              </a>
+            ),
+            Clinician: (item) => item.clinicianId,
+            Tablet: ({ deviceId }) => <a href={formatRoute("devices", deviceId)}>{deviceId}</a>,
+          }}
+        />
+      )}
+    </PagedQuery>
+  );
+}
+
+async function loadVerifiedPayload(path: string): Promise<Schemas["PackagePayload"]> {
+  const signed = await callApi<Schemas["PackageReply"]>(path);
+  const { keys } = await callApi<Schemas["KeySet"]>("/.well-known/jwks.json");
+  return verifySignature(signed, keys);
+}
+
+/** A package as its tablet received it. */
+export function PackagePage({ memberId, packageId }: { memberId: string; packageId: string }) {
+  return (
+    <Query
+      path={encodePath`/v1/members/${memberId}/packages/${packageId}`}
+      load={loadVerifiedPayload}
+    >
+      {(payload) => (
+        <>
+          <header>
+            <h1>
+              Package for <MemberLink memberId={payload.memberId} name={payload.member.name} />
+            </h1>
+            <p class="muted">{formatDemographics(payload.member)}</p>
+          </header>
+          <p>
+            <Badge tone="success">Signature verified</Badge> Issued{" "}
+            <Time value={payload.systemTime} /> to{" "}
+            {payload.clinicianId && `${payload.clinicianId} on `}
+            {payload.deviceId}
+          </p>
+          <AdviceView advice={payload} />
+        </>
+      )}
+    </Query>
+  );
+}

@@ -1,0 +1,58 @@
+import { formatCount, formatLabel } from "../shared/format";
+import type { Schemas } from "../shared/schemas";
+import { FindingText, MemberLink, Table } from "./tables";
+
+type RuleChange = Schemas["RuleChange"];
+
+const MAX_LISTED_COUNT = 1000;
+
+/** The effects of a bundle on all members, of which `changes` lists the first. */
+export interface RuleEffects {
+  counts: Record<RuleChange["effect"] | NonNullable<RuleChange["reopens"]>, number>;
+  changes: RuleChange[];
+}
+
+export async function sumEffects(
+  pages: AsyncIterable<Schemas["RuleChangePage"]>,
+): Promise<RuleEffects> {
+  const counts = { issued: 0, reissued: 0, withdrawn: 0, accepted: 0, dismissed: 0, deferred: 0 };
+  const changes: RuleChange[] = [];
+  for await (const page of pages) {
+    for (const { effect, reopens } of page.changes) {
+      counts[effect]++;
+      if (reopens) {
+        counts[reopens]++;
+      }
+    }
+    changes.push(...page.changes.slice(0, MAX_LISTED_COUNT - changes.length));
+  }
+  return { counts, changes };
+}
+
+export function RulePreview({ counts, changes }: RuleEffects) {
+  return changes.length === 0 ? (
+    <p>No recommendation changes.</p>
+  ) : (
+    <>
+      <p>
+        Activation issues {formatCount(counts.issued, "recommendation")}, withdraws{" "}
+        {counts.withdrawn.toLocaleString()} and reissues {counts.reissued.toLocaleString()}. That
+        reopens {formatCount(counts.dismissed, "dismissal")},{" "}
+        {formatCount(counts.deferred, "deferral")} and {formatCount(counts.accepted, "acceptance")}.
+        Unsynced decisions on a withdrawn or reissued recommendation will conflict.
+        {changes.length === MAX_LISTED_COUNT && ` The first ${MAX_LISTED_COUNT} are listed.`}
+      </p>
+      <Table
+        rows={changes}
+        columns={{
+          Member: (change) => <MemberLink memberId={change.memberId} />,
+          Rule: (change) => change.ruleId,
+          Effect: ({ effect, reopens }) =>
+            formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
+          Before: (change) => <FindingText finding={change.before} />,
+          After: (change) => <FindingText finding={change.after} />,
+        }}
+      />
+    </>
+  );
+}

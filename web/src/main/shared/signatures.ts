@@ -1,0 +1,32 @@
+import type { Schemas } from "./schemas";
+
+function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
+  const bytes = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
+  return Uint8Array.from(bytes, (byte) => byte.charCodeAt(0));
+}
+
+/** Returns the payload if one of `keys` signed it, and throws otherwise. */
+export async function verifySignature(
+  signed: Schemas["SignedPackage"],
+  keys: Schemas["Key"][],
+): Promise<Schemas["PackagePayload"]> {
+  const header = JSON.parse(new TextDecoder().decode(decodeBase64Url(signed.protected)));
+  // RFC 7515 requires refusing a critical extension that the verifier does not implement.
+  if (header.alg !== "EdDSA" || header.b64 !== false || JSON.stringify(header.crit) !== '["b64"]') {
+    throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
+  }
+  const key = keys.find(({ kid, crv }) => kid === header.kid && crv === "Ed25519");
+  if (!key) {
+    throw new Error(`A package's kid ${header.kid} is not a published key`);
+  }
+  const isAuthentic = await crypto.subtle.verify(
+    "Ed25519",
+    await crypto.subtle.importKey("raw", decodeBase64Url(key.x), "Ed25519", false, ["verify"]),
+    decodeBase64Url(signed.signature),
+    new TextEncoder().encode(`${signed.protected}.${signed.payload}`),
+  );
+  if (!isAuthentic) {
+    throw new Error(`A package's signature does not match kid ${key.kid}`);
+  }
+  return JSON.parse(signed.payload);
+}

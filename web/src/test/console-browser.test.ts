@@ -1,0 +1,207 @@
+// Runs against `cireda demo`, which DemoTest in the cli module starts.
+import assert from "node:assert/strict";
+import { after, describe, test } from "node:test";
+import type { Locator, Page } from "playwright-core";
+import type { Schemas } from "../main/shared/schemas";
+import { HOUR_MS, openCaseload } from "./caseload";
+import {
+  callAsAdmin,
+  clickButton,
+  launchBrowser,
+  openConsole,
+  saveScreenshot,
+  waitForText,
+} from "./demo";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+async function dismissRecommendation(card: Locator): Promise<void> {
+  await clickButton(card, "Dismiss");
+  await card.getByLabel("Reason").fill("Prescriber is aware");
+  await clickButton(card, "Confirm dismiss");
+}
+
+async function previewSplit(page: Page, id: string, targetId: string): Promise<void> {
+  await page.getByLabel(`lab-${id}`).check();
+  await page.getByLabel("Target member id").fill(targetId);
+  await page.getByLabel("Reason").fill("Different people");
+  await clickButton(page, "Preview");
+}
+
+async function previewBundle(page: Page, bundle: string): Promise<void> {
+  await page.getByLabel("Bundle").fill(bundle);
+  await clickButton(page, "Preview changes");
+}
+
+describe("the console", { concurrency: 3 }, () => {
+  test("explains a review, and tells the second steward who resolves it", async (context) => {
+    const { id, tablet, card, sendEgfr } = await openCaseload(context, browser);
+    await sendEgfr(2, 19);
+    await dismissRecommendation(card);
+    await waitForText(tablet, "was not applied");
+    const first = await openConsole(context, browser, "steward", `reviews/${id}`);
+    const second = await openConsole(context, browser, "steward", `reviews/${id}`);
+    const row = second.getByRole("row", { name: "Ruth Berger" });
+    await waitForText(row, "Metformin is contraindicated");
+    await waitForText(row, /Corrected: .* 24 .* → .* 19 /);
+    await waitForText(second, /[1-9][\d,]* open items? in total/);
+
+    await first.getByLabel("Resolution note").fill("Called the nurse");
+    await clickButton(first, "Resolve");
+    await waitForText(first, /^Resolved$/);
+    await row.getByLabel("Resolution note").fill("Called the prescriber");
+    await clickButton(row, "Resolve");
+    await waitForText(row.getByRole("alert"), /not saved.* user:steward.*Called the nurse/);
+    assert.equal(await row.getByLabel("Resolution note").inputValue(), "Called the prescriber");
+    await saveScreenshot(second, "review-conflict");
+  });
+
+  test("shows an auditor who saw and decided what, and when", async (context) => {
+    const { id, tablet, card, registerDevice, sendEgfr, callApi } = await openCaseload(
+      context,
+      browser,
+    );
+    await tablet.clock.setFixedTime(Date.now() + HOUR_MS);
+    await dismissRecommendation(card);
+    await waitForText(card, "Last dismissed");
+    await sendEgfr(2, 74);
+    await clickButton(tablet, "Sync now");
+    await card.waitFor({ state: "detached" });
+    await registerDevice("successor");
+
+    const page = await openConsole(context, browser, "auditor", "members");
+    await page.getByLabel("Source", { exact: true }).fill(`lab-${id}`);
+    await page.getByLabel("Patient id").fill(id);
+    await clickButton(page, "Look up");
+    const { actions } = await callApi<Schemas["ActionPage"]>(`/v1/members/${id}/actions`);
+    await waitForText(page.getByRole("region", { name: "Actions" }), `${id} on ${id} #1 · decided`);
+    await page.locator(`table time[datetime="${actions[0]?.occurredAt}"]`).waitFor();
+    await page
+      .getByLabel("Rules that have fired")
+      .selectOption({ label: "Metformin renal: 1 version, withdrawn" });
+
+    await page.getByRole("region", { name: "Packages" }).getByRole("link").first().click();
+    await waitForText(page, new RegExp(`Signature verified Issued .* to ${id} on ${id}`));
+    await waitForText(page.getByRole("article", { name: "metformin-renal" }), "24 mL/min");
+    await saveScreenshot(page, "package");
+    await page.goto(new URL(`#/devices/${id}`, page.url()).href);
+    await page.getByRole("row", { name: new RegExp(`successor from .* ${id} from`) }).waitFor();
+    await page.goto(new URL(`#/audit/${id}`, page.url()).href);
+    await page.getByRole("row", { name: /user:auditor.* Read package/ }).waitFor();
+    await saveScreenshot(page, "audit");
+  });
+
+  test("accepts the times that it shows, in any time zone", async (context) => {
+    const { id, sendEgfr } = await openCaseload(context, browser);
+    const page = await openConsole(context, browser, "auditor", "members");
+    const session = await page.context().newCDPSession(page);
+    await session.send("Emulation.setTimezoneOverride", { timezoneId: "Asia/Kolkata" });
+    await page.waitForTimeout(1000); // The correction must arrive in a later second.
+    await sendEgfr(2, 19);
+    await page.goto(`${page.url()}/${id}`);
+    const timeline = page.getByRole("region", { name: "Timeline" });
+    await timeline.getByLabel("List every revision").check();
+    const shownTime = await timeline
+      .getByRole("row", { name: "24 mL/min" })
+      .locator("time")
+      .last()
+      .innerText();
+    assert.match(shownTime, /\+05:30$/);
+
+    await page.getByLabel("Known as of").fill("yesterday");
+    await clickButton(page, "Apply");
+    await waitForText(page.getByRole("alert"), "is not a time such as");
+    await page.getByLabel("Known as of").fill(shownTime);
+    await clickButton(page, "Apply");
+    await waitForText(page, `This is what the ledger knew at ${shownTime}`);
+    await waitForText(timeline.getByRole("table"), "24 mL/min");
+    assert.equal(await timeline.getByText("19 mL/min").count(), 0);
+  });
+
+  test("names a split's existing target, and refuses other demographics", async (context) => {
+    const { id } = await openCaseload(context, browser);
+    const page = await openConsole(context, browser, "steward", `split/${id}`);
+    await previewSplit(page, id, "demo-2");
+    await waitForText(page, /existing member Walter Nguyen \(Born \d{4}-/);
+    await page.getByText("Demographics of a new target").click();
+    await page.getByLabel("Name").fill("Somebody Else");
+    await clickButton(page, "Preview");
+    await waitForText(page.getByRole("alert"), "already belongs to Walter Nguyen");
+    assert.equal(await page.getByText("Perform split").count(), 0);
+  });
+
+  test("reports an unknown outcome when the reply to a split is lost", async (context) => {
+    const { id, callApi } = await openCaseload(context, browser);
+    const page = await openConsole(context, browser, "steward", `split/${id}`);
+    await previewSplit(page, id, `${id}-b`);
+    await page.route(
+      "**/splits",
+      async (route) => {
+        await callApi("/v1/identity/splits", route.request().postDataJSON());
+        await route.abort();
+      },
+      { times: 1 },
+    );
+    await clickButton(page, "Perform split");
+    await waitForText(page, "Outcome unknown");
+    assert.equal(await page.getByText("Nothing has changed yet").count(), 0);
+    await saveScreenshot(page, "split-unknown");
+    await clickButton(page, "Perform split");
+    await waitForText(page, "Trace of a split");
+  });
+
+  test("warns while its own node does not answer", async (context) => {
+    const page = await openConsole(context, browser, "steward", "overview");
+    let resumeNode = () => {};
+    const resumption = new Promise<void>((resolve) => {
+      resumeNode = resolve;
+    });
+    await page.route("**/v1/**", (route) => resumption.then(() => route.continue()));
+    await waitForText(page.getByRole("region", { name: "Cluster" }), "is not answering");
+    assert.equal(await page.getByText("Ready").count(), 0);
+    resumeNode();
+    await waitForText(page, "Leader");
+  });
+});
+
+// An activation affects every member, so this test runs alone.
+test("the rule editor keeps edits, previews all effects and loses no update", async (context) => {
+  const { id, card } = await openCaseload(context, browser);
+  await dismissRecommendation(card);
+  await waitForText(card, "Last dismissed");
+  const first = await openConsole(context, browser, "admin", "rules");
+  const second = await openConsole(context, browser, "admin", "rules");
+  const bundle = await second.getByLabel("Bundle").inputValue();
+  const rule = / {2}- id: metformin-renal\n.*?\n\n/s.exec(bundle)?.[0] ?? "";
+
+  await previewBundle(second, "rules:\n  - [\n");
+  await waitForText(second.getByRole("alert"), /line/i);
+  assert.equal(await second.locator(".numbered-text pre").innerText(), "1\n2\n3");
+  await previewBundle(second, bundle.replace(rule, ""));
+  await waitForText(second.getByRole("row", { name: id }), "Withdrawn");
+  const edited = bundle.replace(rule, rule.replace(/version: \d+/, "$&0").replace("45.0", "44.0"));
+  await previewBundle(second, edited);
+  await waitForText(second, /reissues [1-9].* reopens [1-9]\d* dismissal/);
+  await waitForText(second.getByRole("row", { name: id }), "Reissued, no longer dismissed");
+  await second.getByText("Activation issues").scrollIntoViewIfNeeded();
+  await saveScreenshot(second, "rules");
+  await second.getByRole("link", { name: id }).click();
+  await waitForText(second, "Ruth Berger");
+  await second.goBack();
+  assert.equal(await second.getByLabel("Bundle").inputValue(), edited);
+
+  const unusedRule = rule
+    .replace("metformin-renal", "added")
+    .replace("last.below(45.0)", "last.below(0.5)");
+  await previewBundle(first, bundle.replace(rule, rule + unusedRule));
+  await waitForText(first, "No recommendation changes");
+  await clickButton(first, "Activate for all members");
+  await waitForText(first, "The bundle is active.");
+  await clickButton(second, "Preview changes");
+  await clickButton(second, "Activate for all members");
+  await waitForText(second.getByRole("alert"), "another bundle was activated");
+  const { rules } = await callAsAdmin<Schemas["ActiveRules"]>(first, "/v1/rules");
+  assert(rules.some(({ ruleId }) => ruleId === "added"));
+  assert.equal(await second.getByLabel("Bundle").inputValue(), edited);
+});
