@@ -36,6 +36,22 @@ class CdsHooksTest {
   }
 
   @Test
+  void aCardShowsTheRecordThatKeepsARuleFromBeingAssessed() {
+    TestPatient patient = new TestPatient(node, "uncoded");
+    node.post(
+        "/v1/sources/uncoded-lab/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'uncoded', 'recordId': 'drug', 'revision': 1, 'type': 'medicationOrder', 'system': 'urn:local', 'code': 'mystery', 'validFrom': '%s'}, {'patientId': 'uncoded', 'recordId': 'k', 'revision': 1, 'type': 'lab', 'system': 'http://loinc.org', 'code': '2823-3', 'value': 6.5, 'unit': 'mmol/L', 'validFrom': '%1$s'}]}"
+            .formatted(node.getSystemTime()));
+    node.post("/v1/devices/uncoded/sync", node.putDevice("uncoded", "uncoded"), "{}");
+    assertThat(
+            node.post(SERVICE, ADMIN, formatCall("uncoded"))
+                .listTexts("/cards", "detail")
+                .getLast())
+        .contains("Unknown code", "mystery");
+  }
+
+  @Test
   void repeatedFeedbackIsSavedOnce() {
     new TestPatient(node, "overridden");
     String token = node.putDevice("cds-overridden", "overridden");

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.RecommendationView;
@@ -82,7 +83,15 @@ final class Cards {
     addList(
         paragraphs,
         "Rules that cannot be assessed",
-        advice.cannotAssess().stream().map(Advice.CannotAssess::ruleId).toList());
+        advice.cannotAssess().stream().map(Advice.CannotAssess::title).toList());
+    addList(
+        paragraphs,
+        "Records that are not understood, the newest few per rule",
+        advice.cannotAssess().stream()
+            .flatMap(rule -> rule.records().items().stream())
+            .distinct()
+            .map(Cards::describeUnknownRecord)
+            .toList());
     return new Card(
         "Decision support is incomplete for this patient",
         String.join("\n\n", paragraphs),
@@ -130,6 +139,16 @@ final class Cards {
             "(" + fact.getSourceId() + ", " + date + ")")
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
+  }
+
+  private static String describeUnknownRecord(UnknownRecords.Item item) {
+    return switch (item.getReason()) {
+          case UNCLASSIFIED_CODE, UNRECOGNIZED -> "Unknown code: ";
+          case NO_USABLE_RESULT -> "No usable result: ";
+          case QUARANTINED -> "Quarantined: ";
+          case UNCONFIRMED_ORDER -> "Old order: ";
+        }
+        + describeFact(item.getFact());
   }
 
   private static String describeWatermark(Watermark watermark) {
