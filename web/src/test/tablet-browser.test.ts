@@ -76,6 +76,12 @@ describe("the tablet app", { concurrency: 4 }, () => {
         validTo: dischargeDate,
       },
       {
+        type: "medicationOrder",
+        system: "urn:example:formulary",
+        code: "X1",
+        display: "Water pill",
+      },
+      {
         type: "medicationStatement",
         system: "http://www.nlm.nih.gov/research/umls/rxnorm",
         code: "6809",
@@ -88,10 +94,12 @@ describe("the tablet app", { concurrency: 4 }, () => {
       tablet.getByRole("article", { name: "discharge-reconciliation" }),
       dischargeDate,
     );
+    await waitForText(tablet, "Not recognized: Water pill");
+    await waitForText(card, "eGFR 24");
     await waitForText(card, "Not taking Metformin");
     assert.doesNotMatch(
       await tablet.getByRole("main").innerText(),
-      /metformin-renal|heart-failure-weight/,
+      /860975|33914|metformin-renal|heart-failure-weight/,
     );
     await saveScreenshot(tablet, "tablet-visits");
   });

@@ -1518,6 +1518,7 @@ components:
       properties:
         sourceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+        codeName: {type: string, description: "In evidence without a display: its ingredients or value set."}
         contradicted: {type: boolean, description: "The source sent this revision with other content too."}
     FactPage:
       type: object

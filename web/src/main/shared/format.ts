@@ -65,7 +65,11 @@ const NEGATIONS: Record<string, string> = {
 };
 
 export function formatFactName(fact: Schemas["Fact"]): string {
-  const name = fact.display ?? (fact.code ? `Code ${fact.code}` : `Record ${fact.recordId}`);
+  const name =
+    fact.display ??
+    fact.otherCodings?.find(({ display }) => display)?.display ??
+    fact.codeName ??
+    `${formatLabel(fact.type ?? "record")} without a name (${fact.code ?? fact.recordId})`;
   return fact.negated ? `${NEGATIONS[fact.type ?? ""] ?? "Not done:"} ${name}` : name;
 }
 

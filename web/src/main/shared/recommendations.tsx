@@ -123,10 +123,43 @@ function explainStaleReason({ reason, sourceId, kind }: Schemas["StaleReason"]):
   return sourceId ? `The feed ${sourceId} is behind.` : `No ${kind} feed covers this member.`;
 }
 
+const UNKNOWN_RECORD_LABELS = {
+  unclassifiedCode: "Not recognized",
+  noUsableResult: "No usable result",
+  quarantined: "Could not be read",
+  unconfirmedOrder: "Old order, not confirmed",
+};
+
+/** Shows the rules that the same records may affect, and those records. */
+function UnassessedRules({ rules }: { rules: Schemas["CannotAssess"][] }) {
+  const { records = [], recordCount = 0 } = rules[0] ?? {};
+  const formatRule = ({ title, ruleId, indeterminate }: Schemas["CannotAssess"]) =>
+    (title || formatLabel(ruleId)) +
+    (indeterminate && recordCount === 0 ? " (value not comparable)" : "");
+  return (
+    <div>
+      <p>Cannot assess: {rules.map(formatRule).join("; ")}.</p>
+      <ul class="facts">
+        {records.map((record) => (
+          <li key={record}>
+            <strong>{UNKNOWN_RECORD_LABELS[record.reason]}:</strong> <FactLine fact={record} />
+          </li>
+        ))}
+        {recordCount > records.length && <li>and {recordCount - records.length} more</li>}
+      </ul>
+    </div>
+  );
+}
+
 /** Shows what the server flagged, so that an empty list is never read as an all-clear. */
 export function FreshnessNotice({ advice }: { advice: Schemas["Advice"] }) {
   if (!advice.stale && advice.cannotAssess.length === 0) {
     return null;
+  }
+  const rulesByRecords = new Map<string, Schemas["CannotAssess"][]>();
+  for (const rule of advice.cannotAssess) {
+    const key = JSON.stringify([rule.records, rule.recordCount]);
+    rulesByRecords.set(key, [...(rulesByRecords.get(key) ?? []), rule]);
   }
   return (
     <Notice tone="warning">
@@ -136,15 +169,10 @@ export function FreshnessNotice({ advice }: { advice: Schemas["Advice"] }) {
           {advice.staleReasons.map(explainStaleReason).join(" ")}
         </p>
       )}
-      {advice.cannotAssess.length > 0 && (
-        <p>
-          No alert does not mean no risk. Cannot assess:{" "}
-          {advice.cannotAssess
-            .map((item) => item.ruleId + (item.indeterminate ? " (value not comparable)" : ""))
-            .join(", ")}
-          .
-        </p>
-      )}
+      {rulesByRecords.size > 0 && <strong>No alert does not mean no risk.</strong>}
+      {[...rulesByRecords].map(([key, rules]) => (
+        <UnassessedRules key={key} rules={rules} />
+      ))}
     </Notice>
   );
 }

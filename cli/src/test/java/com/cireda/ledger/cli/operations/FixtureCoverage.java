@@ -76,8 +76,9 @@ final class FixtureCoverage {
   private static final String COMPRESSED_ENTRY = "a compressed entry";
   private static final String ZSTD_MAGIC_NUMBER = "\050\265\057\375";
 
-  /** The gateway consumes these fields of a request. */
-  private static final Set<String> UNSTORED_FIELDS = Set.of("cireda.Fact.group_prefix");
+  /** These fields exist only in a request or a reply. */
+  private static final Set<String> UNSTORED_FIELDS =
+      Set.of("cireda.Fact.group_prefix", "cireda.Fact.code_name");
 
   /** A fixture's cluster is never restored from a backup. */
   private static final Set<String> RESTORE_ONLY_NAMES =

@@ -243,6 +243,7 @@ final class MemberEvaluation {
         .setSummary(fires.summary())
         .addAllSupporting(fires.supporting())
         .addAllContradicting(fires.contradicting())
+        .addAllCodeNames(NamedEvidence.listCodeNames(fires, environment.rules()))
         .addAllCauses(causes);
   }
 

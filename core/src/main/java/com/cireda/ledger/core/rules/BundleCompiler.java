@@ -56,7 +56,7 @@ final class BundleCompiler {
         rules,
         usedSets,
         parser.getDeclaredIngredients(),
-        Classifier.of(format, usedSets, unrelatedSets),
+        Classifier.of(format, usedSets, unrelatedSets, parser.getCodeNames()),
         compiler.bindingCount);
   }
 

@@ -25,11 +25,16 @@ record Classifier(
     CodeIndex codeIndex,
     CodeIndex unrelatedIndex,
     List<ValueSet> distinctiveSets,
+    CodeNames codeNames,
     Vocabulary vocabulary) {
   /** Set by a source on an allergy to a food or to something in the environment. */
   private static final String NON_DRUG_QUALIFIER = "nonDrug";
 
-  static Classifier of(BundleFormat format, List<ValueSet> usedSets, List<ValueSet> unrelatedSets) {
+  static Classifier of(
+      BundleFormat format,
+      List<ValueSet> usedSets,
+      List<ValueSet> unrelatedSets,
+      CodeNames codeNames) {
     return new Classifier(
         format,
         new CodeIndex(usedSets),
@@ -37,11 +42,13 @@ record Classifier(
         usedSets.stream()
             .filter(set -> set.units().stream().anyMatch(ValueSet.Unit::isDistinctive))
             .toList(),
+        codeNames,
         Vocabulary.EMPTY);
   }
 
   Classifier withVocabulary(Vocabulary newVocabulary) {
-    return new Classifier(format, codeIndex, unrelatedIndex, distinctiveSets, newVocabulary);
+    return new Classifier(
+        format, codeIndex, unrelatedIndex, distinctiveSets, codeNames, newVocabulary);
   }
 
   Classification classifyFact(Fact fact) {

@@ -60,6 +60,13 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
+  public String findCodeName(Fact fact) {
+    return fact.getDisplay().isEmpty()
+        ? classifier.codeNames().findName(classifier.classifyFact(fact))
+        : "";
+  }
+
+  @Override
   public boolean usesTerminology() {
     return classifier.format().usesTerminology();
   }

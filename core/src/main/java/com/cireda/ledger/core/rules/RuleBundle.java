@@ -14,6 +14,11 @@ public interface RuleBundle {
   /** Returns whether no coding of the active {@code fact} has a known meaning. */
   boolean isUnclassified(Fact fact);
 
+  /** Names a fact that has no display. Returns empty text for any other, or an unknown one. */
+  default String findCodeName(Fact fact) {
+    return "";
+  }
+
   /** Returns false for a bundle of format 1, which matches codes literally. */
   boolean usesTerminology();
 

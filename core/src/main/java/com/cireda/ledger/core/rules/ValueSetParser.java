@@ -2,6 +2,7 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.terminology.Code;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -21,6 +22,7 @@ final class ValueSetParser {
   private final SequencedMap<String, String> systems = new LinkedHashMap<>();
   private final SequencedMap<String, ValueSet> valueSets = new LinkedHashMap<>();
   private final List<Ingredient> declaredIngredients = new ArrayList<>();
+  private final CodeNames codeNames = new CodeNames(new HashMap<>(), new HashMap<>());
   private int patternCount;
 
   ValueSetParser(YamlNode bundle, BundleFormat format) {
@@ -38,10 +40,14 @@ final class ValueSetParser {
     return declaredIngredients;
   }
 
+  CodeNames getCodeNames() {
+    return codeNames;
+  }
+
   private void addValueSet(String name, YamlNode node) {
     Scope.checkName(name, node);
     if (format.usesTerminology()) {
-      node.checkKeys("include", "codes", "units", "ingredients", "maxValue");
+      node.checkKeys("include", "codes", "units", "ingredients", "maxValue", "title");
     } else {
       node.checkKeys("include", "codes", "units");
     }
@@ -73,6 +79,8 @@ final class ValueSetParser {
         node.findField("maxValue").map(YamlNode::asDecimal).orElse(Double.POSITIVE_INFINITY);
     var valueSet =
         new ValueSet(valueSets.size() + 1, patterns, ingredients, parseUnits(node), maxValue);
+    node.findField("title")
+        .ifPresent(title -> codeNames.setTitles().put(valueSet.index(), title.asText(200)));
     valueSets.put(name, countPatterns(valueSet, node));
   }
 
@@ -86,6 +94,9 @@ final class ValueSetParser {
 
   private ValueSet.Pattern parseIngredient(String name, YamlNode node) {
     String rxcui = node.asMatch(RXCUI_REGEX);
+    if (!name.isEmpty()) {
+      codeNames.ingredientNames().putIfAbsent(Integer.valueOf(rxcui), name);
+    }
     declaredIngredients.add(new Ingredient(name, Integer.parseInt(rxcui), node.getLine()));
     return new ValueSet.Pattern(Code.RXNORM, rxcui, false);
   }

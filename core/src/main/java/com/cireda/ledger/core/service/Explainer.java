@@ -176,11 +176,13 @@ final class Explainer {
         EvidenceDiff.listChanges(
             before, after, subject.baseline() instanceof Baseline.WithdrawalChart);
     int shownCount = Math.min(changes.size(), MAX_CHANGE_COUNT);
-    Member member = snapshot.rewindTo(subject.issuedAt()).getMember(cited.getMemberId());
+    Snapshot issued = snapshot.rewindTo(subject.issuedAt());
+    RuleBundle rules = issued.getEnvironment().rules();
+    Member member = issued.getMember(cited.getMemberId());
     return new Explanation(
         member.getDemographics(),
         cited,
-        List.copyOf(changes.subList(0, shownCount)),
+        changes.stream().limit(shownCount).map(change -> change.withCodeNames(rules)).toList(),
         changes.size() - shownCount);
   }
 

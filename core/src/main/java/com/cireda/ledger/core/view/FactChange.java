@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.rules.RuleBundle;
 import org.jspecify.annotations.Nullable;
 
 /** One difference between the evidence that a clinician saw and what the ledger knew later. */
@@ -15,5 +16,13 @@ public record FactChange(Kind kind, @Nullable Fact before, @Nullable Fact after)
     REMOVED,
     /** It has no {@code before}. */
     ADDED
+  }
+
+  public FactChange withCodeNames(RuleBundle rules) {
+    return new FactChange(kind, addCodeName(before, rules), addCodeName(after, rules));
+  }
+
+  private static @Nullable Fact addCodeName(@Nullable Fact fact, RuleBundle rules) {
+    return fact == null ? null : fact.toBuilder().setCodeName(rules.findCodeName(fact)).build();
   }
 }

@@ -135,6 +135,7 @@ valueSets:
       sulfanilamide: 10184, sulfapyridine: 10188, sulfasalazine: 9524, sulfathiazole: 10193,
       sulfisoxazole: 10207}
   penicillinAllergy:
+    title: Penicillin allergy
     include: [penicillin]
     codes:
       RxNorm: [70618]
@@ -142,17 +143,20 @@ valueSets:
         764146007, 323389000, 372725003, 372687004, 387170002, 372836004]
       ICD: [Z88.0]
   sulfonamideAllergy:
+    title: Sulfonamide allergy
     include: [sulfonamide]
     codes:
       SNOMED: [91939003, 294573002, 870714005, 387406002, 363528007, 74523009]
       ICD: [Z88.2]
   nsaidOrAspirinAllergy:
+    title: NSAID or aspirin allergy
     include: [nsaidOrAspirin]
     codes:
       SNOMED: [293610009, 293586001, 293585002, 293613006, 293619005, 293620004, 293625009,
         372665008, 387458008, 387207008, 372588000, 7034005]
       ICD: [Z88.6]
   opioidAllergy:
+    title: Opioid allergy
     include: [opioid]
     codes:
       ICD: [Z88.5]
@@ -168,6 +172,7 @@ valueSets:
         111088007, 260147004, 264287008, 288328004, 782576004, 256277009, 84489001, 300916003,
         232350006, 232347008, 424213003, 419263009, 418689008, 419474003]
   egfr:
+    title: eGFR
     codes:
       LOINC:
         - 33914-3  # Glomerular filtration rate [Volume Rate/Area] in Serum or Plasma by Creatinine-based formula (MDRD)/1.73 sq M
@@ -193,6 +198,7 @@ valueSets:
         distinctive: true
       - {names: [mL/min, mL/minute, '']}
   potassium:
+    title: Potassium
     codes:
       LOINC:
         - 2823-3  # Potassium [Moles/volume] in Serum or Plasma
@@ -206,6 +212,7 @@ valueSets:
       - {names: [mmol/L, meq/L, '']}
     maxValue: 15
   inr:
+    title: INR
     codes:
       LOINC:
         - 6301-6  # INR in Platelet poor plasma by Coagulation assay
@@ -216,6 +223,7 @@ valueSets:
       - {names: ['{INR}', '{ratio}', '1', '']}
     maxValue: 20
   hba1c:
+    title: HbA1c
     codes:
       LOINC:
         - 4548-4  # Hemoglobin A1c/Hemoglobin.total in Blood
@@ -228,12 +236,14 @@ valueSets:
       - {names: [mmol/mol], factor: 0.09148, offset: 2.152}
     maxValue: 25
   ldl:
+    title: LDL cholesterol
     codes:
       LOINC: [18262-6, 13457-7, 2089-1]
     units:
       - {names: [mg/dL]}
       - {names: [mmol/L], factor: 38.67}
   weight:
+    title: Weight
     codes:
       LOINC:
         - 29463-7  # Body weight
@@ -246,57 +256,71 @@ valueSets:
       - {names: [g], factor: 0.00220462262}
       - {names: ['[oz_av]', oz], factor: 0.0625}
   advancedKidneyDisease:
+    title: Advanced kidney disease
     codes:
       SNOMED: [431857002, 433146000, 46177005]
       ICD: [N18.4, N18.5, N18.6]
   dialysis:
+    title: Kidney failure or dialysis
     codes:
       SNOMED: [46177005]
       ICD: [N18.6, Z99.2]
   diabetes:
+    title: Diabetes
     codes:
       SNOMED: [44054006, 46635009, 73211009, 127013003, 422034002, 368581000119106, 90781000119102,
         157141000119108]
       ICD: [E10*, E11*, E13*]
   heartFailure:
+    title: Heart failure
     codes:
       SNOMED: [88805009, 84114007, 42343007]
       ICD: [I50*]
   bleeding:
+    title: Bleeding
     codes:
       SNOMED: [74474003]
       ICD: [K92.0, K92.1, K92.2]
   cancerOrSickleCell:
+    title: Cancer or sickle cell disease
     codes:
       SNOMED: [254637007, 254837009, 424132000, 127040003]
       ICD: [C*, D57.0*, D57.1]
   seizureOrPsychosis:
+    title: Seizure or psychiatric disorder
     codes:
       SNOMED: [128613002, 84757009, 58214004]
       ICD: [G40*, F20*, F25*]
   fall:
+    title: Fall
     codes:
       SNOMED: [1912002, 217082002, 161898004, 359817006]
       ICD: [Z91.81, R29.6, W0*, W1*, S72.0*, S72.1*, S72.2*]
   hospice:
+    title: Hospice care
     codes:
       SNOMED: [385763009, 305336008]
       CPT: [T2042, T2043, T2044, T2045, T2046, G0182]
   palliativeCare:
+    title: Palliative care
     include: [hospice]
     codes:
       ICD: [Z51.5]
   inpatientStay:
+    title: Inpatient stay
     codes:
       ActCode: [IMP, ACUTE, NONAC]
       SNOMED: [32485007, 308540004]
   inrService:
+    title: INR test
     codes:
       CPT: [85610, 93792, 93793, G0248, G0249, G0250]
   hba1cService:
+    title: HbA1c test
     codes:
       CPT: [83036, 83037]
   reconciliation:
+    title: Medication reconciliation
     codes:
       SNOMED: [430193006]
       CPT: [99495, 99496, 1111F]

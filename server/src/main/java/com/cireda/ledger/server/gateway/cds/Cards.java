@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Watermark;
+import com.cireda.ledger.core.partition.NamedEvidence;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
@@ -58,8 +59,12 @@ final class Cards {
     RecommendationVersion version = view.version();
     List<String> paragraphs = new ArrayList<>(List.of(escapeMarkdown(version.getSummary())));
     paragraphs.addAll(describeStaleness(view.staleness()));
-    addList(paragraphs, "Supporting evidence", describeFacts(version.getSupportingList()));
-    addList(paragraphs, "Contradicting evidence", describeFacts(version.getContradictingList()));
+    addList(
+        paragraphs, "Supporting evidence", describeFacts(NamedEvidence.listSupporting(version)));
+    addList(
+        paragraphs,
+        "Contradicting evidence",
+        describeFacts(NamedEvidence.listContradicting(version)));
     addList(
         paragraphs,
         "Sources complete through",
@@ -132,6 +137,7 @@ final class Cards {
             : fact.getValidFromDate();
     return Stream.of(
             fact.getNegated() ? "Negated:" : "",
+            fact.getCodeName(),
             fact.getDisplay().isEmpty() ? fact.getCode() : fact.getDisplay(),
             fact.getComparator()
                 + (fact.hasValue() ? Double.toString(fact.getValue()) : fact.getValueText()),

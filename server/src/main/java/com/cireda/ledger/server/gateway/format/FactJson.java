@@ -173,6 +173,7 @@ public final class FactJson {
     if (fact.getOtherCodingsCount() > 0) {
       json.putObjects("otherCodings", fact.getOtherCodingsList(), FactJson::writeCoding);
     }
+    json.putIfNotEmpty("codeName", fact.getCodeName());
     json.putIfNotEmpty("comparator", fact.getComparator());
     if (fact.hasValue()) {
       json.putNumber("value", fact.getValue());

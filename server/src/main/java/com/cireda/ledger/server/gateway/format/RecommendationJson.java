@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.NamedEvidence;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
@@ -63,8 +64,9 @@ public final class RecommendationJson {
   private static void writeContent(
       JsonWriter json, RecommendationVersion version, int maxEvidenceCount) throws IOException {
     writeConclusion(json, version);
-    writeEvidence(json, "supporting", version.getSupportingList(), maxEvidenceCount);
-    writeEvidence(json, "contradicting", version.getContradictingList(), maxEvidenceCount);
+    writeEvidence(json, "supporting", NamedEvidence.listSupporting(version), maxEvidenceCount);
+    writeEvidence(
+        json, "contradicting", NamedEvidence.listContradicting(version), maxEvidenceCount);
     json.putObject(
         "watermarks",
         _ -> {
