@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class MemberEvaluation {
+  private static final int MAX_EVIDENCE_BYTES = 128 << 10;
+
   private final Function<RecommendationState, RecommendationVersion> versionReader;
   private final Environment environment;
   private final Freshness freshness;
@@ -204,15 +206,30 @@ final class MemberEvaluation {
         retainsFills ? this::listStandingSupport : _ -> List.of());
   }
 
+  /** Every sync of a member reads its versions, so their size is limited. */
+  private List<Fact> limitEvidence(List<Fact> facts) {
+    int count = 0;
+    for (long byteCount = 0; count < facts.size() && byteCount < MAX_EVIDENCE_BYTES; count++) {
+      byteCount += facts.get(count).getSerializedSize();
+    }
+    return environment.engineVersion() == 1 ? facts : facts.subList(0, count);
+  }
+
   private void issueIfChanged(Rule rule, RuleOutcome.Fires fires) {
+    List<Fact> supporting = limitEvidence(fires.supporting());
+    List<Fact> contradicting = limitEvidence(fires.contradicting());
+    int supportingOmittedCount = fires.supporting().size() - supporting.size();
+    int contradictingOmittedCount = fires.contradicting().size() - contradicting.size();
     RecommendationVersion standing = findStandingVersion(rule.id());
     if (standing != null
         && standing.getRuleVersion() == rule.version()
         && standing.getIdentityVersion() == member.getIdentityVersion()
         && standing.getSeverity() == fires.severity()
         && standing.getSummary().equals(fires.summary())
-        && standing.getSupportingList().equals(fires.supporting())
-        && standing.getContradictingList().equals(fires.contradicting())) {
+        && standing.getSupportingList().equals(supporting)
+        && standing.getSupportingOmittedCount() == supportingOmittedCount
+        && standing.getContradictingList().equals(contradicting)
+        && standing.getContradictingOmittedCount() == contradictingOmittedCount) {
       return;
     }
     var state =
@@ -241,9 +258,10 @@ final class MemberEvaluation {
         .setIdentityVersion(member.getIdentityVersion())
         .setSeverity(fires.severity())
         .setSummary(fires.summary())
-        .addAllSupporting(fires.supporting())
-        .addAllContradicting(fires.contradicting())
-        .addAllCodeNames(NamedEvidence.listCodeNames(fires, environment.rules()))
+        .addAllSupporting(supporting)
+        .setSupportingOmittedCount(supportingOmittedCount)
+        .addAllContradicting(contradicting)
+        .setContradictingOmittedCount(contradictingOmittedCount).addAllCodeNames(NamedEvidence.listCodeNames(supporting, contradicting, environment.rules()))
         .addAllCauses(causes);
   }
 

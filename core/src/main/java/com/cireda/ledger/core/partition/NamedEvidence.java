@@ -20,9 +20,9 @@ public final class NamedEvidence {
     return addNames(version.getContradictingList(), version, version.getSupportingCount());
   }
 
-  static List<String> listCodeNames(RuleOutcome.Fires fires, RuleBundle rules) {
+  static List<String> listCodeNames(List<Fact> supporting, List<Fact> contradicting, RuleBundle rules) {
     List<String> names =
-        Stream.concat(fires.supporting().stream(), fires.contradicting().stream())
+        Stream.concat(supporting.stream(), contradicting.stream())
             .map(rules::findCodeName)
             .toList();
     return names.stream().allMatch(String::isEmpty) ? List.of() : names;

@@ -6,6 +6,8 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +21,8 @@ final class QuarantineMarkers {
   /** No source can send a control character, so none can replace or retract a marker. */
   private static final String RECORD_ID_PREFIX = "\u0001";
 
+  private static final int MAX_NAMED_ITEM_BYTES = 32 << 20;
+
   private QuarantineMarkers() {}
 
   /** Returns {@code facts} and the markers for the quarantine changes of {@code proposal}. */
@@ -30,6 +34,7 @@ final class QuarantineMarkers {
     SourceProgress progress = change.getProgress();
     Source source = snapshot.getSource(progress.getSourceId());
     Quarantine quarantine = snapshot.catalog().getQuarantine();
+    checkItemBytes(snapshot, progress);
     var extended = new ArrayList<>(facts);
     var opened = new HashMap<String, QuarantineItem>();
     for (QuarantineItem item : progress.getQuarantinedList()) {
@@ -51,6 +56,26 @@ final class QuarantineMarkers {
       }
     }
     return extended;
+  }
+
+  /** Every node's catalog loads the stored items that an entry names. */
+  private static void checkItemBytes(Snapshot snapshot, SourceProgress progress) {
+    long byteCount = 0;
+    for (String id :
+        Iterables.concat(
+            progress.getResolvedIdsList(),
+            Lists.transform(progress.getQuarantinedList(), QuarantineItem::getQuarantineId))) {
+      QuarantineItem stored =
+          snapshot.catalog().getQuarantine().get(progress.getSourceId(), id, snapshot.asOf());
+      byteCount += stored == null ? 0 : stored.getSerializedSize();
+      if (byteCount > MAX_NAMED_ITEM_BYTES) {
+        throw new LedgerException(
+            LedgerException.Code.REQUEST_TOO_LARGE,
+            "the batch names quarantine items of more than "
+                + MAX_NAMED_ITEM_BYTES
+                + " bytes; name fewer in one batch");
+      }
+    }
   }
 
   private static boolean changesQuarantine(SourceProgress progress) {

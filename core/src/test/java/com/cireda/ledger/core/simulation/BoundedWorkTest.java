@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -189,6 +190,36 @@ class BoundedWorkTest {
         .allMatch(item ->
             item.getCause().contains("has named 16 patients")
                 && item.getContent().contains(item.getPatientIds(0)));
+  }
+
+  @Test
+  void evidencePastItsLimitIsCounted() {
+    ingestFacts(
+        100, index -> ALLERGY.toBuilder().setRecordId("r" + index).setDisplay("d".repeat(16_000)));
+    enrollMember("a", "Second");
+
+    var page = new PageRequest(OptionalLong.empty(), "", 10);
+    RecommendationVersion version =
+        ledger
+            .getExplanations()
+            .listVersions(ROOT, "a", "a:drug-allergy", page)
+            .value()
+            .getLast()
+            .version();
+    assertThat(version.getSupportingCount()).isEqualTo(9);
+    assertThat(version.getSupportingOmittedCount()).isEqualTo(102 - 9);
+  }
+
+  @Test
+  void resolutionOfTooManyLargeItemsIsRefused() {
+    var item = QuarantineItem.newBuilder().setContent("c".repeat(1 << 20));
+    List<String> ids = IntStream.range(0, 33).mapToObj(index -> "q" + index).toList();
+    ids.forEach(id -> ingestBatch(List.of(), List.of(item.setQuarantineId(id).build())));
+
+    var batch =
+        new IngestionService.Batch("clinic", List.of(), OptionalLong.empty(), List.of(), ids);
+    assertThatThrownBy(() -> ledger.getIngestion().ingestBatch(clinic, "clinic", _ -> batch))
+        .hasMessageContaining("name fewer");
   }
 
   @Test

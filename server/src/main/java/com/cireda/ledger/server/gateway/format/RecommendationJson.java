@@ -64,9 +64,18 @@ public final class RecommendationJson {
   private static void writeContent(
       JsonWriter json, RecommendationVersion version, int maxEvidenceCount) throws IOException {
     writeConclusion(json, version);
-    writeEvidence(json, "supporting", NamedEvidence.listSupporting(version), maxEvidenceCount);
     writeEvidence(
-        json, "contradicting", NamedEvidence.listContradicting(version), maxEvidenceCount);
+        json,
+        "supporting",
+        NamedEvidence.listSupporting(version),
+        version.getSupportingOmittedCount(),
+        maxEvidenceCount);
+    writeEvidence(
+        json,
+        "contradicting",
+        NamedEvidence.listContradicting(version),
+        version.getContradictingOmittedCount(),
+        maxEvidenceCount);
     json.putObject(
         "watermarks",
         _ -> {
@@ -76,12 +85,13 @@ public final class RecommendationJson {
         });
   }
 
-  private static void writeEvidence(JsonWriter json, String name, List<Fact> facts, int maxCount)
+  private static void writeEvidence(
+      JsonWriter json, String name, List<Fact> facts, int omittedCount, int maxCount)
       throws IOException {
     int shownCount = Math.min(facts.size(), maxCount);
     json.putObjects(name, facts.subList(0, shownCount), FactJson::writeFact);
-    if (shownCount < facts.size()) {
-      json.put(name + "Omitted", facts.size() - shownCount);
+    if (shownCount < facts.size() + omittedCount) {
+      json.put(name + "Omitted", facts.size() + omittedCount - shownCount);
     }
   }
 }
