@@ -84,6 +84,11 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return database.getFailure();
   }
 
+  /** Returns whether the next commit, if it is of {@code writes}, only copies them in memory. */
+  public boolean hasBufferSpace(WriteSet writes) {
+    return buffer.hasSpace(writes.getWrites());
+  }
+
   /** Atomically applies {@code writes} as the effect of the entry at {@code position}. */
   public synchronized void commit(Position position, WriteSet writes) {
     database.checkOpen();

@@ -69,6 +69,10 @@ final class WriteBuffer {
     return head.state();
   }
 
+  boolean hasSpace(List<Write> writes) {
+    return ring.hasSpace(head.end(), writes);
+  }
+
   /** Makes {@code writes} and {@code state} visible together. Waits only if the ring is full. */
   void commit(List<Write> writes, StoreState state) {
     long end = head.end();

@@ -11,13 +11,24 @@ import java.util.concurrent.CompletionStage;
 public interface ReplicaHost {
   /** The writes of one slice. Dropping it discards them. */
   interface Transaction extends KeyValueWriter {
+    boolean canCommitWithoutWaiting();
+
     void commit(Position position);
+  }
+
+  enum Priority {
+    /** A request waits for the work. */
+    URGENT,
+    BACKGROUND
   }
 
   Transaction beginTransaction();
 
   /** Runs {@code work} later, on a thread that may wait for the disk. */
-  void runOnWorker(Runnable work);
+  void runOnWorker(Priority priority, Runnable work);
+
+  /** Passes the rows of a decided sync, which may not be committed yet, to its gateway. */
+  void publishSyncRows(SliceTask task, List<byte[]> rows);
 
   /** Reads other partitions as of {@code index}, however long they take to reach it. */
   CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads);

@@ -1,29 +1,47 @@
 package com.cireda.ledger.core.apply;
 
+import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
-import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Applies and commits one partition's slices in log order. One thread at a time adds them. */
+/**
+ * Schedules one partition's slices. The thread that adds them, one at a time, decides a sync at
+ * once if its members' heads suffice and no undecided slice concerns them. A worker decides the
+ * rest, each after the commit of all before it. Commits are in log order either way, so the stored
+ * rows do not depend on which thread decided.
+ */
 public final class SliceQueue {
   private static final int MAX_SLICES_PER_RUN = 32;
+
+  /** Bounds the search for a conflict. */
+  private static final int MAX_PASSED_SLICE_COUNT = 256;
+
+  /** {@code writes} is null if a worker must decide the slice. */
+  private record Queued(
+      SliceTask task, SliceOutline outline, ReplicaHost.@Nullable Transaction writes) {}
 
   private final Partition partition;
   private final Catalog catalog;
   private final ReplicaHost host;
 
-  /** Guarded by this. A slice is removed only after its commit. */
-  private final ArrayDeque<SliceTask> uncommitted = new ArrayDeque<>();
+  // Guarded by this. A slice leaves both queues only after its commit.
+  private final ArrayDeque<Queued> uncommitted = new ArrayDeque<>();
+  private final ArrayDeque<SliceOutline> undecided = new ArrayDeque<>();
+  private final Set<ReplicaHost.Priority> scheduledRuns =
+      EnumSet.noneOf(ReplicaHost.Priority.class);
+  private long awaitedIndex;
+  private boolean running;
 
-  private volatile @Nullable SliceTask oldest;
+  private volatile @Nullable Queued oldest;
   private volatile boolean importing;
   private volatile boolean stopped;
 
@@ -33,21 +51,32 @@ public final class SliceQueue {
     this.host = host;
   }
 
-  /** Adds the next slice, whose entry the catalog has applied. */
+  /** Adds the next slice, whose entry the catalog has applied. Never waits for the store. */
   public void addSlice(SliceTask task) {
-    synchronized (this) {
-      uncommitted.add(task);
-      if (uncommitted.size() > 1) {
-        return;
+    runGuarded(() -> {
+      var outline = new SliceOutline(task.data());
+      ReplicaHost.Transaction writes =
+          outline.isSync() && !isBlocked(outline) ? tryDecideSync(task, outline) : null;
+      if (writes != null && oldest == null && writes.canCommitWithoutWaiting()) {
+        writes.commit(task.position());
+      } else {
+        enqueueSlice(new Queued(task, outline, writes));
       }
-      oldest = task;
+    });
+  }
+
+  /** Raises the priority of the slices up to {@code index}, for which a request waits. */
+  public void expediteThrough(long index) {
+    synchronized (this) {
+      awaitedIndex = Math.max(awaitedIndex, index);
     }
-    host.runOnWorker(this::applySlices);
+    scheduleRun();
   }
 
   /** Returns the first slice that is not committed. */
   public @Nullable SliceTask getOldest() {
-    return oldest;
+    Queued first = oldest;
+    return first == null ? null : first.task();
   }
 
   /** Whether the oldest slice waits for other partitions. */
@@ -59,57 +88,138 @@ public final class SliceQueue {
     stopped = true;
   }
 
-  private void applySlices() {
-    runGuarded(() -> {
-      for (int count = 0; count < MAX_SLICES_PER_RUN; count++) {
-        SliceTask task = Objects.requireNonNull(oldest);
-        Slice slice = Messages.parse(Slice.parser(), ByteString.copyFrom(task.data().duplicate()));
-        List<Read> imports = Partition.listImports(catalog, task.position().systemTime(), slice);
-        if (!imports.isEmpty()) {
-          startImport(task, slice, imports);
-          return;
-        }
-        if (!applySlice(task, slice, List.of())) {
-          return;
-        }
+  private boolean isBlocked(SliceOutline sync) {
+    if (oldest == null) {
+      return false;
+    }
+    synchronized (this) {
+      return undecided.size() > MAX_PASSED_SLICE_COUNT
+          || undecided.stream().anyMatch(earlier -> earlier.mayConflictWith(sync));
+    }
+  }
+
+  private ReplicaHost.@Nullable Transaction tryDecideSync(SliceTask task, SliceOutline outline) {
+    ReplicaHost.Transaction writes = host.beginTransaction();
+    List<byte[]> rows =
+        partition.tryApplySync(catalog, task.position().systemTime(), outline.getBytes(), writes);
+    if (rows == null) {
+      return null;
+    }
+    // The entry is durable, and replaying it gives these rows again.
+    host.publishSyncRows(task, rows);
+    return writes;
+  }
+
+  private void enqueueSlice(Queued slice) {
+    synchronized (this) {
+      uncommitted.add(slice);
+      oldest = uncommitted.peek();
+      if (slice.writes() == null) {
+        undecided.add(slice.outline());
       }
-      host.runOnWorker(this::applySlices);
-    });
+    }
+    boolean isAwaited = slice.writes() == null && !slice.outline().isBackground();
+    expediteThrough(isAwaited ? slice.task().position().index() : 0);
+  }
+
+  /** A run that waits at background priority does not keep an urgent one from overtaking it. */
+  private void scheduleRun() {
+    ReplicaHost.Priority priority;
+    synchronized (this) {
+      if (running || uncommitted.isEmpty()) {
+        return;
+      }
+      priority =
+          uncommitted.element().task().position().index() <= awaitedIndex
+              ? ReplicaHost.Priority.URGENT
+              : ReplicaHost.Priority.BACKGROUND;
+      if (!scheduledRuns.add(priority)) {
+        return;
+      }
+    }
+    host.runOnWorker(priority, () -> runGuarded(() -> applySlices(priority)));
+  }
+
+  private void applySlices(ReplicaHost.Priority priority) {
+    long lastIndex;
+    synchronized (this) {
+      scheduledRuns.remove(priority);
+      if (running) {
+        return;
+      }
+      running = true;
+      lastIndex = priority == ReplicaHost.Priority.URGENT ? awaitedIndex : Long.MAX_VALUE;
+    }
+    int decidedCount = 0;
+    for (Queued next = oldest; next != null && !stopped; next = oldest) {
+      Position position = next.task().position();
+      if (next.writes() != null) {
+        commitSlice(next, next.writes());
+        continue;
+      }
+      if (decidedCount++ == MAX_SLICES_PER_RUN || position.index() > lastIndex) {
+        break;
+      }
+      Slice slice = Messages.parseAliased(Slice.parser(), next.outline().getBytes());
+      List<Read> imports = Partition.listImports(catalog, position.systemTime(), slice);
+      if (!imports.isEmpty()) {
+        startImport(next, slice, imports);
+        return;
+      }
+      applySlice(next, slice, List.of());
+    }
+    endRun();
+  }
+
+  private void endRun() {
+    synchronized (this) {
+      running = false;
+    }
+    scheduleRun();
   }
 
   /** Holds no worker meanwhile, since the source partitions may need one to reach the index. */
-  private void startImport(SliceTask task, Slice slice, List<Read> imports) {
+  private void startImport(Queued queued, Slice slice, List<Read> imports) {
     importing = true;
     var _ =
-        host.readImports(task.position().index() - 1, imports)
+        host.readImports(queued.task().position().index() - 1, imports)
             .whenComplete((rows, failure) -> {
               importing = false;
               if (failure != null) {
                 fail(failure);
                 return;
               }
-              host.runOnWorker(() ->
-                  runGuarded(() -> {
-                    if (applySlice(task, slice, rows)) {
-                      host.runOnWorker(this::applySlices);
-                    }
-                  }));
+              host.runOnWorker(
+                  ReplicaHost.Priority.URGENT,
+                  () ->
+                      runGuarded(() -> {
+                        applySlice(queued, slice, rows);
+                        endRun();
+                      }));
             });
   }
 
-  /** Returns whether another slice is queued. */
-  private boolean applySlice(SliceTask task, Slice slice, List<List<Row>> importedRows) {
-    ReplicaHost.Transaction transaction = host.beginTransaction();
-    partition.applySlice(catalog, task.position().systemTime(), slice, importedRows, transaction);
-    transaction.commit(task.position());
-    boolean hasNext;
+  private void applySlice(Queued queued, Slice slice, List<List<Row>> importedRows) {
+    ReplicaHost.Transaction writes = host.beginTransaction();
+    List<byte[]> syncRows =
+        partition.applySlice(
+            catalog, queued.task().position().systemTime(), slice, importedRows, writes);
+    if (!syncRows.isEmpty()) {
+      host.publishSyncRows(queued.task(), syncRows);
+    }
+    commitSlice(queued, writes);
+  }
+
+  private void commitSlice(Queued queued, ReplicaHost.Transaction writes) {
+    writes.commit(queued.task().position());
     synchronized (this) {
       uncommitted.remove();
       oldest = uncommitted.peek();
-      hasNext = !uncommitted.isEmpty();
+      if (queued.writes() == null) {
+        undecided.remove();
+      }
     }
     host.reportProgress();
-    return hasNext && !stopped;
   }
 
   private void runGuarded(Runnable work) {
@@ -122,8 +232,9 @@ public final class SliceQueue {
     }
   }
 
+  /** The host learns first, or it could take a slice that is dropped from now on as applied. */
   private void fail(Throwable cause) {
-    stopped = true;
     host.reportFailure(cause);
+    stopped = true;
   }
 }

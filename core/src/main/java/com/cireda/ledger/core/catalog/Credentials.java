@@ -18,21 +18,24 @@ import org.jspecify.annotations.Nullable;
 /** The generations of tokens and signing keys. The secrets themselves are never logged. */
 public final class Credentials {
   private static final byte[] SIGNING_KEYS_KEY = Keys.encode("signingKeys");
+  private static final int CACHE_BYTES = 32 << 20;
 
   private final KeyValueReader reader;
   private final VersionedTable<Credential> credentials;
+  private final HistoryCache<Credential> cache;
   private final VersionedTable<SigningKeys> signingKeys;
   private volatile Versions<SigningKeys> signingKeyVersions;
 
   Credentials(KeyValueReader reader) {
     this.reader = reader;
     credentials = VersionedTable.of(reader, Table.CREDENTIALS, Credential.parser());
+    cache = new HistoryCache<>(credentials, CACHE_BYTES);
     signingKeys = VersionedTable.of(reader, Table.SETTINGS, SigningKeys.parser());
     signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
   }
 
   public @Nullable Credential get(Credential.Kind kind, String id, long asOf) {
-    return credentials.get(encodeKey(kind, id), asOf);
+    return cache.get(encodeKey(kind, id), asOf);
   }
 
   /** Lists the devices whose id starts with {@code prefix}, in id order after {@code afterId}. */
@@ -50,8 +53,7 @@ public final class Credentials {
   /** Leaves out the registrations that changed nothing. */
   public Assignments getAssignments(String deviceId, long asOf) {
     var history = new ArrayList<Assignments.Assignment>(1);
-    for (var version :
-        credentials.getVersions(encodeKey(Credential.Kind.DEVICE, deviceId)).versions()) {
+    for (var version : cache.getVersions(encodeKey(Credential.Kind.DEVICE, deviceId)).versions()) {
       Credential credential = Objects.requireNonNull(version.value());
       if (version.systemTime() <= asOf
           && (history.isEmpty() || !history.getLast().credential().equals(credential))) {
@@ -91,6 +93,10 @@ public final class Credentials {
   }
 
   void invalidateCache(CatalogChange change) {
+    if (change.hasCredential()) {
+      cache.invalidateKey(
+          encodeKey(change.getCredential().getKind(), change.getCredential().getId()));
+    }
     if (change.hasSigningKeys()) {
       signingKeyVersions = signingKeys.getVersions(SIGNING_KEYS_KEY);
     }

@@ -19,21 +19,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Members, the identifiers linked to them, and the changes to those links. */
 public final class Directory {
-  private final Members members;
+  /** Holds three days of visited members. */
+  private static final int MEMBER_CACHE_BYTES = 128 << 20;
+
+  private final VersionedTable<Member> members;
+  private final HistoryCache<Member> memberCache;
   private final Links links;
   private final SourcePatients sourcePatients;
   private final VersionedTable<IdentityChange> changes;
   private volatile long linksChangedAt;
+  private volatile long identityChangedAt;
 
   Directory(KeyValueReader reader) {
-    members = new Members(reader);
+    members = VersionedTable.of(reader, Table.MEMBERS, Member.parser());
+    memberCache = new HistoryCache<>(members, MEMBER_CACHE_BYTES);
     links = new Links(reader);
     sourcePatients = new SourcePatients(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
   }
 
   public @Nullable Member getMember(String memberId, long asOf) {
-    return members.get(memberId, asOf);
+    return memberCache.get(Keys.encode(memberId), asOf);
   }
 
   /** Lists members whose id starts with {@code prefix}, in id order after {@code afterId}. */
@@ -98,6 +104,11 @@ public final class Directory {
     return linksChangedAt;
   }
 
+  /** Returns the time of the last merge or split that this instance applied, or zero. */
+  long getIdentityChangedAt() {
+    return identityChangedAt;
+  }
+
   public @Nullable IdentityChange getChange(String changeId, long asOf) {
     return changes.get(Keys.encode(changeId), asOf);
   }
@@ -108,7 +119,7 @@ public final class Directory {
 
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     for (Member member : change.getMembersList()) {
-      members.put(member, systemTime, writer);
+      members.put(writer, Keys.encode(member.getMemberId()), systemTime, member.toByteString());
     }
     for (Link link : change.getLinksList()) {
       links.put(link, systemTime, writer);
@@ -123,6 +134,7 @@ public final class Directory {
           writer);
     }
     if (change.hasIdentityChange()) {
+      identityChangedAt = systemTime;
       var stamped = change.getIdentityChange().toBuilder().setSystemTime(systemTime).build();
       changes.put(writer, Keys.encode(stamped.getChangeId()), systemTime, stamped.toByteString());
     }
@@ -130,6 +142,8 @@ public final class Directory {
 
   /** Called after the commit of {@code change}, and before its position is published. */
   void invalidateCache(CatalogChange change) {
-    members.invalidateCache(change.getMembersList());
+    change
+        .getMembersList()
+        .forEach(member -> memberCache.invalidateKey(Keys.encode(member.getMemberId())));
   }
 }

@@ -74,8 +74,8 @@ public final class Environments {
   }
 
   /**
-   * Returns a time at or after the last rule activation and source recovery. It is a hint for
-   * background work, and differs between nodes.
+   * Returns a time at or after the last rule activation and source recovery. It differs between
+   * nodes, so apply may use it only to skip a check that would find nothing.
    */
   public long getInvalidatedAt() {
     return invalidatedAt;

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.cireda.ledger.core.model.Caseload;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -13,6 +14,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,13 @@ public final class Schedule {
   private static final long LOOK_BACK_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofHours(12));
   private static final long LOOK_AHEAD_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3));
 
+  /** Bounds a sync's entry and reply. A clinician has about 20. */
+  static final int MAX_CASELOAD_VISIT_COUNT = 2000;
+
+  private static final int MAX_CHANGED_CLINICIAN_COUNT = 100_000;
+
+  private final CaseloadCache caseloads = new CaseloadCache();
+  private final Set<String> changedClinicianIds = ConcurrentHashMap.newKeySet();
   private final Directory directory;
   private final VersionedTable<Visit> visitsById;
   private final VersionedTable<Visit> visitsByClinician;
@@ -41,14 +51,44 @@ public final class Schedule {
 
   /** Returns by member, soonest first, the visits that a sync at {@code asOf} covers. */
   public SequencedMap<String, List<Visit>> listCaseload(String clinicianId, long asOf) {
+    Caseload cached = caseloads.findCaseload(clinicianId, asOf);
+    Caseload known = cached == null ? readCaseload(clinicianId, asOf) : cached;
+    boolean isChecked =
+        known.getUnmergedAt() > directory.getIdentityChangedAt() && known.getUnmergedAt() <= asOf;
+    boolean hasMergedMember = false;
     var caseload = new LinkedHashMap<String, List<Visit>>();
-    byte[] from = Keys.encode(clinicianId, asOf - LOOK_BACK_MICROS);
-    byte[] to = Keys.encode(clinicianId, asOf + LOOK_AHEAD_MICROS + 1);
-    for (Visit visit : visitsByClinician.listValues(from, to, asOf, Integer.MAX_VALUE)) {
-      String memberId = directory.resolveMerges(visit.getMemberId(), asOf);
-      caseload.computeIfAbsent(memberId, _ -> new ArrayList<>(1)).add(visit);
+    for (Visit visit : known.getVisitsList()) {
+      String memberId =
+          isChecked ? visit.getMemberId() : directory.resolveMerges(visit.getMemberId(), asOf);
+      hasMergedMember |= !memberId.equals(visit.getMemberId());
+      if (visit.getStart() >= asOf - LOOK_BACK_MICROS
+          && visit.getStart() <= asOf + LOOK_AHEAD_MICROS) {
+        caseload.computeIfAbsent(memberId, _ -> new ArrayList<>(1)).add(visit);
+      }
+    }
+    if (!isChecked) {
+      caseloads.putCaseload(
+          clinicianId, known.toBuilder().setUnmergedAt(hasMergedMember ? 0 : asOf).build());
     }
     return caseload;
+  }
+
+  /** Returns the clinicians whose visits have changed since the last call, up to a limit. */
+  public List<String> drainChangedClinicians() {
+    List<String> drained = List.copyOf(changedClinicianIds);
+    drained.forEach(changedClinicianIds::remove);
+    return drained;
+  }
+
+  private Caseload readCaseload(String clinicianId, long asOf) {
+    var caseload = Caseload.newBuilder().setSystemTime(asOf);
+    byte[] from = Keys.encode(clinicianId, asOf - LOOK_BACK_MICROS);
+    byte[] to =
+        Keys.encode(clinicianId, asOf + LOOK_AHEAD_MICROS + CaseloadCache.LIFETIME_MICROS + 1);
+    for (Visit visit : visitsByClinician.listValues(from, to, asOf, MAX_CASELOAD_VISIT_COUNT)) {
+      caseload.addVisits(visit.toBuilder().clearClinicianId());
+    }
+    return caseload.build();
   }
 
   /** Lists the member's current and future visits, with those of members merged into it. */
@@ -95,6 +135,10 @@ public final class Schedule {
 
   private void writeIndexes(
       Visit visit, long systemTime, @Nullable ByteString value, KeyValueWriter writer) {
+    caseloads.recordChange(visit.getClinicianId(), systemTime);
+    if (changedClinicianIds.size() < MAX_CHANGED_CLINICIAN_COUNT) {
+      changedClinicianIds.add(visit.getClinicianId());
+    }
     visitsByClinician.put(writer, encodeKey(visit.getClinicianId(), visit), systemTime, value);
     visitsByMember.put(writer, encodeKey(visit.getMemberId(), visit), systemTime, value);
   }

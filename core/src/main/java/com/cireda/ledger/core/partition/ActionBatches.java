@@ -32,11 +32,15 @@ public final class ActionBatches {
 
   private ActionBatches() {}
 
-  /** Packs {@code actions}, which are in sequence order and filed under {@code memberId}. */
-  public static ActionBatch packActions(String memberId, List<Action> actions) {
+  /**
+   * Packs {@code actions}, which are in sequence order and filed under {@code memberId}. {@code
+   * citationIndexes} receives the index of the citation of each.
+   */
+  public static ActionBatch packActions(
+      String memberId, List<Action> actions, int[] citationIndexes) {
     var batch = ActionBatch.newBuilder();
     var keys = new HashMap<CitationKey, Integer>();
-    int[] citationIndexes = new int[actions.size()];
+
     for (int i = actions.size() - 1; i >= 0; i--) {
       Action action = actions.get(i);
       CitationKey key = CitationKey.of(action);

@@ -1,29 +1,36 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.storage.Keys;
+import java.util.Arrays;
 
 /**
  * An upper bound on the system time of each member's last change. Hash collisions and restarts only
- * raise a bound, so replicas may differ in it. For the apply thread.
+ * raise a bound, so replicas may differ in it. Not thread-safe.
  */
 final class ChangeTimes {
-  private static final int SLOT_COUNT = 8192;
+  private static final int SLOT_COUNT = 2048;
 
   private final long[] times = new long[SLOT_COUNT];
 
-  /** Changes before this instance's first entry are unknown. */
-  private long firstEntryTime = Long.MAX_VALUE;
+  /** Changes before this instance's first one are unknown. */
+  private long firstChangeTime = Long.MAX_VALUE;
 
-  void recordEntry(long systemTime) {
-    firstEntryTime = Math.min(firstEntryTime, systemTime);
+  /** Changes of different members may arrive out of order. */
+  void recordChange(byte[] memberKey, long systemTime) {
+    firstChangeTime = Math.min(firstChangeTime, systemTime);
+    int slot = findSlot(memberKey);
+    times[slot] = Math.max(times[slot], systemTime);
   }
 
-  void recordChange(String memberId, long systemTime) {
-    times[Keys.getSlot(memberId.hashCode(), SLOT_COUNT)] = systemTime;
+  long getLastRecorded(byte[] memberKey) {
+    return times[findSlot(memberKey)];
   }
 
-  boolean isUnchangedSince(String memberId, long systemTime) {
-    return firstEntryTime <= systemTime
-        && times[Keys.getSlot(memberId.hashCode(), SLOT_COUNT)] <= systemTime;
+  boolean isUnchangedSince(byte[] memberKey, long systemTime) {
+    return firstChangeTime <= systemTime && getLastRecorded(memberKey) <= systemTime;
+  }
+
+  private static int findSlot(byte[] memberKey) {
+    return Keys.getSlot(Arrays.hashCode(memberKey), SLOT_COUNT);
   }
 }

@@ -5,7 +5,6 @@ import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import java.util.List;
@@ -38,22 +37,6 @@ public final class EvaluationPreparer {
     MemberStore.Head head = store.getHead(memberId);
     Recomputation.Builder memo = head == null ? null : createMemo(catalog, appliedTime, head);
     return (memo == null ? Recomputation.newBuilder() : memo).setMemberId(memberId).build();
-  }
-
-  /**
-   * As {@link #prepareRecomputation}, but returns null without a read unless the member is pending.
-   * It takes the profile from the catalog, whose cache the member's package needs as well.
-   */
-  public @Nullable Recomputation prepareSyncMemo(
-      Catalog catalog, long appliedTime, String memberId) {
-    Member member =
-        pending.contains(memberId) ? catalog.getDirectory().getMember(memberId, appliedTime) : null;
-    if (member == null) {
-      return null;
-    }
-    var head = new MemberStore.Head(member, store.getLatestEvent(memberId).getState());
-    Recomputation.Builder memo = createMemo(catalog, appliedTime, head);
-    return memo == null ? null : memo.build();
   }
 
   private Recomputation.@Nullable Builder createMemo(

@@ -6,7 +6,6 @@ import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberState;
-import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Recomputation;
@@ -27,15 +26,10 @@ final class Evaluator {
   private final ChartStore charts;
   private final PendingMembers pending;
   private final DueMemberScanner scanner;
-  private final ChangeTimes changeTimes;
 
   Evaluator(
-      MemberStore store,
-      ChartStore charts,
-      PendingMembers pending,
-      DueMemberScanner scanner,
-      ChangeTimes changeTimes) {
-    this.changeTimes = changeTimes;
+      MemberStore store, ChartStore charts, PendingMembers pending, DueMemberScanner scanner) {
+
     this.store = store;
     this.charts = charts;
     this.pending = pending;
@@ -45,6 +39,7 @@ final class Evaluator {
   /** Applies the memo of {@code recomputation} if it is current, and otherwise evaluates. */
   void applyRecomputation(Recomputation recomputation, ApplyContext context) {
     String memberId = recomputation.getMemberId();
+    store.getHeads().clearPendingMark(Keys.encode(memberId));
     if (isCurrent(memberId, recomputation, context)) {
       MemberState state = writeMemo(memberId, recomputation, context);
       if (state != null) {
@@ -61,12 +56,8 @@ final class Evaluator {
     }
   }
 
-  /** Returns the state of an enrolled member after bringing it up to date for {@code sync}. */
-  MemberState refreshState(MemberSync sync, MemberState state, ApplyContext context) {
-    String memberId = sync.getMemberId();
-    if (sync.hasMemo() && isCurrent(memberId, sync.getMemo(), context)) {
-      return Objects.requireNonNullElse(writeMemo(memberId, sync.getMemo(), context), state);
-    }
+  /** Returns the state of an enrolled member after bringing it up to date. */
+  MemberState refreshState(String memberId, ApplyContext context) {
     return refreshMember(Objects.requireNonNull(store.getHead(memberId)), context).state();
   }
 
@@ -77,10 +68,11 @@ final class Evaluator {
         && isUnchangedSince(memberId, memo.getPreparedAt());
   }
 
-  /** The answer follows from stored rows, so all replicas agree; changeTimes only saves reads. */
+  /** The answer follows from stored rows, so all replicas agree; the heads only save reads. */
   private boolean isUnchangedSince(String memberId, long systemTime) {
-    return changeTimes.isUnchangedSince(memberId, systemTime)
-        || (store.getLatestEvent(memberId).getSystemTime() <= systemTime
+    byte[] memberKey = Keys.encode(memberId);
+    return store.getHeads().isUnchangedSince(memberKey, systemTime)
+        || (store.readHead(memberKey).latest().systemTime() <= systemTime
             && charts.findLastChangeTime(memberId) <= systemTime);
   }
 

@@ -1,104 +1,125 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.AppliedAction;
+import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.KeyValueReader;
-import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import java.util.Arrays;
+import com.cireda.ledger.core.storage.WireReader;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's members, with their latest state cached. Only the apply thread writes. Other
- * threads may read, and can see a cached event before it is committed.
+ * One partition's members, read through their heads. Any thread may read, and can see a cached
+ * event before it is committed.
  */
 final class MemberStore {
   /** A member's current profile and state. */
   record Head(Member member, MemberState state) {}
 
+  private static final ScanLimit LOADED_EVENTS = new ScanLimit(4, 16 << 10);
+
   private final KeyValueReader reader;
 
-  /**
-   * Events without their actions: by member the latest one, and by member and time those whose
-   * package a device may still cite. Only syncs add members, so background work evicts none.
-   */
-  private final ByteCache events;
+  private final Heads heads;
+  private final PendingMembers pending;
 
-  MemberStore(KeyValueReader reader, long cacheBytes) {
+  MemberStore(KeyValueReader reader, Heads heads, PendingMembers pending) {
     this.reader = reader;
-    events = new ByteCache(cacheBytes, 1);
+    this.heads = heads;
+    this.pending = pending;
   }
 
   /** Returns null when {@code memberId} is not enrolled. */
   @Nullable Head getHead(String memberId) {
     byte[] profile = reader.get(Table.PROFILES, Keys.encode(memberId));
-    return profile == null
-        ? null
-        : new Head(Messages.parse(Member.parser(), profile), getLatestEvent(memberId).getState());
+    if (profile == null) {
+      return null;
+    }
+    MemberEvent latest =
+        readHead(Keys.encode(memberId)).latest().bytes().parseMessage(MemberEvent.parser());
+    return new Head(Messages.parse(Member.parser(), profile), latest.getState());
   }
 
-  /** The result may lack its actions, and has no state when {@code memberId} is not enrolled. */
-  MemberEvent getLatestEvent(String memberId) {
-    byte[] key = Keys.encode(memberId);
-    byte[] event = events.get(key, false);
-    if (event == null) {
-      List<Row> rows = reader.scan(Table.EVENTS, key, Keys.getPrefixEnd(key), 1, true);
-      event = rows.isEmpty() ? new byte[0] : rows.getFirst().value();
+  Heads getHeads() {
+    return heads;
+  }
+
+  /** Returns the cached head, or else the stored one. */
+  Heads.Head readHead(byte[] memberKey) {
+    Heads.Head cached = heads.findHead(memberKey);
+    return cached != null
+        ? cached
+        : new Heads.Head(
+            FlatEvent.of(readLatest(Table.EVENTS, memberKey)),
+            pending.contains(Keys.decodeId(memberKey)));
+  }
+
+  /**
+   * Caches the member's head and its recent packages. Every slice up to {@code committedTime} must
+   * be committed.
+   */
+  void loadHead(byte[] memberKey, long committedTime) {
+    if (heads.findHead(memberKey) != null) {
+      return;
     }
-    return Messages.parse(MemberEvent.parser(), event);
+    List<Row> rows =
+        reader.scan(Table.EVENTS, memberKey, Keys.getPrefixEnd(memberKey), LOADED_EVENTS, true);
+    for (int index = 0; index < rows.size(); index++) {
+      FlatEvent event = FlatEvent.of(ByteSpan.of(rows.get(index).value()));
+      if (index == 0) {
+        heads.addLoadedHead(
+            memberKey,
+            committedTime,
+            new Heads.Head(event, pending.contains(Keys.decodeId(memberKey))));
+      } else if (event.hasPackage()) {
+        heads.addEarlierEvent(memberKey, event);
+      }
+    }
+  }
+
+  /** Returns an empty event if the member has none at {@code systemTime}. */
+  FlatEvent readEvent(byte[] memberKey, long systemTime) {
+    byte[] stored = reader.get(Table.EVENTS, Keys.append(memberKey, systemTime));
+    FlatEvent event = FlatEvent.of(stored == null ? ByteSpan.EMPTY : ByteSpan.of(stored));
+    if (event.hasPackage()) {
+      heads.addEarlierEvent(memberKey, event);
+    }
+    return event;
+  }
+
+  long readCursor(byte[] deviceKey) {
+    return WireReader.findVarint(
+        readLatest(Table.DEVICE_SYNCS, deviceKey), DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER);
+  }
+
+  private ByteSpan readLatest(Table table, byte[] prefix) {
+    List<Row> rows = reader.scan(table, prefix, Keys.getPrefixEnd(prefix), 1, true);
+    return rows.isEmpty() ? ByteSpan.EMPTY : ByteSpan.of(rows.getFirst().value());
   }
 
   /** Records a state that no sync produced. */
   void putState(String memberId, MemberState state, ApplyContext context) {
-    MemberEvent event =
-        MemberEvent.newBuilder().setSystemTime(context.systemTime()).setState(state).build();
-    byte[] cached = events.get(Keys.encode(memberId), false);
-    if (cached == null) {
-      writeEvent(memberId, event, context.writer());
-    } else {
-      putEvent(memberId, Messages.parse(MemberEvent.parser(), cached), event, context.writer());
-    }
-  }
-
-  /** Records and caches {@code event}, which follows {@code latest}. */
-  void putEvent(String memberId, MemberEvent latest, MemberEvent event, KeyValueWriter writer) {
-    boolean replacesPackage =
-        event.hasIssuedPackage() && event.getDeviceId().equals(latest.getDeviceId());
-    if (latest.hasIssuedPackage() && !replacesPackage) {
-      events.put(Keys.encode(memberId, latest.getSystemTime()), omitActions(latest).toByteArray());
-    }
-    byte[] value = writeEvent(memberId, event, writer);
-    // The actions and verdicts have the highest field numbers, so they are serialized last.
-    events.put(Keys.encode(memberId), Arrays.copyOf(value, omitActions(event).getSerializedSize()));
-  }
-
-  private static byte[] writeEvent(String memberId, MemberEvent event, KeyValueWriter writer) {
-    byte[] value = event.toByteArray();
-    writer.put(Table.EVENTS, Keys.encode(memberId, event.getSystemTime()), value);
-    return value;
-  }
-
-  private static MemberEvent omitActions(MemberEvent event) {
-    return event.hasActions() ? event.toBuilder().clearActions().clearVerdicts().build() : event;
-  }
-
-  /** The result may lack its actions. */
-  @Nullable MemberEvent getEvent(String memberId, long systemTime) {
-    byte[] key = Keys.encode(memberId, systemTime);
-    byte[] cached = events.get(key, true);
-    return Messages.parseNullable(
-        MemberEvent.parser(), cached != null ? cached : reader.get(Table.EVENTS, key));
+    byte[] memberKey = Keys.encode(memberId);
+    byte[] event =
+        MemberEvent.newBuilder()
+            .setSystemTime(context.systemTime())
+            .setState(state)
+            .build()
+            .toByteArray();
+    heads.replaceHead(memberKey, context.systemTime(), ByteSpan.of(event));
+    context.writer().put(Table.EVENTS, Keys.append(memberKey, context.systemTime()), event);
   }
 
   RecommendationVersion getVersion(String memberId, RecommendationState state) {

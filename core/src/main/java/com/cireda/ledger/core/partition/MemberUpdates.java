@@ -20,14 +20,11 @@ final class MemberUpdates {
   private final MemberStore store;
   private final ChartStore charts;
   private final Evaluator evaluator;
-  private final ChangeTimes changeTimes;
 
-  MemberUpdates(
-      MemberStore store, ChartStore charts, Evaluator evaluator, ChangeTimes changeTimes) {
+  MemberUpdates(MemberStore store, ChartStore charts, Evaluator evaluator) {
     this.store = store;
     this.charts = charts;
     this.evaluator = evaluator;
-    this.changeTimes = changeTimes;
   }
 
   /** {@code imported} answers {@link Partition#listImports}. */
@@ -70,7 +67,7 @@ final class MemberUpdates {
     var head = new MemberStore.Head(member, state);
     store.putState(
         memberId, evaluator.evaluateChanged(head, timeline, cause, context).state(), context);
-    changeTimes.recordChange(memberId, context.systemTime());
+
     context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());
   }
 }

@@ -54,8 +54,11 @@ public final class PendingMembers {
     return drained;
   }
 
-  /** Must see every fact that enters a chart of this partition. */
-  void recordFacts(HolderFacts group, ApplyContext context) {
+  /**
+   * Must see every fact that enters a chart of this partition. Returns whether its holder became
+   * pending.
+   */
+  boolean recordFacts(HolderFacts group, ApplyContext context) {
     if (group.getHasRevisionZero() && !hasRevisionZero) {
       hasRevisionZero = true;
       context.writer().put(Table.SETTINGS, REVISION_ZERO_KEY, NO_VALUE);
@@ -65,7 +68,9 @@ public final class PendingMembers {
         group.getRelevant() || group.getHighestRevision() > (hasRevisionZero ? 0 : 1);
     if (mayMatter && Keys.isMember(holder) && addMember(holder)) {
       context.writer().put(Table.PENDING, Keys.encode(holder), NO_VALUE);
+      return true;
     }
+    return false;
   }
 
   private boolean addMember(String memberId) {

@@ -2,12 +2,11 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one gateway sees it. Calls block, are thread-safe and have bounded waits; they
@@ -26,11 +25,11 @@ public interface Cluster {
    */
   Commit submitProposal(Proposal proposal);
 
-  /**
-   * Evaluates a member that a replica on this node knows to be pending, so that the replicas need
-   * not each do so in apply. Otherwise returns null at once.
-   */
-  @Nullable Recomputation prepareSyncMemo(String memberId);
+  /** As {@link #submitProposal}, without blocking, and with the rows that replicas push. */
+  CompletableFuture<SyncCommit> submitSync(Proposal proposal);
+
+  /** Starts {@code task} on a thread that may call the blocking methods. */
+  void startBlockingTask(Runnable task);
 
   /**
    * Returns the result of {@code computation}, which must not block. For a bulk request it runs at

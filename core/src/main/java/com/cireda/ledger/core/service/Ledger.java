@@ -22,7 +22,7 @@ public final class Ledger {
   public Ledger(Cluster cluster) {
     this.cluster = cluster;
     var transactions = new Transactions(cluster, null);
-    sync = new SyncService(transactions);
+    sync = new SyncService(cluster, transactions);
     ingestion = new IngestionService(cluster, transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);

@@ -55,6 +55,10 @@ final class NoticeReader {
     }
   }
 
+  boolean needsReads() {
+    return !references.isEmpty();
+  }
+
   /** Returns the device's last action on each undermined version. Without any, reads nothing. */
   List<ReviewView> readNotices() {
     List<Read.Get> reads =

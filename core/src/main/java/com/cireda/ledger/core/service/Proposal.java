@@ -95,6 +95,10 @@ public final class Proposal {
     return sharedKeys.toArray();
   }
 
+  public int countSlices() {
+    return slices.size();
+  }
+
   public SortedMap<Integer, Slice> buildSlices() {
     var built = new TreeMap<Integer, Slice>();
     slices.forEach((partition, slice) -> built.put(partition, slice.build()));

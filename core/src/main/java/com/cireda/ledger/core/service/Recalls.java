@@ -12,30 +12,53 @@ import com.cireda.ledger.core.view.Recall;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 
 /** Finds the held packages that a device must delete. */
 final class Recalls {
-  private Recalls() {}
 
-  /** Reads a partition only for a member whose identity has changed since its package. */
-  static List<Recall> listAll(
-      Snapshot snapshot, String deviceId, Assignments assignments, List<HeldPackage> held) {
+  private final Snapshot snapshot;
+  private final String deviceId;
+  private final List<Recall> reassigned = new ArrayList<>();
+  private final List<HeldPackage> candidates = new ArrayList<>();
+
+  /** {@code events} are those of the sync, by member. */
+  Recalls(
+      Snapshot snapshot,
+      String deviceId,
+      Assignments assignments,
+      List<HeldPackage> held,
+      Map<String, MemberEvent> events) {
+    this.snapshot = snapshot;
+    this.deviceId = deviceId;
     String clinicianId = assignments.getClinicianId(snapshot.asOf());
-    var recalls = new ArrayList<Recall>();
-    var candidates = new ArrayList<HeldPackage>();
-    var reads = new ArrayList<Read>();
     for (HeldPackage item : new LinkedHashSet<>(held)) {
       long issuedAt = PackageIds.parseSystemTime(item.packageId());
       String recipientId = assignments.getClinicianId(issuedAt);
+      MemberEvent event = events.get(item.memberId());
+      boolean hasFirstIdentity = event != null && event.getState().getIdentityVersion() == 1;
       if (!recipientId.isEmpty() && !recipientId.equals(clinicianId)) {
-        recalls.add(new Recall(item, Recall.Reason.DEVICE_REASSIGNED));
-      } else if (hasIdentityChanged(snapshot, item.memberId(), issuedAt)) {
+        reassigned.add(new Recall(item, Recall.Reason.DEVICE_REASSIGNED));
+      } else if (!hasFirstIdentity && hasIdentityChanged(snapshot, item.memberId(), issuedAt)) {
         candidates.add(item);
-        reads.add(snapshot.planEventRead(item.memberId(), issuedAt));
       }
+    }
+  }
+
+  /** Whether a member's identity has changed since its package. */
+  boolean needsReads() {
+    return !candidates.isEmpty();
+  }
+
+  List<Recall> readRecalls() {
+    var reads = new ArrayList<Read>();
+    for (HeldPackage item : candidates) {
+      reads.add(
+          snapshot.planEventRead(item.memberId(), PackageIds.parseSystemTime(item.packageId())));
     }
     // A device learns nothing about a member through a package that was not issued to it.
     List<List<Row>> rows = snapshot.readRows(reads);
+    var recalls = new ArrayList<>(reassigned);
     for (int i = 0; i < candidates.size(); i++) {
       MemberEvent event = Messages.parseFirst(MemberEvent.parser(), rows.get(i));
       String packageId = candidates.get(i).packageId();

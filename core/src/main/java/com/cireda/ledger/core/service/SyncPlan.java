@@ -5,27 +5,37 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.PackageRecord;
-import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
-  /** Keeps the entry small. Replicas evaluate the remaining members themselves. */
-  private static final int MAX_MEMO_BYTES = 1 << 20;
+  private static final int[] NO_INDEXES = new int[0];
+
+  /**
+   * A member of the entry.
+   *
+   * @param rowIndex its index in the partition's slice
+   * @param citationIndexes per action, the index of its verdict in the member's event
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record PlannedMember(
+      String memberId, int partition, int rowIndex, List<Action> actions, int[] citationIndexes) {}
 
   private final Principal device;
   private final SyncService.Request request;
   private boolean proposed;
   private List<ActionView> savedResults = List.of();
-  private List<String> memberIds = List.of();
+  private List<PlannedMember> members = List.of();
+  private int partitionCount;
 
   SyncPlan(Principal device, SyncService.Request request) {
     this.device = device;
@@ -35,6 +45,17 @@ final class SyncPlan {
   /** Returns the member whose history holds {@code action}; empty for an unusable member id. */
   static String getEventMemberId(Action action) {
     return Keys.isMember(action.getMemberId()) ? action.getMemberId() : "";
+  }
+
+  /** Returns the index of the first action that does not follow its predecessor, or zero. */
+  int findSequenceBreak() {
+    List<Action> actions = request.actions();
+    for (int index = 1; index < actions.size(); index++) {
+      if (actions.get(index).getSequence() != actions.get(index - 1).getSequence() + 1) {
+        return index;
+      }
+    }
+    return 0;
   }
 
   /**
@@ -47,20 +68,17 @@ final class SyncPlan {
     }
     proposed = true;
     List<Action> actions = request.actions().subList(savedResults.size(), request.actions().size());
-    var proposal = new Proposal();
-    var members = new LinkedHashMap<String, MemberSync.Builder>();
-    if (request.includePackages()) {
-      requestPackages(snapshot, proposal, members);
-    }
-    var record = DeviceSync.newBuilder().setDeviceId(device.id());
-    request.held().forEach(held -> record.addHeldPackageIds(held.packageId()));
     var actionsByMember = new LinkedHashMap<String, List<Action>>();
     for (Action action : actions) {
       actionsByMember.computeIfAbsent(getEventMemberId(action), _ -> new ArrayList<>()).add(action);
     }
-    record.addAllActionMemberIds(actionsByMember.keySet());
-    actionsByMember.forEach((memberId, filed) ->
-        editMember(members, memberId).setActions(ActionBatches.packActions(memberId, filed)));
+
+    var proposal = new Proposal();
+    var record =
+        DeviceSync.newBuilder()
+            .setDeviceId(device.id())
+            .addAllActionMemberIds(actionsByMember.keySet());
+    request.held().forEach(held -> record.addHeldPackageIds(held.packageId()));
     if (!actions.isEmpty()) {
       long first = actions.getFirst().getSequence();
       long last = actions.getLast().getSequence();
@@ -69,14 +87,34 @@ final class SyncPlan {
     }
     Catalog catalog = snapshot.catalog();
     proposal.editSlice(catalog.getPartition(device.id())).setDeviceSync(record);
-    addMemos(snapshot.cluster(), members.values());
-    members.forEach((memberId, member) ->
-        proposal
-            .editSlice(catalog.getPartition(memberId))
-            .setDeviceId(device.id())
-            .addMemberSyncs(member));
-    memberIds = List.copyOf(members.keySet());
+
+    members = new ArrayList<>();
+    listCaseload(snapshot, proposal)
+        .forEach((memberId, visits) -> {
+          var requested = PackageRecord.newBuilder().setPackageId(Integer.toString(members.size()));
+          for (Visit visit : visits) {
+            requested.addVisits(
+                Visit.newBuilder().setVisitId(visit.getVisitId()).setStart(visit.getStart()));
+          }
+          var sync = MemberSync.newBuilder().setMemberId(memberId).setRequestedPackage(requested);
+          addMember(
+              sync,
+              Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of()),
+              catalog,
+              proposal);
+        });
+    actionsByMember.forEach((memberId, filed) ->
+        addMember(MemberSync.newBuilder().setMemberId(memberId), filed, catalog, proposal));
+    partitionCount = proposal.countSlices();
     return proposal;
+  }
+
+  String getDeviceId() {
+    return device.id();
+  }
+
+  SyncService.Request getRequest() {
+    return request;
   }
 
   /** Returns the verdicts of the request's leading actions that an earlier request saved. */
@@ -89,42 +127,34 @@ final class SyncPlan {
   }
 
   /** Returns the members of the last proposal, those to package first, by soonest visit. */
-  List<String> getMemberIds() {
-    return memberIds;
+  List<PlannedMember> getMembers() {
+    return members;
   }
 
-  private void requestPackages(
-      Snapshot snapshot, Proposal proposal, Map<String, MemberSync.Builder> members) {
+  int countPartitions() {
+    return partitionCount;
+  }
+
+  private Map<String, List<Visit>> listCaseload(Snapshot snapshot, Proposal proposal) {
+    if (!request.includePackages()) {
+      return Map.of();
+    }
     String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
-    snapshot
-        .catalog()
-        .getSchedule()
-        .listCaseload(clinicianId, snapshot.asOf())
-        .forEach((memberId, visits) -> {
-          var requested = PackageRecord.newBuilder().setPackageId(Integer.toString(members.size()));
-          for (Visit visit : visits) {
-            requested.addVisits(
-                Visit.newBuilder().setVisitId(visit.getVisitId()).setStart(visit.getStart()));
-          }
-          editMember(members, memberId).setRequestedPackage(requested);
-        });
+    return snapshot.catalog().getSchedule().listCaseload(clinicianId, snapshot.asOf());
   }
 
-  private static void addMemos(Cluster cluster, Collection<MemberSync.Builder> members) {
-    int byteCount = 0;
-    for (MemberSync.Builder member : members) {
-      Recomputation memo =
-          byteCount < MAX_MEMO_BYTES ? cluster.prepareSyncMemo(member.getMemberId()) : null;
-      if (memo != null) {
-        member.setMemo(memo);
-        byteCount += memo.getSerializedSize();
-      }
+  private void addMember(
+      MemberSync.Builder sync, List<Action> actions, Catalog catalog, Proposal proposal) {
+    int[] citationIndexes = actions.isEmpty() ? NO_INDEXES : new int[actions.size()];
+    if (!actions.isEmpty()) {
+      sync.setActions(ActionBatches.packActions(sync.getMemberId(), actions, citationIndexes));
     }
-  }
-
-  private static MemberSync.Builder editMember(
-      Map<String, MemberSync.Builder> members, String memberId) {
-    return members.computeIfAbsent(memberId, id -> MemberSync.newBuilder().setMemberId(id));
+    int partition = catalog.getPartition(sync.getMemberId());
+    Slice.Builder slice = proposal.editSlice(partition);
+    members.add(
+        new PlannedMember(
+            sync.getMemberId(), partition, slice.getMemberSyncsCount(), actions, citationIndexes));
+    slice.setDeviceId(device.id()).addMemberSyncs(sync);
   }
 }

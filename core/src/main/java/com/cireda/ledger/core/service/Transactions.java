@@ -80,6 +80,11 @@ final class Transactions {
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
   }
 
+  /** Plans a request without an id from the local snapshot. A refusal is not final. */
+  Proposal planLocally(Principal principal, Function<Snapshot, Proposal> planner) {
+    return ((Plan.Pending) createPlan(getLocalSnapshot(), principal, planner)).proposal();
+  }
+
   private Plan createPlan(
       Snapshot snapshot, Principal principal, Function<Snapshot, Proposal> planner) {
     snapshot.authenticatePrincipal(principal);

@@ -45,6 +45,12 @@ public final class ByteCache {
     getStripe(hash).put((int) (hash >>> 32), key, value);
   }
 
+  /** Does nothing if {@code key} has no value. */
+  public void replaceFirstByte(byte[] key, byte replacement) {
+    long hash = computeHash(key);
+    getStripe(hash).replaceFirstByte((int) (hash >>> 32), key, replacement);
+  }
+
   private Stripe getStripe(long hash) {
     return stripes[Math.floorMod((int) (hash >>> 16), stripes.length)];
   }
@@ -74,6 +80,12 @@ public final class ByteCache {
         put(hash, key, value);
       }
       return value;
+    }
+
+    synchronized void replaceFirstByte(int hash, byte[] key, byte replacement) {
+      if (!current.replaceFirstByte(hash, key, replacement)) {
+        var _ = previous.replaceFirstByte(hash, key, replacement);
+      }
     }
 
     synchronized void put(int hash, byte[] key, byte[] value) {
@@ -117,6 +129,15 @@ public final class ByteCache {
       int start = offset + HEADER_BYTES + data.getInt(offset);
       int length = data.getInt(offset + Integer.BYTES);
       return length == NO_VALUE ? null : Arrays.copyOfRange(data.array(), start, start + length);
+    }
+
+    /** Returns whether this generation has {@code key}. */
+    boolean replaceFirstByte(int hash, byte[] key, byte replacement) {
+      int offset = find(hash, key);
+      if (offset != 0 && data.getInt(offset + Integer.BYTES) > 0) {
+        data.put(offset + HEADER_BYTES + key.length, replacement);
+      }
+      return offset != 0;
     }
 
     boolean add(int hash, byte[] key, byte @Nullable [] value) {

@@ -23,8 +23,13 @@ public final class Keys {
   private Keys() {}
 
   public static byte[] encode(String id) {
-    byte[] text = id.getBytes(UTF_8);
-    return Arrays.copyOf(text, text.length + 1);
+    return encode(ByteSpan.ofText(id));
+  }
+
+  public static byte[] encode(ByteSpan id) {
+    byte[] key = new byte[id.getLength() + 1];
+    System.arraycopy(id.data(), id.start(), key, 0, id.getLength());
+    return key;
   }
 
   public static byte[] encode(String first, String second) {

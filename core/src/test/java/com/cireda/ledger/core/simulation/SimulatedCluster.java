@@ -3,16 +3,18 @@ package com.cireda.ledger.core.simulation;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -101,7 +103,10 @@ final class SimulatedCluster {
       delayedCommits.remove(random.nextInt(delayedCommits.size())).run();
     } else if (choice < 40) {
       node.advanceCatalog(index);
-    } else if (choice < 70) {
+    } else if (choice < 50) {
+      String memberId = "m" + random.nextInt(9);
+      node.getReplica(node.getCatalog().getPartition(memberId)).loadHead(memberId);
+    } else if (choice < 75) {
       replica.routeTo(index);
     } else {
       replica.advanceTo(index);
@@ -168,13 +173,26 @@ final class SimulatedCluster {
     }
 
     @Override
-    public Recomputation prepareSyncMemo(String memberId) {
-      SimulatedReplica replica = node.getReplica(getCatalog().getPartition(memberId));
-      if (random.nextBoolean()) {
-        replica.advanceTo(log.getLastPosition().index());
+    public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
+      return CompletableFuture.supplyAsync(
+          () -> collectRows(submitProposal(proposal)), Runnable::run);
+    }
+
+    private SyncCommit collectRows(Commit commit) {
+      long index = commit.position().index();
+      var rowsByPartition = new HashMap<Integer, List<byte[]>>();
+      for (int partition : log.getEntry(index).slices().keySet()) {
+        List<byte[]> rows = pickNode().getReplica(partition).awaitSyncRows(index);
+        if (rows != null && !drawFault()) {
+          rowsByPartition.put(partition, rows);
+        }
       }
-      return replica.prepareSyncMemo(
-          memberId, Math.max(0, replica.getAppliedIndex() - random.nextInt(2)));
+      return new SyncCommit(commit, rowsByPartition);
+    }
+
+    @Override
+    public void startBlockingTask(Runnable task) {
+      task.run();
     }
 
     @Override

@@ -114,7 +114,7 @@ final class SimulatedDevice {
                     view.advice().member().getMemberId(),
                     view.issued().getPackageId(),
                     OptionalLong.empty()));
-    assertThat(recorded.value()).isEqualTo(view);
+    assertThat(recorded.value().view()).isEqualTo(view);
   }
 
   private void queueAction(PackageView view) {

@@ -4,7 +4,6 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.apply.ReplicaHost;
 import com.cireda.ledger.core.apply.SliceQueue;
 import com.cireda.ledger.core.apply.SliceTask;
-import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.DueMemberScanner;
@@ -13,7 +12,9 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,7 @@ final class SimulatedReplica implements ReplicaHost {
   private final int number;
   private final boolean ignoresMemos;
   private final ArrayDeque<Runnable> work = new ArrayDeque<>();
+  private final Map<Long, List<byte[]>> publishedRows = new HashMap<>();
   private Checkpoint flushed = new Checkpoint(new InMemoryStore(), 0);
   private InMemoryStore store;
   private Partition partition;
@@ -51,7 +53,7 @@ final class SimulatedReplica implements ReplicaHost {
       Slice slice = entry.slices().get(number);
       if (slice != null) {
         byte[] data = (ignoresMemos ? removeMemos(slice) : slice).toByteArray();
-        queue.addSlice(new SliceTask(entry.position(), ByteBuffer.wrap(data), 0, 0));
+        queue.addSlice(new SliceTask(entry.position(), ByteBuffer.wrap(data), 0, 0, null));
       }
     }
   }
@@ -114,20 +116,39 @@ final class SimulatedReplica implements ReplicaHost {
         .prepareRecomputation(node.getCatalog(), getSystemTime(index), memberId);
   }
 
-  Recomputation prepareSyncMemo(String memberId, long index) {
-    return partition
-        .getEvaluationPreparer()
-        .prepareSyncMemo(node.getCatalog(), getSystemTime(index), memberId);
-  }
-
   @Override
   public Transaction beginTransaction() {
     return new StoreTransaction();
   }
 
   @Override
-  public void runOnWorker(Runnable step) {
+  public void runOnWorker(Priority priority, Runnable step) {
     work.add(step);
+  }
+
+  @Override
+  public void publishSyncRows(SliceTask task, List<byte[]> rows) {
+    SliceTask oldest = queue.getOldest();
+    cluster
+        .getCoverage()
+        .recordSituation(
+            oldest == null
+                ? "sync on the loop"
+                : oldest.equals(task) ? "sync on a worker" : "sync that passes a slice");
+    publishedRows.put(task.position().index(), rows);
+  }
+
+  /** Returns what it published for the sync at {@code index}, running the worker only if needed. */
+  List<byte[]> awaitSyncRows(long index) {
+    routeTo(index);
+    if (!publishedRows.containsKey(index)) {
+      advanceTo(index);
+    }
+    return publishedRows.get(index);
+  }
+
+  void loadHead(String memberId) {
+    partition.loadHead(memberId, getSystemTime(getAppliedIndex()));
   }
 
   @Override
@@ -154,12 +175,17 @@ final class SimulatedReplica implements ReplicaHost {
     for (Recomputation recomputation : slice.getRecomputationsList()) {
       stripped.addRecomputationsBuilder().setMemberId(recomputation.getMemberId());
     }
-    stripped.getMemberSyncsBuilderList().forEach(MemberSync.Builder::clearMemo);
+
     return stripped.build();
   }
 
   private final class StoreTransaction extends InMemoryWrites implements Transaction {
     private final long initialReadCount = store.getReadCount();
+
+    @Override
+    public boolean canCommitWithoutWaiting() {
+      return routedIndex % 7 != 0;
+    }
 
     @Override
     public void commit(Position position) {
@@ -171,9 +197,7 @@ final class SimulatedReplica implements ReplicaHost {
             .recordSituation(
                 store.getReadCount() == initialReadCount ? "memo applied" : "memo rejected");
       }
-      if (slice.getMemberSyncsList().stream().anyMatch(sync -> sync.getMemo().hasResult())) {
-        cluster.getCoverage().recordSituation("sync with a memo");
-      }
+
       moveTo(store);
     }
   }

@@ -49,7 +49,9 @@ class SimulationTest {
             "stale recommendation",
             "fresh recommendation",
             "memo applied",
-            "sync with a memo",
+            "sync on the loop",
+            "sync on a worker",
+            "sync that passes a slice",
             "memo rejected",
             "recall",
             "traced action");

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
@@ -40,7 +41,18 @@ public final class LogWriter {
 
   /** Encodes and submits {@code proposal} without waiting for its commit. */
   public Future<Receipt> submitProposal(Proposal proposal) {
-    return submitEntry(toEntry(proposal));
+    return submitEntry(toEntry(proposal, EntryControls.encodePlain()));
+  }
+
+  /** As {@link #awaitCommit}, without blocking. It completes on an I/O thread. */
+  public CompletableFuture<Commit> commitProposal(Proposal proposal, ByteBuffer control) {
+    CompletableFuture<Receipt> receipt;
+    try {
+      receipt = submitEntry(toEntry(proposal, control));
+    } catch (LedgerException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    return receipt.handle((_, _) -> awaitCommit(receipt));
   }
 
   /**
@@ -96,7 +108,7 @@ public final class LogWriter {
     }
   }
 
-  private Future<Receipt> submitEntry(LogEntry entry) {
+  private CompletableFuture<Receipt> submitEntry(LogEntry entry) {
     try {
       return log.submit(entry);
     } catch (IllegalArgumentException e) {
@@ -106,7 +118,7 @@ public final class LogWriter {
     }
   }
 
-  private LogEntry toEntry(Proposal proposal) {
+  private LogEntry toEntry(Proposal proposal, ByteBuffer control) {
     var conditions = new ArrayList<Condition>();
     for (Proposal.Condition condition : proposal.getConditions()) {
       conditions.add(new Condition(condition.register(), condition.minimum(), condition.maximum()));
@@ -129,7 +141,7 @@ public final class LogWriter {
         updates,
         slices,
         change == null ? null : ByteBuffer.wrap(change.toByteArray()),
-        EntryControls.encodePlain(),
+        control,
         Duration.of(proposal.getClockAdvanceMicros(), ChronoUnit.MICROS),
         new Claims(proposal.getReadIndex(), proposal.getExclusiveKeys(), proposal.getSharedKeys()));
   }

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.cluster;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.scrub.Scrubber;
+import com.cireda.ledger.server.sync.SyncRowCollector;
 import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
@@ -23,6 +24,7 @@ public final class PeerService implements AutoCloseable {
   private static final int FILE_THREAD_COUNT = 4;
 
   private final LocalReader reader;
+  private final SyncRowCollector syncRows;
   private final CheckpointServer checkpoints;
   private final Scrubber scrubber;
 
@@ -31,9 +33,14 @@ public final class PeerService implements AutoCloseable {
       Executors.newFixedThreadPool(
           FILE_THREAD_COUNT, Thread.ofPlatform().name("checkpoint-", 0).daemon().factory());
 
-  public PeerService(LocalReader reader, CheckpointServer checkpoints, Scrubber scrubber) {
+  public PeerService(
+      LocalReader reader,
+      SyncRowCollector syncRows,
+      CheckpointServer checkpoints,
+      Scrubber scrubber) {
 
     this.reader = reader;
+    this.syncRows = syncRows;
     this.checkpoints = checkpoints;
     this.scrubber = scrubber;
   }
@@ -56,6 +63,10 @@ public final class PeerService implements AutoCloseable {
       case SCRUB ->
           CompletableFuture.completedFuture(
               scrubber.handleRequest(request.getScrub()).toByteArray());
+      case SYNC_ROWS -> {
+        syncRows.addBatch(request.getSyncRows());
+        yield CompletableFuture.completedFuture(new byte[0]);
+      }
       case KIND_NOT_SET -> CompletableFuture.failedFuture(new IOException("unknown request kind"));
     };
   }

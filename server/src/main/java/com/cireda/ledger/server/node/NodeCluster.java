@@ -2,34 +2,35 @@ package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.ReadRouter;
 import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
-import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.scheduling.IdleExecutor;
+import com.cireda.ledger.server.sync.SyncSubmitter;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Implements the core's port by delegating to this node's components. */
 public final class NodeCluster implements Cluster {
   private final LogWriter writer;
   private final LocalReplicas replicas;
-  private final LocalReader localReader;
+  private final SyncSubmitter syncs;
   private final ReadRouter router;
   private final IdleExecutor bulkExecutor = new IdleExecutor("gateway-idle-");
   private final LongConsumer rulePreparationWaiter;
 
   public NodeCluster(
       LogWriter writer,
+      SyncSubmitter syncs,
       LocalReplicas replicas,
       ReadRouter router,
       LongConsumer rulePreparationWaiter) {
@@ -37,7 +38,7 @@ public final class NodeCluster implements Cluster {
     this.writer = writer;
     this.replicas = replicas;
     this.router = router;
-    localReader = new LocalReader(replicas);
+    this.syncs = syncs;
   }
 
   @Override
@@ -52,8 +53,13 @@ public final class NodeCluster implements Cluster {
   }
 
   @Override
-  public @Nullable Recomputation prepareSyncMemo(String memberId) {
-    return localReader.prepareSyncMemo(memberId);
+  public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
+    return syncs.submitSync(proposal);
+  }
+
+  @Override
+  public void startBlockingTask(Runnable task) {
+    Thread.startVirtualThread(task);
   }
 
   @Override

@@ -17,6 +17,7 @@ import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.BackupReplay;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.replica.SyncRowSink;
 import com.cireda.ledger.store.StorageEngine;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -92,6 +93,8 @@ final class NodeHistory {
                 config.partitionCount(),
                 RuleBundles::compile,
                 applyThread,
+                applyThread,
+                SyncRowSink.NONE,
                 (_, _) -> {
                   throw new IllegalStateException("only background work remains to be applied");
                 });

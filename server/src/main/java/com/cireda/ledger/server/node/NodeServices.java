@@ -36,6 +36,10 @@ import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.cireda.ledger.server.scrub.ScrubTarget;
 import com.cireda.ledger.server.scrub.Scrubber;
+import com.cireda.ledger.server.sync.CacheLoader;
+import com.cireda.ledger.server.sync.SyncRowCollector;
+import com.cireda.ledger.server.sync.SyncRowPublisher;
+import com.cireda.ledger.server.sync.SyncSubmitter;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.PeerTransport;
 import com.cireda.ledger.server.transport.wire.NodeReport;
@@ -95,7 +99,9 @@ final class NodeServices implements NodeRuntime {
     var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
     var writer = new LogWriter(log, replicas);
     rulePreparation = new RulePreparation(replicas, reports);
-    cluster = new NodeCluster(writer, replicas, router, rulePreparation::awaitNodes);
+    var syncRows = new SyncRowCollector();
+    var syncs = new SyncSubmitter(nodeId, writer, syncRows);
+    cluster = new NodeCluster(writer, syncs, replicas, router, rulePreparation::awaitNodes);
     membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.
     // Idle threads load bundles too, so the cache must not start threads (see IdleThreads).
@@ -106,9 +112,19 @@ final class NodeServices implements NodeRuntime {
             .build(RuleBundles::compile);
     ExecutorService applyThreads =
         resources.add(createThreadPool("apply-", Runtime.getRuntime().availableProcessors()));
+    ExecutorService backgroundThreads =
+        resources.add(
+            createThreadPool(
+                "apply-bulk-", Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4)));
     compactionThread = resources.add(createThreadPool("compaction-", 1));
     var context =
-        new ApplyContext(config.partitionCount(), bundles::get, applyThreads, router::readRows);
+        new ApplyContext(
+            config.partitionCount(),
+            bundles::get,
+            applyThreads,
+            backgroundThreads,
+            new SyncRowPublisher(nodeId, syncRows, replicas, transport),
+            router::readRows);
     var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
@@ -124,12 +140,21 @@ final class NodeServices implements NodeRuntime {
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
-    var peers = resources.add(new PeerService(new LocalReader(replicas), checkpoints, scrubber));
+    var peers =
+        resources.add(new PeerService(new LocalReader(replicas), syncRows, checkpoints, scrubber));
     transport.listen(peers::handleRequest);
 
     var exchange = resources.add(new ReportExchange(nodeId, log, replicas, reports));
     var controller = new Controller(config, log, writer, replicas, reports);
     var tasks = resources.add(new BackgroundTasks());
+    tasks.schedulePeriodicTask(
+        "responders",
+        Duration.ofMillis(25),
+        () ->
+            syncs.updateResponders(
+                router.assignPartitions(), Duration.ofMillis(budget.getApplyLagMillis())));
+    tasks.schedulePeriodicTask(
+        "cache-loader", Duration.ofMillis(50), new CacheLoader(replicas)::loadCaches);
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
     tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);

@@ -10,12 +10,15 @@ import java.util.function.Function;
 /**
  * What all replicas of a node share.
  *
- * @param executor runs the partitions that have entries to apply
+ * @param urgentWorkers apply the slices for which a request waits
+ * @param backgroundWorkers apply the other slices that the apply loop cannot decide
  */
 public record ApplyContext(
     int partitionCount,
     Function<String, RuleBundle> ruleCompiler,
-    Executor executor,
+    Executor urgentWorkers,
+    Executor backgroundWorkers,
+    SyncRowSink rowSink,
     ImportReader importReader) {
 
   /** Reads other partitions, as {@link com.cireda.ledger.core.service.Cluster#readRows} does. */

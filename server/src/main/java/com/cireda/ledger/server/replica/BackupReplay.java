@@ -48,7 +48,7 @@ public final class BackupReplay {
       throws IOException, InterruptedException, LogTruncatedException {
     SliceRouter router = SliceRouter.createFor(partitions.size(), partitions);
     var numbers = partitions.stream().map(Replica::getStoreId).collect(Collectors.toSet());
-    try (var follower = new LogFollower(log, numbers, catalog, router)) {
+    try (var follower = new LogFollower(log, numbers, catalog, router, "")) {
       if (!follower.routeThrough(index, STALL_TIMEOUT)) {
         throw new IOException("the log did not deliver index " + (follower.getIndex() + 1));
       }

@@ -42,12 +42,13 @@ public final class CatalogReplica extends Replica {
   }
 
   /** Applies the next entry, or ignores one that the store already contains. */
-  void applyEntry(CommittedEntry entry) throws InvalidProtocolBufferException {
+  void applyEntry(CommittedEntry entry, EntryControl control)
+      throws InvalidProtocolBufferException {
     if (entry.index() <= catalog.getPosition().index()) {
       return;
     }
     var position = new Position(entry.index(), entry.systemTimeMicros());
-    EntryControl control = EntryControls.decode(entry);
+
     ByteString encodedTopology = control.getTopology();
     boolean raisesEngineVersion =
         control.getEngineVersion()

@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
 
 /**
  * Replays the log into newly opened replicas from a tail of its own, so that serving replicas do
- * not wait, and passes each one to the dispatcher when it is near the head.
+ * not wait, and passes each one to the apply loop when it is near the head.
  */
 final class CatchUp implements Runnable {
-  /** The most entries that are routed while the dispatcher is paused for a hand-over. */
+  /** The most entries that are routed while the apply loop is paused for a hand-over. */
   private static final int MAX_HAND_OVER_GAP = 256;
 
   private static final Duration MAX_HAND_OVER_LAG = Duration.ofMillis(50);
@@ -22,24 +22,24 @@ final class CatchUp implements Runnable {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   private final ReplicatedLog log;
-  private final Dispatcher dispatcher;
+  private final ApplyLoop applyLoop;
   private final SliceRouter router;
   private final List<PartitionReplica> replicas;
 
-  CatchUp(ReplicatedLog log, Dispatcher dispatcher, List<PartitionReplica> replicas) {
+  CatchUp(ReplicatedLog log, ApplyLoop applyLoop, List<PartitionReplica> replicas) {
     this.log = log;
-    this.dispatcher = dispatcher;
+    this.applyLoop = applyLoop;
     router =
-        SliceRouter.createFor(dispatcher.getCatalog().getCatalog().getPartitionCount(), replicas);
+        SliceRouter.createFor(applyLoop.getCatalog().getCatalog().getPartitionCount(), replicas);
     this.replicas = new ArrayList<>(replicas);
   }
 
   @Override
   public void run() {
     var partitions = replicas.stream().map(Replica::getStoreId).collect(Collectors.toSet());
-    try (var follower = new LogFollower(log, partitions, null, router)) {
+    try (var follower = new LogFollower(log, partitions, null, router, "")) {
       while (!replicas.isEmpty()) {
-        // Partitions read the catalog as of their entry, so they must not pass the dispatcher.
+        // Partitions read the catalog as of their entry, so they must not pass the apply loop.
         follower.routeThrough(getHead().index(), POLL_TIMEOUT);
         if (isNearHead() && replicas.stream().anyMatch(CatchUp::isDrained)) {
           handOver(follower);
@@ -64,7 +64,7 @@ final class CatchUp implements Runnable {
 
   private void handOver(LogFollower follower)
       throws IOException, InterruptedException, LogTruncatedException {
-    dispatcher.getLock().lockInterruptibly();
+    applyLoop.getLock().lockInterruptibly();
     try {
       long headIndex = getHead().index();
       if (isNearHead()) {
@@ -75,20 +75,20 @@ final class CatchUp implements Runnable {
         return;
       }
       for (PartitionReplica replica : List.copyOf(replicas)) {
-        if (isDrained(replica) && dispatcher.isSubscribed(replica.getStoreId())) {
+        if (isDrained(replica) && applyLoop.isSubscribed(replica.getStoreId())) {
           router.removeReplica(replica);
           replicas.remove(replica);
-          dispatcher.getRouter().addReplica(replica);
+          applyLoop.getRouter().addReplica(replica);
           replica.markCaughtUp();
         }
       }
     } finally {
-      dispatcher.getLock().unlock();
+      applyLoop.getLock().unlock();
     }
   }
 
   private Position getHead() {
-    return dispatcher.getRouter().getPosition();
+    return applyLoop.getRouter().getPosition();
   }
 
   private boolean isNearHead() {

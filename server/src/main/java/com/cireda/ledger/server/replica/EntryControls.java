@@ -7,6 +7,8 @@ import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Map;
 
 /** The control part of log entries: the engine version, and sometimes a new topology. */
 public final class EntryControls {
@@ -16,6 +18,14 @@ public final class EntryControls {
 
   public static ByteBuffer encodePlain() {
     return ByteBuffer.wrap(createBuilder().build().toByteArray());
+  }
+
+  /** Asks each of {@code responders} to push the rows of its partitions to {@code gatewayId}. */
+  public static ByteBuffer encodeSync(String gatewayId, Map<String, BitSet> responders) {
+    EntryControl.Builder control = createBuilder().setGatewayId(gatewayId);
+    responders.forEach((nodeId, partitions) ->
+        control.putResponders(nodeId, ByteString.copyFrom(partitions.toByteArray())));
+    return ByteBuffer.wrap(control.build().toByteArray());
   }
 
   public static ByteBuffer encode(Topology topology) {

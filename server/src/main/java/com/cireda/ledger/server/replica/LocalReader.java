@@ -1,7 +1,5 @@
 package com.cireda.ledger.server.replica;
 
-import com.cireda.ledger.core.catalog.Catalog;
-import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.store.StoreException;
@@ -37,23 +35,5 @@ public record LocalReader(LocalReplicas replicas) {
       return null;
     }
     return results;
-  }
-
-  /** As {@link com.cireda.ledger.core.service.Cluster#prepareSyncMemo}. */
-  public @Nullable Recomputation prepareSyncMemo(String memberId) {
-    Catalog catalog = replicas.getCatalog().getCatalog();
-    PartitionReplica replica = replicas.findPartition(catalog.getPartition(memberId));
-    if (replica == null || !replica.isServing()) {
-      return null;
-    }
-    try {
-      return replica
-          .getPartition()
-          .getEvaluationPreparer()
-          .prepareSyncMemo(catalog, replica.getProgress().systemTime(), memberId);
-    } catch (StoreException _) {
-      // The store has recorded the failure for the supervisor, and the sync needs no memo.
-      return null;
-    }
   }
 }

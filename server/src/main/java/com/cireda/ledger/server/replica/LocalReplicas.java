@@ -17,7 +17,7 @@ public final class LocalReplicas {
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(4);
 
   private final AtomicReferenceArray<@Nullable PartitionReplica> partitions;
-  private volatile @Nullable Dispatcher dispatcher;
+  private volatile @Nullable ApplyLoop applyLoop;
   private volatile Topology closedTopology = Topology.NONE;
 
   public LocalReplicas(int partitionCount) {
@@ -26,18 +26,18 @@ public final class LocalReplicas {
 
   /** Returns the catalog, or throws {@code UNAVAILABLE} while it is being opened or rebuilt. */
   public CatalogReplica getCatalog() {
-    return requireDispatcher().getCatalog();
+    return requireApplyLoop().getCatalog();
   }
 
   /** Whether the catalog, and so the topology, has caught up since it was opened. */
   public boolean isCaughtUp() {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current != null && current.getCatalog().isCaughtUp();
   }
 
   /** Whether the catalog has caught up and its digest is confirmed. */
   public boolean isCatalogServing() {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current != null && current.getCatalog().isServing();
   }
 
@@ -46,7 +46,7 @@ public final class LocalReplicas {
   }
 
   public boolean hasReceivedEntryWithin(Duration interval) {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current != null && System.nanoTime() - current.getLastEntryNanos() < interval.toNanos();
   }
 
@@ -54,7 +54,7 @@ public final class LocalReplicas {
   public void awaitCatalog(long index) {
     long deadlineNanos = System.nanoTime() + CATALOG_TIMEOUT.toNanos();
     try {
-      if (requireDispatcher().getRouter().awaitIndex(index, deadlineNanos)) {
+      if (requireApplyLoop().getRouter().awaitIndex(index, deadlineNanos)) {
         return;
       }
     } catch (InterruptedException e) {
@@ -66,13 +66,13 @@ public final class LocalReplicas {
 
   /** Returns the latest topology that this process has seen. */
   public Topology getTopology() {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current == null ? closedTopology : current.getCatalog().getTopology();
   }
 
   /** Returns the catalog's position, or index 0 while it is closed. */
   public Position getPosition() {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current == null ? new Position(0, 0) : current.getRouter().getPosition();
   }
 
@@ -90,7 +90,7 @@ public final class LocalReplicas {
 
   /** Returns the size of the entries dispatched since the catalog was opened. */
   public long getLogOffset() {
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current == null ? 0 : current.getRouter().getLogOffset();
   }
 
@@ -102,7 +102,7 @@ public final class LocalReplicas {
     if (storeId != Replica.CATALOG_ID) {
       return findPartition(storeId);
     }
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     return current == null ? null : current.getCatalog();
   }
 
@@ -120,28 +120,28 @@ public final class LocalReplicas {
   /** Lists the open partitions, and then the catalog. */
   public List<Replica> listReplicas() {
     var open = new ArrayList<Replica>(listPartitions());
-    Dispatcher current = dispatcher;
+    ApplyLoop current = applyLoop;
     if (current != null) {
       open.add(current.getCatalog());
     }
     return open;
   }
 
-  @Nullable Dispatcher getDispatcher() {
-    return dispatcher;
+  @Nullable ApplyLoop getApplyLoop() {
+    return applyLoop;
   }
 
-  void setDispatcher(@Nullable Dispatcher next) {
+  void setApplyLoop(@Nullable ApplyLoop next) {
     closedTopology = getTopology();
-    dispatcher = next;
+    applyLoop = next;
   }
 
   void setPartition(int partition, @Nullable PartitionReplica replica) {
     partitions.set(partition, replica);
   }
 
-  private Dispatcher requireDispatcher() {
-    Dispatcher current = dispatcher;
+  private ApplyLoop requireApplyLoop() {
+    ApplyLoop current = applyLoop;
     if (current == null || current.getCatalog().isStopped()) {
       throw new LedgerException(LedgerException.Code.UNAVAILABLE, "the catalog is not open");
     }

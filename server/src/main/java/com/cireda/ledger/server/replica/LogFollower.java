@@ -4,6 +4,7 @@ import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -15,14 +16,18 @@ final class LogFollower implements AutoCloseable {
   private final LogTail tail;
   private final @Nullable CatalogReplica catalog;
   private final SliceRouter router;
+  private final String responderId;
   private final ArrayDeque<CommittedEntry> received = new ArrayDeque<>();
   private long index;
 
+  /** {@code responderId} is as in {@link SliceRouter#routeEntry}. */
   LogFollower(
       ReplicatedLog log,
       Set<Integer> partitions,
       @Nullable CatalogReplica catalog,
-      SliceRouter router) {
+      SliceRouter router,
+      String responderId) {
+    this.responderId = responderId;
     this.catalog = catalog;
     this.router = router;
     index =
@@ -46,11 +51,12 @@ final class LogFollower implements AutoCloseable {
   void routeEntries(long lastIndex) throws InterruptedException, InvalidProtocolBufferException {
     while (index < lastIndex && !received.isEmpty()) {
       CommittedEntry entry = received.remove();
+      EntryControl control = EntryControls.decode(entry);
       if (catalog != null) {
-        catalog.applyEntry(entry);
+        catalog.applyEntry(entry, control);
       }
       if (entry.index() > router.getPosition().index()) {
-        router.routeEntry(entry);
+        router.routeEntry(entry, control, responderId);
       }
       index = entry.index();
     }

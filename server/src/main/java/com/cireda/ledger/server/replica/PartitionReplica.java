@@ -91,6 +91,7 @@ public final class PartitionReplica extends Replica {
       waiter.latch().countDown();
     } else {
       waiters.add(waiter);
+      queue.expediteThrough(waiter.index());
     }
   }
 
@@ -157,6 +158,7 @@ public final class PartitionReplica extends Replica {
         // Blocking on would stall every partition of this node behind an unavailable one.
         fail(new ReplicaException(ReplicaException.Reason.QUEUE_FULL, "its queue is full"));
       } else {
+        queue.expediteThrough(next.position().index());
         wait(MAX_IMPORT_STALL.toMillis());
       }
     }
@@ -176,8 +178,16 @@ public final class PartitionReplica extends Replica {
     }
 
     @Override
-    public void runOnWorker(Runnable work) {
-      context.executor().execute(work);
+    public void runOnWorker(Priority priority, Runnable work) {
+      (priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers())
+          .execute(work);
+    }
+
+    @Override
+    public void publishSyncRows(SliceTask task, List<byte[]> rows) {
+      if (task.gatewayId() != null && isServing()) {
+        context.rowSink().addRows(task.gatewayId(), task.position().index(), getStoreId(), rows);
+      }
     }
 
     @Override
@@ -198,6 +208,7 @@ public final class PartitionReplica extends Replica {
 
     @Override
     public void reportProgress() {
+      context.rowSink().flushRows();
       synchronized (PartitionReplica.this) {
         waiters.releaseThrough(getUnappliedIndex() - 1);
         PartitionReplica.this.notifyAll();
@@ -211,6 +222,11 @@ public final class PartitionReplica extends Replica {
   }
 
   private final class StoreTransaction extends WriteSet implements ReplicaHost.Transaction {
+    @Override
+    public boolean canCommitWithoutWaiting() {
+      return getStore().hasBufferSpace(this);
+    }
+
     @Override
     public void commit(Position position) {
       commitWrites(position, this);

@@ -49,15 +49,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */
   public void reconcileReplicas() throws IOException, InterruptedException, ExecutionException {
-    Dispatcher dispatcher = replicas.getDispatcher();
-    if (dispatcher == null) {
+    ApplyLoop applyLoop = replicas.getApplyLoop();
+    if (applyLoop == null) {
       openCatalog();
-    } else if (dispatcher.getCatalog().getFailure() != null) {
-      closeAll(dispatcher);
-    } else if (dispatcher.getCatalog().isCaughtUp()) {
+    } else if (applyLoop.getCatalog().getFailure() != null) {
+      closeAll(applyLoop);
+    } else if (applyLoop.getCatalog().isCaughtUp()) {
       // An earlier topology could name this node for other partitions than the current one.
       recovery.clearFault(Replica.CATALOG_ID);
-      reconcilePartitions(dispatcher);
+      reconcilePartitions(applyLoop);
     }
   }
 
@@ -75,15 +75,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
             headIndex,
             store -> new CatalogReplica(store, context.partitionCount(), context.ruleCompiler()));
     if (catalog != null) {
-      var dispatcher = new Dispatcher(log, nodeId, catalog, headIndex);
-      replicas.setDispatcher(dispatcher);
-      dispatcher.start();
+      var applyLoop = new ApplyLoop(log, nodeId, catalog, headIndex, context.rowSink());
+      replicas.setApplyLoop(applyLoop);
+      applyLoop.start();
     }
   }
 
-  private void reconcilePartitions(Dispatcher dispatcher)
+  private void reconcilePartitions(ApplyLoop applyLoop)
       throws IOException, InterruptedException, ExecutionException {
-    Topology topology = dispatcher.getCatalog().getTopology();
+    Topology topology = applyLoop.getCatalog().getTopology();
     Set<Integer> assigned = topology.findPartitions(nodeId);
     var prepared = new ArrayList<Integer>();
     for (int partition = 0; partition < topology.placements().size(); partition++) {
@@ -92,35 +92,35 @@ public final class ReplicaSupervisor implements AutoCloseable {
       if (replica == null && !isAssigned) {
         recovery.deleteStore(partition);
       } else if (replica == null) {
-        if (recovery.prepareStore(partition, dispatcher.getRouter().getPosition().index())) {
+        if (recovery.prepareStore(partition, applyLoop.getRouter().getPosition().index())) {
           prepared.add(partition);
         }
       } else if (!isAssigned || replica.isStopped() || replica.getFailure() != null) {
-        closePartition(dispatcher, replica);
+        closePartition(applyLoop, replica);
       } else if (replica.isServing()) {
         recovery.clearFault(partition);
       }
     }
     if (!prepared.isEmpty()) {
-      openPartitions(dispatcher, prepared);
+      openPartitions(applyLoop, prepared);
     }
   }
 
-  private void openPartitions(Dispatcher dispatcher, List<Integer> partitions)
+  private void openPartitions(ApplyLoop applyLoop, List<Integer> partitions)
       throws InterruptedException, ExecutionException {
     long headIndex = commitBarrier();
     try (ExecutorService fileThreads = Executors.newFixedThreadPool(FILE_THREAD_COUNT)) {
       partitions.forEach(
-          partition -> fileThreads.execute(() -> openPartition(dispatcher, partition, headIndex)));
+          partition -> fileThreads.execute(() -> openPartition(applyLoop, partition, headIndex)));
     }
     List<PartitionReplica> opened =
         partitions.stream().map(replicas::findPartition).filter(Objects::nonNull).toList();
     if (!opened.isEmpty()) {
-      catchUpThreads.execute(new CatchUp(log, dispatcher, opened));
+      catchUpThreads.execute(new CatchUp(log, applyLoop, opened));
     }
   }
 
-  private void openPartition(Dispatcher dispatcher, int partition, long headIndex) {
+  private void openPartition(ApplyLoop applyLoop, int partition, long headIndex) {
     replicas.setPartition(
         partition,
         recovery.openReplica(
@@ -128,17 +128,17 @@ public final class ReplicaSupervisor implements AutoCloseable {
             headIndex,
             store ->
                 new PartitionReplica(
-                    partition, store, dispatcher.getCatalog().getCatalog(), context)));
+                    partition, store, applyLoop.getCatalog().getCatalog(), context)));
   }
 
   private long commitBarrier() throws InterruptedException, ExecutionException {
     return log.submitBarrier().get().index();
   }
 
-  private void closePartition(Dispatcher dispatcher, PartitionReplica replica) {
+  private void closePartition(ApplyLoop applyLoop, PartitionReplica replica) {
     replicas.setPartition(replica.getStoreId(), null);
     closeReplica(replica);
-    dispatcher.getRouter().removeReplica(replica);
+    applyLoop.getRouter().removeReplica(replica);
   }
 
   private void closeReplica(Replica replica) {
@@ -149,15 +149,15 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
   }
 
-  private void closeAll(Dispatcher dispatcher) {
-    dispatcher.stop();
-    replicas.setDispatcher(null);
+  private void closeAll(ApplyLoop applyLoop) {
+    applyLoop.stop();
+    replicas.setApplyLoop(null);
     try (ExecutorService fileThreads = Executors.newFixedThreadPool(FILE_THREAD_COUNT)) {
       for (PartitionReplica replica : replicas.listPartitions()) {
-        fileThreads.execute(() -> closePartition(dispatcher, replica));
+        fileThreads.execute(() -> closePartition(applyLoop, replica));
       }
     }
-    closeReplica(dispatcher.getCatalog());
+    closeReplica(applyLoop.getCatalog());
   }
 
   /** Whether every replica of this node serves, apart from those that fail persistently. */
@@ -210,9 +210,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
   @Override
   public void close() {
     recovery.close();
-    Dispatcher dispatcher = replicas.getDispatcher();
-    if (dispatcher != null) {
-      closeAll(dispatcher);
+    ApplyLoop applyLoop = replicas.getApplyLoop();
+    if (applyLoop != null) {
+      closeAll(applyLoop);
     }
     catchUpThreads.shutdownNow();
     catchUpThreads.close();

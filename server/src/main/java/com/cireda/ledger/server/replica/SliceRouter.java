@@ -5,7 +5,10 @@ import com.cireda.ledger.core.apply.SliceTask;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
+import com.cireda.ledger.server.transport.wire.EntryControl;
+import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -76,7 +79,11 @@ final class SliceRouter {
     }
   }
 
-  void routeEntry(CommittedEntry entry) throws InterruptedException {
+  /** {@code responderId} is this node's id, or empty if it pushes no rows to gateways. */
+  void routeEntry(CommittedEntry entry, EntryControl control, String responderId)
+      throws InterruptedException {
+    BitSet pushed =
+        BitSet.valueOf(control.getRespondersOrDefault(responderId, ByteString.EMPTY).toByteArray());
     var entryPosition = new Position(entry.index(), entry.systemTimeMicros());
     long offset = logOffset.addAndGet(measureBytes(entry));
     long nowNanos = System.nanoTime();
@@ -84,7 +91,13 @@ final class SliceRouter {
     for (Slice slice : entry.slices()) {
       PartitionReplica replica = replicas.get(slice.partition());
       if (replica != null) {
-        replica.enqueueTask(new SliceTask(entryPosition, slice.data(), offset, nowNanos));
+        replica.enqueueTask(
+            new SliceTask(
+                entryPosition,
+                slice.data(),
+                offset,
+                nowNanos,
+                pushed.get(slice.partition()) ? control.getGatewayId() : null));
       }
     }
     synchronized (this) {

@@ -23,18 +23,18 @@ class AccessRecordTest {
 
   @Test
   void auditorReadsEveryIssuedPackageWithItsSignature() {
-    var tablet = new TestTablet(node, new TestPatient(node, "viewed"));
+    var tablet = new TestTablet(node, new TestPatient(node, "packaged"));
     JsonNode received = tablet.sendSync("{}").json().at("/packages/0");
     tablet.sendSync("{}");
     node.putDevice(tablet.deviceId, "successor");
-    String auditor = node.putUser("viewed", "auditor");
+    String auditor = node.putUser("packaged", "auditor");
 
-    Response firstPage = node.get("/v1/members/viewed/packages?limit=1", auditor);
+    Response firstPage = node.get("/v1/members/packaged/packages?limit=1", auditor);
     Response stored =
         node.get(
-            "/v1/members/viewed/packages/" + firstPage.getText("/packages/0/packageId"), auditor);
+            "/v1/members/packaged/packages/" + firstPage.getText("/packages/0/packageId"), auditor);
 
-    assertThat(firstPage.listTexts("/packages", "clinicianId")).containsExactly("viewed");
+    assertThat(firstPage.listTexts("/packages", "clinicianId")).containsExactly("packaged");
     assertThat(node.get(firstPage.getText("/next"), auditor).json().get("packages")).hasSize(1);
     assertThat(stored.json().properties()).containsAll(received.properties());
   }
@@ -59,7 +59,7 @@ class AccessRecordTest {
   }
 
   @Test
-  void unscheduledAccessIsReviewedAndThenLimited() {
+  void unscheduledAccessIsRepackagedAndThenLimited() {
     List<String> memberIds = IntStream.range(0, 45).mapToObj(i -> "browsed-" + i).toList();
     enrollMembers(memberIds);
     String token = node.putDevice("browser", "curious");

@@ -53,6 +53,8 @@ class ReplicaTest {
             2,
             RuleBundles::compile,
             applyThread,
+            applyThread,
+            SyncRowSink.NONE,
             (_, reads) -> Collections.nCopies(reads.size(), importedRows.join()));
     catalog = new CatalogReplica(directory.openOrCreate(-1), 2, RuleBundles::compile);
     first = new PartitionReplica(0, directory.openOrCreate(0), catalog.getCatalog(), context);
@@ -108,7 +110,9 @@ class ReplicaTest {
         new CommittedEntry(
             1, 1, true, List.of(), null, ByteBuffer.wrap(control.build().toByteArray()));
 
-    Fault fault = Fault.of(catchThrowable(() -> catalog.applyEntry(entry)), null);
+    Fault fault =
+        Fault.of(
+            catchThrowable(() -> catalog.applyEntry(entry, EntryControls.decode(entry))), null);
 
     assertThat(fault.recoveryAction()).isEqualTo(Fault.RecoveryAction.HALT);
     assertThat(fault.description()).contains("upgrade this node");
@@ -131,8 +135,8 @@ class ReplicaTest {
   private void dispatchEntry(long index, int partition, byte[] data) throws Exception {
     var slice = new com.cireda.ledger.log.Slice(partition, ByteBuffer.wrap(data));
     var entry = new CommittedEntry(index, 1000 * index, true, List.of(slice), null, null);
-    catalog.applyEntry(entry);
-    router.routeEntry(entry);
+    catalog.applyEntry(entry, EntryControl.getDefaultInstance());
+    router.routeEntry(entry, EntryControl.getDefaultInstance(), "");
   }
 
   private static boolean awaitIndex(PartitionReplica replica, long index)

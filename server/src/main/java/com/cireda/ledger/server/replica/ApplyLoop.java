@@ -12,10 +12,11 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Follows the log's head on one thread: applies each entry to the catalog, then routes its slices.
- * It lasts as long as its catalog replica; when that fails, so does every partition on it.
+ * Follows the log's head on one thread: applies each entry to the catalog, then routes its slices,
+ * which decides most syncs at once. It lasts as long as its catalog replica; when that fails, so
+ * does every partition on it.
  */
-final class Dispatcher {
+final class ApplyLoop {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
 
   private final ReplicatedLog log;
@@ -23,8 +24,9 @@ final class Dispatcher {
   private final CatalogReplica catalog;
   private final SliceRouter router;
   private final long catchUpIndex;
+  private final SyncRowSink rowSink;
   private final ExecutorService thread =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("dispatcher").daemon().factory());
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("apply-loop").daemon().factory());
 
   /** Held while entries are routed. Fair, so handovers are not starved. */
   private final Lock lock = new ReentrantLock(true);
@@ -32,7 +34,13 @@ final class Dispatcher {
   private Set<Integer> subscribedPartitions = Set.of();
 
   /** The catalog counts as caught up once it has reached {@code catchUpIndex}. */
-  Dispatcher(ReplicatedLog log, String nodeId, CatalogReplica catalog, long catchUpIndex) {
+  ApplyLoop(
+      ReplicatedLog log,
+      String nodeId,
+      CatalogReplica catalog,
+      long catchUpIndex,
+      SyncRowSink rowSink) {
+    this.rowSink = rowSink;
     this.log = log;
     this.nodeId = nodeId;
     this.catalog = catalog;
@@ -91,7 +99,7 @@ final class Dispatcher {
     Topology topology = catalog.getTopology();
     Set<Integer> partitions = topology.findPartitions(nodeId);
     subscribeToPartitions(partitions);
-    try (var follower = new LogFollower(log, partitions, catalog, router)) {
+    try (var follower = new LogFollower(log, partitions, catalog, router, nodeId)) {
       while (!catalog.isStopped()) {
         applyRound(follower);
         if (catalog.getTopology().version() != topology.version()) {
@@ -124,6 +132,7 @@ final class Dispatcher {
       } finally {
         lock.unlock();
       }
+      rowSink.flushRows();
     }
     if (router.getPosition().index() >= catchUpIndex) {
       catalog.markCaughtUp();

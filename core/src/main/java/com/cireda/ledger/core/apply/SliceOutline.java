@@ -1,0 +1,112 @@
+package com.cireda.ledger.core.apply;
+
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.MemberSync;
+import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireReader;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.WireFormat;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** Tells, without parsing a serialized {@link Slice}, what it can be reordered with. */
+final class SliceOutline {
+  private final ByteBuffer data;
+  private volatile byte @Nullable [] bytes;
+
+  // For the thread that adds slices.
+  private int[] idHashes = new int[0];
+  private int idCount;
+  private boolean isScanned;
+  private boolean concernsEveryone;
+
+  SliceOutline(ByteBuffer data) {
+    this.data = data;
+  }
+
+  byte[] getBytes() {
+    byte[] copy = bytes;
+    if (copy == null) {
+      copy = new byte[data.remaining()];
+      data.get(data.position(), copy);
+      bytes = copy;
+    }
+    return copy;
+  }
+
+  /** Whether it starts with facts or recomputations, for which no client is known to wait. */
+  boolean isBackground() {
+    return switch (getFirstFieldNumber()) {
+      case Slice.FACTS_FIELD_NUMBER,
+          Slice.RECORDS_FIELD_NUMBER,
+          Slice.RECOMPUTATIONS_FIELD_NUMBER ->
+          true;
+      default -> false;
+    };
+  }
+
+  /** Whether it holds a sync and nothing else. */
+  boolean isSync() {
+    if (!isSyncField(getFirstFieldNumber())) {
+      return false;
+    }
+    for (var fields = new WireReader(ByteSpan.of(getBytes())); fields.nextField(); ) {
+      if (!isSyncField(fields.getFieldNumber())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether it may concern a member or the device of {@code sync}. */
+  boolean mayConflictWith(SliceOutline sync) {
+    scanIds();
+    sync.scanIds();
+    for (int index = 0; index < sync.idCount; index++) {
+      if (Ints.contains(idHashes, sync.idHashes[index])) {
+        return true;
+      }
+    }
+    return concernsEveryone;
+  }
+
+  private int getFirstFieldNumber() {
+    return data.hasRemaining() ? WireFormat.getTagFieldNumber(data.get(data.position())) : 0;
+  }
+
+  private static boolean isSyncField(int fieldNumber) {
+    return fieldNumber == Slice.DEVICE_ID_FIELD_NUMBER
+        || fieldNumber == Slice.MEMBER_SYNCS_FIELD_NUMBER
+        || fieldNumber == Slice.DEVICE_SYNC_FIELD_NUMBER;
+  }
+
+  private void scanIds() {
+    if (isScanned) {
+      return;
+    }
+    isScanned = true;
+    for (var fields = new WireReader(ByteSpan.of(getBytes()));
+        !concernsEveryone && fields.nextField(); ) {
+      switch (fields.getFieldNumber()) {
+        case Slice.FACTS_FIELD_NUMBER -> addId(fields, HolderFacts.HOLDER_FIELD_NUMBER);
+        case Slice.MEMBER_SYNCS_FIELD_NUMBER -> addId(fields, MemberSync.MEMBER_ID_FIELD_NUMBER);
+        case Slice.DEVICE_SYNC_FIELD_NUMBER -> addId(fields, DeviceSync.DEVICE_ID_FIELD_NUMBER);
+        case Slice.RECOMPUTATIONS_FIELD_NUMBER ->
+            addId(fields, Recomputation.MEMBER_ID_FIELD_NUMBER);
+        case Slice.DEVICE_ID_FIELD_NUMBER,
+            Slice.RECORDS_FIELD_NUMBER,
+            Slice.AUDIT_FIELD_NUMBER,
+            Slice.FACTS_RULES_ACTIVATED_AT_FIELD_NUMBER -> {}
+        default -> concernsEveryone = true;
+      }
+    }
+  }
+
+  private void addId(WireReader field, int idFieldNumber) {
+    idHashes = Ints.ensureCapacity(idHashes, idCount + 1, idCount);
+    idHashes[idCount++] = WireReader.findBytes(field.getBytes(), idFieldNumber).hashContent();
+  }
+}

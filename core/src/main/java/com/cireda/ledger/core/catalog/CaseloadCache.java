@@ -1,0 +1,48 @@
+package com.cireda.ledger.core.catalog;
+
+import com.cireda.ledger.core.model.Caseload;
+import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** The visits around the present of recently served clinicians. Thread-safe. */
+final class CaseloadCache {
+  /** An entry lists visits this far beyond a sync's window, and lasts that long. */
+  static final long LIFETIME_MICROS = TimeUnit.HOURS.toMicros(6);
+
+  private static final int CACHE_BYTES = 64 << 20;
+  private static final int STRIPE_COUNT = 16;
+  private static final int SLOT_COUNT = 1 << 16;
+
+  private final ByteCache caseloads = new ByteCache(CACHE_BYTES, STRIPE_COUNT);
+  private final AtomicLongArray changeTimes = new AtomicLongArray(SLOT_COUNT);
+
+  /** Returns null unless the cached visits are those as of {@code asOf}. */
+  @Nullable Caseload findCaseload(String clinicianId, long asOf) {
+    Caseload caseload =
+        Messages.parseNullable(Caseload.parser(), caseloads.get(Keys.encode(clinicianId), true));
+    return caseload != null
+            && caseload.getVisitsCount() < Schedule.MAX_CASELOAD_VISIT_COUNT
+            && changeTimes.get(findSlot(clinicianId)) <= caseload.getSystemTime()
+            && caseload.getSystemTime() <= asOf
+            && asOf <= caseload.getSystemTime() + LIFETIME_MICROS
+        ? caseload
+        : null;
+  }
+
+  void putCaseload(String clinicianId, Caseload caseload) {
+    caseloads.put(Keys.encode(clinicianId), caseload.toByteArray());
+  }
+
+  /** Called before the position of the change is published. */
+  void recordChange(String clinicianId, long systemTime) {
+    changeTimes.set(findSlot(clinicianId), systemTime);
+  }
+
+  private static int findSlot(String clinicianId) {
+    return Keys.getSlot(clinicianId.hashCode(), SLOT_COUNT);
+  }
+}

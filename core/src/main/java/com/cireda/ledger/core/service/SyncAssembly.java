@@ -1,0 +1,151 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.SyncReply;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/** Builds the reply to a committed sync from its events. For one thread at a time. */
+final class SyncAssembly {
+  private final Snapshot snapshot;
+  private final String deviceId;
+  private final Assignments assignments;
+  private final String clinicianId;
+  private final ActionView[] results;
+  private final List<ActionView> outdatedResults = new ArrayList<>();
+  private final Map<String, MemberEvent> events;
+  private final List<VersionId> unreadVersionIds = new ArrayList<>();
+  private final NoticeReader noticeReader;
+  private final Recalls recalls;
+  private final long acknowledgedThrough;
+
+  /** Reads only if {@code pushedRows} lacks a partition of {@code plan}. */
+  SyncAssembly(
+      SyncPlan plan,
+      Snapshot snapshot,
+      Map<Integer, List<byte[]>> pushedRows,
+      Predicate<VersionId> needsContent) {
+    this.snapshot = snapshot;
+    SyncService.Request request = plan.getRequest();
+    deviceId = plan.getDeviceId();
+    assignments = snapshot.getAssignments(deviceId);
+    clinicianId = assignments.getClinicianId(snapshot.asOf());
+    noticeReader = new NoticeReader(snapshot, deviceId, request.noticesAfter());
+    results = plan.getSavedResults().toArray(new ActionView[request.actions().size()]);
+    events = collectEvents(plan, snapshot, pushedRows);
+    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+      MemberEvent event = Objects.requireNonNull(events.get(member.memberId()));
+      addResults(member, event, request.actions());
+      noticeReader.addMember(member.memberId(), event.getState());
+      if (event.hasIssuedPackage()) {
+        unreadVersionIds.addAll(
+            AdviceAssembler.listStandingIds(member.memberId(), event.getState()));
+      }
+    }
+    unreadVersionIds.removeIf(needsContent.negate());
+    for (ActionView result : results) {
+      if (result.verdict().getReason() == Verdict.Reason.SUPERSEDED) {
+        unreadVersionIds.add(SyncReply.getReplacementId(result));
+      }
+      if (Explainer.isOutdated(result) && isOwn(result)) {
+        outdatedResults.add(result);
+      }
+    }
+    recalls = new Recalls(snapshot, deviceId, assignments, request.held(), events);
+    acknowledgedThrough =
+        plan.hasNewActions() ? request.actions().getLast().getSequence() : findCursor(pushedRows);
+  }
+
+  /** Whether {@link #buildReply} reads a partition. */
+  boolean needsReads() {
+    return !unreadVersionIds.isEmpty()
+        || !outdatedResults.isEmpty()
+        || noticeReader.needsReads()
+        || recalls.needsReads();
+  }
+
+  SyncReply buildReply() {
+    Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(unreadVersionIds);
+    var assembler = new AdviceAssembler(snapshot);
+    var packages = new ArrayList<PackageView>(events.size());
+    events.forEach((memberId, event) -> {
+      if (event.hasIssuedPackage()) {
+        packages.add(assembler.assemblePackage(memberId, event, clinicianId, versions));
+      }
+    });
+    var explainer = new Explainer(snapshot);
+    return new SyncReply(
+        snapshot.asOf(),
+        clinicianId,
+        acknowledgedThrough,
+        true,
+        Arrays.asList(results),
+        versions,
+        outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults),
+        packages,
+        recalls.readRecalls(),
+        noticeReader.needsReads()
+            ? explainer.explainReviews(
+                noticeReader.readNotices().stream()
+                    .filter(notice -> isOwn(notice.action()))
+                    .toList())
+            : List.of(),
+        snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration());
+  }
+
+  private static Map<String, MemberEvent> collectEvents(
+      SyncPlan plan, Snapshot snapshot, Map<Integer, List<byte[]>> pushedRows) {
+    var reads = new ArrayList<Read>();
+    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+      if (!pushedRows.containsKey(member.partition())) {
+        reads.add(snapshot.planEventRead(member.memberId(), snapshot.asOf()));
+      }
+    }
+    Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
+    Map<String, MemberEvent> events = LinkedHashMap.newLinkedHashMap(plan.getMembers().size());
+    for (SyncPlan.PlannedMember member : plan.getMembers()) {
+      List<byte[]> rows = pushedRows.get(member.partition());
+      byte[] event = rows == null ? answers.next().getFirst().value() : rows.get(member.rowIndex());
+      events.put(member.memberId(), Messages.parseAliased(MemberEvent.parser(), event));
+    }
+    return events;
+  }
+
+  private void addResults(SyncPlan.PlannedMember member, MemberEvent event, List<Action> uploaded) {
+    for (int index = 0; index < member.actions().size(); index++) {
+      Action action = member.actions().get(index);
+      Verdict verdict = event.getVerdicts(member.citationIndexes()[index]);
+      results[(int) (action.getSequence() - uploaded.getFirst().getSequence())] =
+          new ActionView(member.memberId(), deviceId, "", snapshot.asOf(), action, verdict);
+    }
+  }
+
+  private long findCursor(Map<Integer, List<byte[]>> pushedRows) {
+    List<byte[]> rows = pushedRows.get(snapshot.catalog().getPartition(deviceId));
+    return rows == null
+        ? new SavedActions(snapshot, deviceId).readCursor()
+        : Messages.parse(DeviceSync.parser(), rows.getLast()).getAcknowledgedThrough();
+  }
+
+  /** A clinician learns nothing about the patients of the device's earlier clinicians. */
+  private boolean isOwn(ActionView action) {
+    return action.withClinician(assignments).clinicianId().equals(clinicianId);
+  }
+}

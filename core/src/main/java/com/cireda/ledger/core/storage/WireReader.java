@@ -1,0 +1,96 @@
+package com.cireda.ledger.core.storage;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+
+/**
+ * Iterates over the fields of a serialized message without copying them. The message must be this
+ * system's own, and have only varint and length-delimited fields.
+ */
+public final class WireReader {
+  private final byte[] data;
+  private final int end;
+  private int offset;
+  private int fieldStart;
+  private int tag;
+
+  /** The value of a varint field, or the length of another. */
+  private long varint;
+
+  public WireReader(ByteSpan message) {
+    data = message.data();
+    offset = message.start();
+    end = message.end();
+  }
+
+  /** Returns the first value of a length-delimited field, or an empty span. */
+  public static ByteSpan findBytes(ByteSpan message, int fieldNumber) {
+    var fields = new WireReader(message);
+    return fields.seekField(fieldNumber) ? fields.getBytes() : ByteSpan.EMPTY;
+  }
+
+  /** Returns the first value of a varint field, or zero. */
+  public static long findVarint(ByteSpan message, int fieldNumber) {
+    var fields = new WireReader(message);
+    return fields.seekField(fieldNumber) ? fields.getVarint() : 0;
+  }
+
+  /** Moves to the next field that has {@code fieldNumber}, and returns false if there is none. */
+  public boolean seekField(int fieldNumber) {
+    while (nextField()) {
+      if (getFieldNumber() == fieldNumber) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Moves to the next field, and returns false if there is none. */
+  public boolean nextField() {
+    if (offset == end) {
+      return false;
+    }
+    fieldStart = offset;
+    tag = (int) readVarint();
+    varint = readVarint();
+    int wireType = WireFormat.getTagWireType(tag);
+    if (wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED && varint >= 0 && varint <= end - offset) {
+      offset += (int) varint;
+    } else if (wireType != WireFormat.WIRETYPE_VARINT || offset > end) {
+      throw new IllegalStateException("corrupt stored value at byte " + fieldStart);
+    }
+    return true;
+  }
+
+  public int getFieldNumber() {
+    return WireFormat.getTagFieldNumber(tag);
+  }
+
+  /** Returns the index of the field's tag in the array. */
+  public int getFieldStart() {
+    return fieldStart;
+  }
+
+  public long getVarint() {
+    return varint;
+  }
+
+  public long getSignedVarint() {
+    return CodedInputStream.decodeZigZag64(varint);
+  }
+
+  public ByteSpan getBytes() {
+    return new ByteSpan(data, offset - (int) varint, offset);
+  }
+
+  private long readVarint() {
+    long value = 0;
+    for (int shift = 0; ; shift += 7) {
+      byte next = data[offset++];
+      value |= (long) (next & 0x7f) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package com.cireda.ledger.server.sync;
+
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.SyncCommit;
+import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Joins a sync's receipt with its pushed rows, which may arrive in any order. Thread-safe. */
+public final class SyncRowCollector {
+  /** How long rows wait for a receipt, which may be lost. */
+  private static final long ORPHAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Map<Long, PendingSync> syncsByIndex = new ConcurrentHashMap<>();
+
+  /** Completes with the rows of {@code partitionCount} partitions, or fewer once it has expired. */
+  CompletableFuture<SyncCommit> collectRows(Cluster.Commit commit, int partitionCount) {
+    // Within compute, so that it cannot be removed as an orphan meanwhile.
+    PendingSync sync =
+        syncsByIndex.compute(
+            commit.position().index(),
+            (_, known) -> {
+              PendingSync pending = known == null ? new PendingSync() : known;
+              pending.partitionCount = partitionCount;
+              pending.startNanos = System.nanoTime();
+              pending.commit = commit;
+              return pending;
+            });
+    completeIfReady(sync, false);
+    return sync.result;
+  }
+
+  void addRows(long index, int partition, List<byte[]> rows) {
+    PendingSync sync = syncsByIndex.computeIfAbsent(index, _ -> new PendingSync());
+    synchronized (sync) {
+      if (!sync.isClosed) {
+        sync.rowsByPartition.put(partition, rows);
+      }
+    }
+    completeIfReady(sync, false);
+  }
+
+  public void addBatch(SyncRowBatch batch) {
+    for (SyncRowBatch.Item item : batch.getItemsList()) {
+      addRows(
+          item.getIndex(),
+          item.getPartition(),
+          item.getRowsList().stream().map(ByteString::toByteArray).toList());
+    }
+  }
+
+  /** Ends the wait of the syncs that were committed more than {@code timeoutNanos} ago. */
+  void expireSyncs(long timeoutNanos) {
+    long nowNanos = System.nanoTime();
+    syncsByIndex.forEach((index, sync) -> {
+      if (nowNanos - sync.startNanos > timeoutNanos) {
+        completeIfReady(sync, true);
+        syncsByIndex.computeIfPresent(
+            index,
+            (_, current) ->
+                current.commit == null && nowNanos - current.startNanos > ORPHAN_LIFETIME_NANOS
+                    ? null
+                    : current);
+      }
+    });
+  }
+
+  private void completeIfReady(PendingSync sync, boolean hasExpired) {
+    Cluster.Commit commit;
+    synchronized (sync) {
+      commit = sync.commit;
+      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) {
+        return;
+      }
+      sync.isClosed = true;
+    }
+    syncsByIndex.remove(commit.position().index());
+    sync.result.complete(new SyncCommit(commit, sync.rowsByPartition));
+  }
+
+  private static final class PendingSync {
+    final Map<Integer, List<byte[]>> rowsByPartition = HashMap.newHashMap(24);
+    final CompletableFuture<SyncCommit> result = new CompletableFuture<>();
+    volatile long startNanos = System.nanoTime();
+    volatile Cluster.@Nullable Commit commit;
+    int partitionCount;
+    boolean isClosed;
+  }
+}

@@ -1,0 +1,63 @@
+package com.cireda.ledger.server.sync;
+
+import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.replica.SyncRowSink;
+import com.cireda.ledger.server.transport.PeerTransport;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
+import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Hands rows to this node's gateway at once, and batches those of the others. Thread-safe. */
+public final class SyncRowPublisher implements SyncRowSink {
+  private final String nodeId;
+  private final SyncRowCollector collector;
+  private final LocalReplicas replicas;
+  private final PeerTransport transport;
+  private Map<String, SyncRowBatch.Builder> batchesByGateway = new HashMap<>();
+
+  public SyncRowPublisher(
+      String nodeId, SyncRowCollector collector, LocalReplicas replicas, PeerTransport transport) {
+    this.nodeId = nodeId;
+    this.collector = collector;
+    this.replicas = replicas;
+    this.transport = transport;
+  }
+
+  @Override
+  public void addRows(String gatewayId, long index, int partition, List<byte[]> rows) {
+    if (gatewayId.equals(nodeId)) {
+      collector.addRows(index, partition, rows);
+      return;
+    }
+    var item = SyncRowBatch.Item.newBuilder().setIndex(index).setPartition(partition);
+    rows.forEach(row -> item.addRows(UnsafeByteOperations.unsafeWrap(row)));
+    synchronized (this) {
+      batchesByGateway.computeIfAbsent(gatewayId, _ -> SyncRowBatch.newBuilder()).addItems(item);
+    }
+  }
+
+  @Override
+  public void flushRows() {
+    Map<String, SyncRowBatch.Builder> batches;
+    synchronized (this) {
+      if (batchesByGateway.isEmpty()) {
+        return;
+      }
+      batches = batchesByGateway;
+      batchesByGateway = new HashMap<>();
+    }
+    batches.forEach((gatewayId, batch) ->
+        replicas
+            .getTopology()
+            .findMember(gatewayId)
+            .ifPresent(gateway -> {
+              // A gateway reads the rows that do not arrive.
+              var _ =
+                  transport.sendRequest(
+                      gateway.address(), PeerRequest.newBuilder().setSyncRows(batch), _ -> true);
+            }));
+  }
+}
