@@ -7,9 +7,11 @@ import com.cireda.ledger.core.model.Citation;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEventOrBuilder;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.WireWriter;
+import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 
 /**
@@ -19,53 +21,21 @@ import java.util.List;
 public final class ActionBatches {
   private static final long NO_TIME = Long.MIN_VALUE;
 
-  private record CitationKey(
-      String packageId, String recommendationId, int version, boolean invalid) {
-    static CitationKey of(Action action) {
-      return new CitationKey(
-          action.getPackageId(),
-          action.getRecommendationId(),
-          action.getRecommendationVersion(),
-          !action.getInvalidCause().isEmpty() || action.getKind() == Action.Kind.KIND_UNSPECIFIED);
-    }
-  }
-
   private ActionBatches() {}
 
   /**
-   * Packs {@code actions}, which are in sequence order and filed under {@code memberId}. {@code
-   * citationIndexes} receives the index of the citation of each.
+   * Writes the fields of the {@link ActionBatch} of {@code actions}, which are in sequence order
+   * and filed under {@code memberId}. Returns the index of each action's citation.
    */
-  public static ActionBatch packActions(
-      String memberId, List<Action> actions, int[] citationIndexes) {
-    var batch = ActionBatch.newBuilder();
-    var keys = new HashMap<CitationKey, Integer>();
-
-    for (int i = actions.size() - 1; i >= 0; i--) {
-      Action action = actions.get(i);
-      CitationKey key = CitationKey.of(action);
-      Integer known = keys.putIfAbsent(key, keys.size());
-      citationIndexes[i] = known == null ? batch.getCitationsCount() : known;
-      if (known == null) {
-        batch.addCitations(createCitation(key, action));
-      }
+  public static int[] packActions(String memberId, List<Action> actions, WireWriter output) {
+    int[] citationIndexes = new int[actions.size()];
+    for (Action last : listCitations(actions, citationIndexes)) {
+      writeCitation(last, output);
     }
-    var columns = ActionColumns.newBuilder();
-    long sequence = 0;
-    long time = 0;
-    for (int i = 0; i < actions.size(); i++) {
-      Action action = actions.get(i);
-      long occurredAt = action.hasOccurredAt() ? action.getOccurredAt() : NO_TIME;
-      columns
-          .addSequenceDeltas(action.getSequence() - sequence)
-          .addOccurredAtDeltas(occurredAt - time)
-          .addCitationIndexes(citationIndexes[i])
-          .addKindsValue(action.getKindValue())
-          .addRemainders(extractRemainder(memberId, action));
-      sequence = action.getSequence();
-      time = occurredAt;
-    }
-    return batch.setColumns(columns.build().toByteString()).build();
+    int start = output.beginField(ActionBatch.COLUMNS_FIELD_NUMBER);
+    writeColumns(memberId, actions, citationIndexes, output);
+    output.endField(start);
+    return citationIndexes;
   }
 
   /** Lists the actions of {@code event} in sequence order, without the event's own member id. */
@@ -94,31 +64,102 @@ public final class ActionBatches {
     return actions;
   }
 
-  private static Citation createCitation(CitationKey key, Action last) {
-    var citation =
-        Citation.newBuilder()
-            .setPackageId(key.packageId())
-            .setRecommendationId(key.recommendationId())
-            .setVersion(key.version())
-            .setLastKind(key.invalid() ? Action.Kind.KIND_UNSPECIFIED : last.getKind());
-    if (last.hasOccurredAt()) {
-      citation.setLastOccurredAt(last.getOccurredAt());
+  /** Returns the last action of each citation, latest first. */
+  private static List<Action> listCitations(List<Action> actions, int[] citationIndexes) {
+    var lastActions = new ArrayList<Action>();
+    for (int i = actions.size() - 1; i >= 0; i--) {
+      int index = 0;
+      while (index < lastActions.size()
+          && !hasSameCitation(lastActions.get(index), actions.get(i))) {
+        index++;
+      }
+      if (index == lastActions.size()) {
+        lastActions.add(actions.get(i));
+      }
+      citationIndexes[i] = index;
     }
-    if (last.hasDeferUntil()) {
-      citation.setLastDeferUntil(last.getDeferUntil());
-    }
-    return citation.build();
+    return lastActions;
   }
 
-  private static Action extractRemainder(String memberId, Action action) {
-    var remainder =
-        action.toBuilder()
-            .clearSequence()
-            .clearKind()
-            .clearOccurredAt()
-            .clearPackageId()
-            .clearRecommendationId()
-            .clearRecommendationVersion();
-    return (action.getMemberId().equals(memberId) ? remainder.clearMemberId() : remainder).build();
+  private static boolean hasSameCitation(Action first, Action second) {
+    return first.getRecommendationId().equals(second.getRecommendationId())
+        && first.getRecommendationVersion() == second.getRecommendationVersion()
+        && first.getPackageId().equals(second.getPackageId())
+        && isValid(first) == isValid(second);
+  }
+
+  private static boolean isValid(Action action) {
+    return action.getInvalidCause().isEmpty() && action.getKind() != Action.Kind.KIND_UNSPECIFIED;
+  }
+
+  private static void writeCitation(Action last, WireWriter output) {
+    int start = output.beginField(ActionBatch.CITATIONS_FIELD_NUMBER);
+    output.putText(Citation.PACKAGE_ID_FIELD_NUMBER, last.getPackageId());
+    output.putText(Citation.RECOMMENDATION_ID_FIELD_NUMBER, last.getRecommendationId());
+    output.putVarint(
+        Citation.VERSION_FIELD_NUMBER, Integer.toUnsignedLong(last.getRecommendationVersion()));
+    output.putVarint(Citation.LAST_KIND_FIELD_NUMBER, isValid(last) ? last.getKindValue() : 0);
+    if (last.hasDeferUntil()) {
+      output.putSignedVarint(Citation.LAST_DEFER_UNTIL_FIELD_NUMBER, last.getDeferUntil());
+    }
+    if (last.hasOccurredAt()) {
+      output.putSignedVarint(Citation.LAST_OCCURRED_AT_FIELD_NUMBER, last.getOccurredAt());
+    }
+    output.endField(start);
+  }
+
+  private static void writeColumns(
+      String memberId, List<Action> actions, int[] citationIndexes, WireWriter output) {
+    int start = output.beginField(ActionColumns.SEQUENCE_DELTAS_FIELD_NUMBER);
+    long sequence = 0;
+    for (Action action : actions) {
+      output.appendVarint(action.getSequence() - sequence);
+      sequence = action.getSequence();
+    }
+    output.endField(start);
+
+    start = output.beginField(ActionColumns.OCCURRED_AT_DELTAS_FIELD_NUMBER);
+    long time = 0;
+    for (Action action : actions) {
+      long occurredAt = action.hasOccurredAt() ? action.getOccurredAt() : NO_TIME;
+      output.appendVarint(CodedOutputStream.encodeZigZag64(occurredAt - time));
+      time = occurredAt;
+    }
+    output.endField(start);
+
+    start = output.beginField(ActionColumns.CITATION_INDEXES_FIELD_NUMBER);
+    for (int index : citationIndexes) {
+      output.appendVarint(index);
+    }
+    output.endField(start);
+
+    start = output.beginField(ActionColumns.KINDS_FIELD_NUMBER);
+    for (Action action : actions) {
+      output.appendVarint(action.getKindValue());
+    }
+    output.endField(start);
+
+    for (Action action : actions) {
+      writeRemainder(memberId, action, output);
+    }
+  }
+
+  private static void writeRemainder(String memberId, Action action, WireWriter output) {
+    int start = output.beginField(ActionColumns.REMAINDERS_FIELD_NUMBER);
+    if (!action.getMemberId().equals(memberId)) {
+      output.putText(Action.MEMBER_ID_FIELD_NUMBER, action.getMemberId());
+    }
+    output.putText(Action.OVERRIDE_REASON_FIELD_NUMBER, action.getOverrideReason());
+    output.putText(Action.NOTE_FIELD_NUMBER, action.getNote());
+    if (action.hasDeferUntil()) {
+      output.putSignedVarint(Action.DEFER_UNTIL_FIELD_NUMBER, action.getDeferUntil());
+    }
+    output.putText(Action.INVALID_CAUSE_FIELD_NUMBER, action.getInvalidCause());
+    for (int index = 0; index < action.getExtraFieldsCount(); index++) {
+      output.putBytes(
+          Action.EXTRA_FIELDS_FIELD_NUMBER,
+          ByteSpan.of(action.getExtraFields(index).toByteArray()));
+    }
+    output.endField(start);
   }
 }

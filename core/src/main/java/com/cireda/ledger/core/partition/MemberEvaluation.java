@@ -261,7 +261,9 @@ final class MemberEvaluation {
         .addAllSupporting(supporting)
         .setSupportingOmittedCount(supportingOmittedCount)
         .addAllContradicting(contradicting)
-        .setContradictingOmittedCount(contradictingOmittedCount).addAllCodeNames(NamedEvidence.listCodeNames(supporting, contradicting, environment.rules()))
+        .setContradictingOmittedCount(contradictingOmittedCount)
+        .addAllCodeNames(
+            NamedEvidence.listCodeNames(supporting, contradicting, environment.rules()))
         .addAllCauses(causes);
   }
 

@@ -3,7 +3,6 @@ package com.cireda.ledger.core.partition;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.rules.RuleBundle;
-import com.cireda.ledger.core.rules.RuleOutcome;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,7 +19,8 @@ public final class NamedEvidence {
     return addNames(version.getContradictingList(), version, version.getSupportingCount());
   }
 
-  static List<String> listCodeNames(List<Fact> supporting, List<Fact> contradicting, RuleBundle rules) {
+  static List<String> listCodeNames(
+      List<Fact> supporting, List<Fact> contradicting, RuleBundle rules) {
     List<String> names =
         Stream.concat(supporting.stream(), contradicting.stream())
             .map(rules::findCodeName)

@@ -16,13 +16,15 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one sync's slice from its serialized form. It returns the rows that the gateway needs: an
- * event per member in the slice's order, then the device's record if the slice has one.
+ * event per member, without its actions, in the slice's order, then the device's record if the
+ * slice has one.
  */
 final class SyncApplication {
   /** For the new decisions, the package id and the verdicts. */
@@ -35,6 +37,7 @@ final class SyncApplication {
       FlatEvent previous,
       byte[] event,
       int headLength,
+      int verdictsStart,
       boolean issuesPackage,
       boolean hasRefusal) {}
 
@@ -160,6 +163,7 @@ final class SyncApplication {
     if (actions.getLength() > 0) {
       event.putBytes(MemberEvent.ACTIONS_FIELD_NUMBER, actions);
     }
+    int verdictsStart = event.getLength();
     boolean hasRefusal = false;
     for (Verdict verdict : verdicts) {
       boolean isApplied = verdict.getReasonValue() == Verdict.Reason.APPLIED_VALUE;
@@ -169,7 +173,13 @@ final class SyncApplication {
       hasRefusal |= !isApplied;
     }
     return new Outcome(
-        memberKey, latest, event.toByteArray(), headLength, issuesPackage, hasRefusal);
+        memberKey,
+        latest,
+        event.toByteArray(),
+        headLength,
+        verdictsStart,
+        issuesPackage,
+        hasRefusal);
   }
 
   private FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
@@ -211,7 +221,10 @@ final class SyncApplication {
       context.reviews().addConflicts(memberId, parsed);
       context.reviews().addLostPackageActions(memberId, parsed, catalog.getLostIntervals());
     }
-    return event;
+    int verdictsLength = event.length - outcome.verdictsStart();
+    byte[] row = Arrays.copyOf(event, outcome.headLength() + verdictsLength);
+    System.arraycopy(event, outcome.verdictsStart(), row, outcome.headLength(), verdictsLength);
+    return row;
   }
 
   /** Returns the device's cursor after this sync, or zero if this is not its home partition. */

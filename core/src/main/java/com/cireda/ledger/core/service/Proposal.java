@@ -2,9 +2,12 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.ByteSpan;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -21,6 +24,7 @@ public final class Proposal {
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Update> updates = new ArrayList<>();
   private final SortedMap<Integer, Slice.Builder> slices = new TreeMap<>();
+  private final Map<Integer, ByteSpan> encodedSlices = new LinkedHashMap<>();
   private final KeyList exclusiveKeys = new KeyList();
   private final KeyList sharedKeys = new KeyList();
   private long readIndex;
@@ -96,13 +100,20 @@ public final class Proposal {
   }
 
   public int countSlices() {
-    return slices.size();
+    return slices.size() + encodedSlices.size();
   }
 
-  public SortedMap<Integer, Slice> buildSlices() {
-    var built = new TreeMap<Integer, Slice>();
-    slices.forEach((partition, slice) -> built.put(partition, slice.build()));
-    return built;
+  /** Sets the whole slice of a partition for which {@link #editSlice} is not called. */
+  void putEncodedSlice(int partition, ByteSpan slice) {
+    encodedSlices.put(partition, slice);
+  }
+
+  /** Returns the serialized slices by partition. */
+  public Map<Integer, ByteSpan> encodeSlices() {
+    var encoded = new LinkedHashMap<>(encodedSlices);
+    slices.forEach(
+        (partition, slice) -> encoded.put(partition, ByteSpan.of(slice.build().toByteArray())));
+    return encoded;
   }
 
   /** Returns the broadcast part, or null when the entry has none. */

@@ -1,13 +1,8 @@
 package com.cireda.ledger.core.service;
 
-import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
-import com.cireda.ledger.core.model.MemberSync;
-import com.cireda.ledger.core.model.PackageRecord;
-import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
@@ -18,7 +13,6 @@ import java.util.Objects;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
-  private static final int[] NO_INDEXES = new int[0];
 
   /**
    * A member of the entry.
@@ -85,26 +79,18 @@ final class SyncPlan {
       record.setFirstSequence(first).setAcknowledgedThrough(last);
       proposal.compareAndSet(Registers.formatCursor(device.id()), first - 1, last);
     }
-    Catalog catalog = snapshot.catalog();
-    proposal.editSlice(catalog.getPartition(device.id())).setDeviceSync(record);
 
+    var slices = new SyncSlices(snapshot.catalog(), device.id());
     members = new ArrayList<>();
     listCaseload(snapshot, proposal)
         .forEach((memberId, visits) -> {
-          var requested = PackageRecord.newBuilder().setPackageId(Integer.toString(members.size()));
-          for (Visit visit : visits) {
-            requested.addVisits(
-                Visit.newBuilder().setVisitId(visit.getVisitId()).setStart(visit.getStart()));
-          }
-          var sync = MemberSync.newBuilder().setMemberId(memberId).setRequestedPackage(requested);
-          addMember(
-              sync,
-              Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of()),
-              catalog,
-              proposal);
+          List<Action> filed =
+              Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
+          members.add(slices.addMember(memberId, members.size(), visits, filed));
         });
     actionsByMember.forEach((memberId, filed) ->
-        addMember(MemberSync.newBuilder().setMemberId(memberId), filed, catalog, proposal));
+        members.add(slices.addMember(memberId, members.size(), List.of(), filed)));
+    slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
     return proposal;
   }
@@ -142,19 +128,5 @@ final class SyncPlan {
     String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
     return snapshot.catalog().getSchedule().listCaseload(clinicianId, snapshot.asOf());
-  }
-
-  private void addMember(
-      MemberSync.Builder sync, List<Action> actions, Catalog catalog, Proposal proposal) {
-    int[] citationIndexes = actions.isEmpty() ? NO_INDEXES : new int[actions.size()];
-    if (!actions.isEmpty()) {
-      sync.setActions(ActionBatches.packActions(sync.getMemberId(), actions, citationIndexes));
-    }
-    int partition = catalog.getPartition(sync.getMemberId());
-    Slice.Builder slice = proposal.editSlice(partition);
-    members.add(
-        new PlannedMember(
-            sync.getMemberId(), partition, slice.getMemberSyncsCount(), actions, citationIndexes));
-    slice.setDeviceId(device.id()).addMemberSyncs(sync);
   }
 }

@@ -39,6 +39,13 @@ public final class WireWriter {
     appendBytes(value);
   }
 
+  /** Omits empty text. */
+  public void putText(int fieldNumber, String text) {
+    if (!text.isEmpty()) {
+      putBytes(fieldNumber, ByteSpan.ofText(text));
+    }
+  }
+
   /** Starts a length-delimited field, and returns the argument for {@link #endField}. */
   public int beginField(int fieldNumber) {
     putBytes(fieldNumber, ByteSpan.EMPTY);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** The log's contract without replication: order, system time and conditional admission. */
 final class SimulatedLog {
@@ -45,7 +46,11 @@ final class SimulatedLog {
           .getUpdates()
           .forEach(
               update -> registers.put(update.register(), update.value().orElse(position.index())));
-      entries.add(new Entry(position, proposal.buildSlices(), proposal.buildCatalogChange()));
+      var slices = new TreeMap<Integer, Slice>();
+      proposal
+          .encodeSlices()
+          .forEach((partition, slice) -> slices.put(partition, slice.parseMessage(Slice.parser())));
+      entries.add(new Entry(position, slices, proposal.buildCatalogChange()));
     } else {
       entries.add(new Entry(position, Map.of(), null));
     }

@@ -132,9 +132,11 @@ public final class LogWriter {
     }
     var slices = new ArrayList<Slice>();
     proposal
-        .buildSlices()
+        .encodeSlices()
         .forEach((partition, slice) ->
-            slices.add(new Slice(partition, ByteBuffer.wrap(slice.toByteArray()))));
+            slices.add(
+                new Slice(
+                    partition, ByteBuffer.wrap(slice.data(), slice.start(), slice.getLength()))));
     CatalogChange change = proposal.buildCatalogChange();
     return new LogEntry(
         conditions,

@@ -1,0 +1,89 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.MemberSync;
+import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.ActionBatches;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serializes the {@link Slice} of one sync for each partition that it concerns. */
+final class SyncSlices {
+  private static final int EXPECTED_SLICE_BYTES = 512;
+  private static final int[] NO_INDEXES = new int[0];
+
+  private final Catalog catalog;
+  private final String deviceId;
+  private final @Nullable WireWriter[] slices;
+  private final int[] memberCounts;
+
+  SyncSlices(Catalog catalog, String deviceId) {
+    this.catalog = catalog;
+    this.deviceId = deviceId;
+    slices = new WireWriter[catalog.getPartitionCount()];
+    memberCounts = new int[slices.length];
+  }
+
+  /** Requests the package {@code packageNumber} unless {@code visits} is empty. */
+  SyncPlan.PlannedMember addMember(
+      String memberId, int packageNumber, List<Visit> visits, List<Action> actions) {
+    int partition = catalog.getPartition(memberId);
+    WireWriter slice = getSlice(partition);
+    if (memberCounts[partition] == 0) {
+      slice.putText(Slice.DEVICE_ID_FIELD_NUMBER, deviceId);
+    }
+    int syncStart = slice.beginField(Slice.MEMBER_SYNCS_FIELD_NUMBER);
+    slice.putText(MemberSync.MEMBER_ID_FIELD_NUMBER, memberId);
+    if (!visits.isEmpty()) {
+      writePackage(packageNumber, visits, slice);
+    }
+    int[] citationIndexes = NO_INDEXES;
+    if (!actions.isEmpty()) {
+      int actionsStart = slice.beginField(MemberSync.ACTIONS_FIELD_NUMBER);
+      citationIndexes = ActionBatches.packActions(memberId, actions, slice);
+      slice.endField(actionsStart);
+    }
+    slice.endField(syncStart);
+    return new SyncPlan.PlannedMember(
+        memberId, partition, memberCounts[partition]++, actions, citationIndexes);
+  }
+
+  /** Adds the device's record, which follows the members, and passes the slices on. */
+  void finishSlices(DeviceSync record, Proposal proposal) {
+    getSlice(catalog.getPartition(deviceId))
+        .putBytes(Slice.DEVICE_SYNC_FIELD_NUMBER, ByteSpan.of(record.toByteArray()));
+    for (int partition = 0; partition < slices.length; partition++) {
+      WireWriter slice = slices[partition];
+      if (slice != null) {
+        proposal.putEncodedSlice(partition, slice.toSpan());
+      }
+    }
+  }
+
+  private static void writePackage(int packageNumber, List<Visit> visits, WireWriter slice) {
+    int packageStart = slice.beginField(MemberSync.REQUESTED_PACKAGE_FIELD_NUMBER);
+    slice.putText(PackageRecord.PACKAGE_ID_FIELD_NUMBER, Integer.toString(packageNumber));
+    for (Visit visit : visits) {
+      int visitStart = slice.beginField(PackageRecord.VISITS_FIELD_NUMBER);
+      slice.putText(Visit.VISIT_ID_FIELD_NUMBER, visit.getVisitId());
+      slice.putSignedVarint(Visit.START_FIELD_NUMBER, visit.getStart());
+      slice.endField(visitStart);
+    }
+    slice.endField(packageStart);
+  }
+
+  private WireWriter getSlice(int partition) {
+    WireWriter slice = slices[partition];
+    if (slice == null) {
+      slice = new WireWriter(EXPECTED_SLICE_BYTES);
+      slices[partition] = slice;
+    }
+    return slice;
+  }
+}

@@ -1,0 +1,51 @@
+package com.cireda.ledger.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.ActionBatch;
+import com.cireda.ledger.core.model.DecidedAction;
+import com.cireda.ledger.core.model.ExtraField;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.WireWriter;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ActionBatchesTest {
+  @Test
+  void keepsEveryFieldOfAnAction() {
+    Action full =
+        Action.newBuilder()
+            .setSequence(7)
+            .setMemberId("other")
+            .setPackageId("p")
+            .setRecommendationId("m:r")
+            .setRecommendationVersion(-1)
+            .setKind(Action.Kind.DEFER)
+            .setOccurredAt(-5)
+            .setOverrideReason("é")
+            .setNote("n".repeat(20_000))
+            .setDeferUntil(0)
+            .setInvalidCause("cause")
+            .addExtraFields(ExtraField.newBuilder().setName("notes"))
+            .build();
+    List<Action> actions =
+        List.of(
+            full,
+            Action.newBuilder().setSequence(9).build(),
+            full.toBuilder().setSequence(10).build());
+    var output = new WireWriter(0);
+
+    int[] citationIndexes = ActionBatches.packActions("m", actions, output);
+
+    var event =
+        MemberEvent.newBuilder()
+            .setActions(output.toSpan().parseMessage(ActionBatch.parser()))
+            .addAllVerdicts(Collections.nCopies(2, Verdict.getDefaultInstance()));
+    assertThat(full.getAllFields().keySet()).containsAll(Action.getDescriptor().getFields());
+    assertThat(citationIndexes).containsExactly(0, 1, 0);
+    assertThat(ActionBatches.unpackActions(event)).map(DecidedAction::getAction).isEqualTo(actions);
+  }
+}
