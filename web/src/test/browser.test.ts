@@ -130,8 +130,13 @@ test("an offline tablet flags an aged package and hides an altered one", async (
       );
     const database = await awaitResult(indexedDB.open("cireda-tablet"));
     const store = database.transaction("state", "readwrite").objectStore("state");
-    const text = JSON.stringify(await awaitResult(store.get("tablet")));
-    store.put(JSON.parse(text.replaceAll("Walter", "Altered")), "tablet");
+    const state = await awaitResult(store.get("tablet"));
+    for (const { memberName, signed } of state.packages) {
+      if (memberName === "Walter Nguyen") {
+        signed.versions[0][10] ^= 1; // A letter of the summary.
+      }
+    }
+    store.put(state, "tablet");
     await awaitResult(database.transaction("state").objectStore("state").count());
   });
   await tablet.reload();

@@ -17,19 +17,20 @@ paths:
     post:
       operationId: sync
       summary: Upload actions; receive verdicts, signed packages and recalls
+      description: The application/x-protobuf bodies are SyncRequest and SyncReply of /sync.proto.
       security: [token: [device]]
       parameters:
         - $ref: "#/components/parameters/prefer"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/SyncRequest"}}, application/x-protobuf: {}}
       responses:
         "200":
           description: OK
-          content: {application/json: {schema: {$ref: "#/components/schemas/SyncReply"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SyncReply"}}, application/x-protobuf: {}}
         "202":
           description: The actions are saved through `acknowledgedThrough`; resend them for the verdicts.
-          content: {application/json: {schema: {$ref: "#/components/schemas/SyncReply"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/SyncReply"}}, application/x-protobuf: {}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/devices/{deviceId}/access:
     parameters:
@@ -1000,6 +1001,14 @@ paths:
     get:
       operationId: getMetrics
       summary: Prometheus metrics
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {schema: {type: string}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /sync.proto:
+    get:
+      operationId: getSyncSchema
+      summary: The schema of the compact sync representation
       security: []
       responses:
         "200": {description: OK, content: {text/plain: {schema: {type: string}}}}

@@ -15,18 +15,28 @@ export async function verifySignature(
   if (header.alg !== "EdDSA" || header.b64 !== false || JSON.stringify(header.crit) !== '["b64"]') {
     throw new Error("A package's protected header must have alg EdDSA, b64 false and crit [b64]");
   }
-  const key = keys.find(({ kid, crv }) => kid === header.kid && crv === "Ed25519");
+  const input = new TextEncoder().encode(`${signed.protected}.${signed.payload}`);
+  await checkSignature(input, decodeBase64Url(signed.signature), header.kid, keys);
+  return JSON.parse(signed.payload);
+}
+
+export async function checkSignature(
+  input: BufferSource,
+  signature: BufferSource,
+  keyId: string,
+  keys: Schemas["Key"][],
+): Promise<void> {
+  const key = keys.find(({ kid, crv }) => kid === keyId && crv === "Ed25519");
   if (!key) {
-    throw new Error(`A package's kid ${header.kid} is not a published key`);
+    throw new Error(`A package's kid ${keyId} is not a published key`);
   }
   const isAuthentic = await crypto.subtle.verify(
     "Ed25519",
     await crypto.subtle.importKey("raw", decodeBase64Url(key.x), "Ed25519", false, ["verify"]),
-    decodeBase64Url(signed.signature),
-    new TextEncoder().encode(`${signed.protected}.${signed.payload}`),
+    signature,
+    input,
   );
   if (!isAuthentic) {
     throw new Error(`A package's signature does not match kid ${key.kid}`);
   }
-  return JSON.parse(signed.payload);
 }

@@ -2,6 +2,7 @@ import { render } from "preact";
 import { Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
 import { takeSignInFragment } from "../shared/http";
+import { verifyEntry, verifyManifest } from "./bundles";
 import { type MemberPackage, verifyPackage } from "./packages";
 import type { Credentials } from "./protocol";
 import { SignInForm } from "./SignInForm";
@@ -68,15 +69,24 @@ function showWarning(message: string): void {
   renderApp();
 }
 
+/** Returns those that pass. */
+async function verifyStoredPackages({ packages, bundleHeader, keys, deviceId }: TabletState) {
+  const manifest =
+    bundleHeader && (await verifyManifest(bundleHeader, keys, deviceId).catch(() => null));
+  const outcomes = await Promise.allSettled(
+    packages.map(({ signed }) =>
+      "protected" in signed
+        ? verifyPackage(signed, keys, deviceId)
+        : manifest && verifyEntry(signed, manifest),
+    ),
+  );
+  return outcomes.flatMap((outcome) => (outcome.status === "fulfilled" && outcome.value) || []);
+}
+
 async function loadView(): Promise<void> {
   const loadNumber = ++loadCount;
   const state = await loadState();
-  const outcomes = await Promise.allSettled(
-    state?.packages.map(({ signed }) => verifyPackage(signed, state.keys, state.deviceId)) ?? [],
-  );
-  const packages = outcomes.flatMap((outcome) =>
-    outcome.status === "fulfilled" ? [outcome.value] : [],
-  );
+  const packages = state ? await verifyStoredPackages(state) : [];
   // An earlier load can finish after a later one.
   if (loadNumber === loadCount) {
     view = { state, packages };

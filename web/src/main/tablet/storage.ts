@@ -1,5 +1,6 @@
 import { openDB } from "idb";
 import type { Schemas } from "../shared/schemas";
+import type { BundleEntry, BundleHeader } from "./bundles";
 import type { ClockReference } from "./clock";
 import { listPending, type Outbox } from "./outbox";
 import type { Credentials } from "./protocol";
@@ -9,7 +10,7 @@ export interface StoredPackage {
   memberId: string;
   packageId: string;
   memberName: string;
-  signed: Schemas["SignedPackage"];
+  signed: BundleEntry | Schemas["SignedPackage"];
 }
 
 /** Tells that an applied decision was later undermined. */
@@ -25,6 +26,7 @@ export interface TabletState {
   keys: Schemas["Key"][];
   keysFetchedAtMs: number;
   packages: StoredPackage[];
+  bundleHeader?: BundleHeader;
   /** Recalls that the clinician has not yet confirmed reading. */
   recalls: { packageId: string; memberName: string }[];
   notices: StoredNotice[];

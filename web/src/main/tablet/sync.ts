@@ -1,9 +1,9 @@
 import { ApiError, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
+import { verifyEntry, verifyManifest } from "./bundles";
 import { hideEntries, listPending, recordResults, resolveReuse, rewindOutbox } from "./outbox";
-import { verifyPackage } from "./packages";
-import { type Credentials, sendSync } from "./protocol";
+import { type Credentials, type SyncReply, sendSync } from "./protocol";
 import {
   loadState,
   runExclusively,
@@ -81,6 +81,11 @@ function listHeld(state: TabletState): Schemas["HeldPackage"][] {
   return state.packages.map(({ memberId, packageId }) => ({ memberId, packageId }));
 }
 
+function listHeldContent({ packages, bundleHeader }: TabletState): Uint8Array[] {
+  const versions = packages.flatMap(({ signed }) => ("versions" in signed ? signed.versions : []));
+  return bundleHeader ? [...versions, bundleHeader.dictionary] : versions;
+}
+
 /** Returns whether the sync is complete. */
 async function exchangeBatch(
   state: TabletState,
@@ -88,12 +93,16 @@ async function exchangeBatch(
   isLastBatch: boolean,
 ): Promise<boolean> {
   const deviceTimeMs = Date.now();
-  const reply = await sendSync(state, {
-    actions,
-    held: listHeld(state),
-    packages: isLastBatch ? "all" : "none",
-    noticesAfter: state.noticesAfter,
-  });
+  const reply = await sendSync(
+    state,
+    {
+      actions,
+      held: listHeld(state),
+      packages: isLastBatch ? "all" : "none",
+      noticesAfter: state.noticesAfter,
+    },
+    isLastBatch ? listHeldContent(state) : [],
+  );
   if (reply.acknowledgedThrough < (actions.at(-1)?.sequence ?? state.outbox.lastSequence)) {
     await updateState(({ outbox }) => rewindOutbox(outbox, reply.acknowledgedThrough));
     return false;
@@ -116,7 +125,7 @@ async function exchangeBatch(
   return isLastBatch && reply.recalls.length === 0;
 }
 
-function removeRecalled(state: TabletState, { recalls, clinicianId }: Schemas["SyncReply"]): void {
+function removeRecalled(state: TabletState, { recalls, clinicianId }: SyncReply): void {
   if (
     (state.clinicianId ?? clinicianId) !== clinicianId ||
     recalls.some(({ reason }) => reason === "deviceReassigned")
@@ -136,7 +145,7 @@ function removeRecalled(state: TabletState, { recalls, clinicianId }: Schemas["S
   }
 }
 
-function recordNotices(state: TabletState, reply: Schemas["SyncReply"]): void {
+function recordNotices(state: TabletState, reply: SyncReply): void {
   const entries = new Map(state.outbox.entries.map((entry) => [entry.action.sequence, entry]));
   const added = reply.notices.filter(
     ({ sequence, systemTime }) =>
@@ -154,18 +163,28 @@ function recordNotices(state: TabletState, reply: Schemas["SyncReply"]): void {
   state.noticesAfter = reply.systemTime;
 }
 
+async function verifyBundle(state: TabletState, { bundle }: SyncReply, keys: Schemas["Key"][]) {
+  if (!bundle) {
+    return { packages: [], bundleHeader: undefined };
+  }
+  const { header, entries } = bundle;
+  const manifest = await verifyManifest(header, keys, state.deviceId);
+  const packages = entries.map(async (signed) => {
+    const { memberId, packageId, member } = await verifyEntry(signed, manifest);
+    return { memberId, packageId, memberName: member.name || memberId, signed };
+  });
+  // A reply without new versions has no dictionary, and the next one may need the held one.
+  const { dictionary } = header.dictionary.length > 0 ? header : (state.bundleHeader ?? header);
+  return { packages: await Promise.all(packages), bundleHeader: { ...header, dictionary } };
+}
+
 /** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
-async function verifyPackages(state: TabletState, reply: Schemas["SyncReply"]) {
+async function verifyPackages(state: TabletState, reply: SyncReply) {
   const systemTimeMs = Date.parse(reply.systemTime);
   const verifyWithKeys = async (keys: Schemas["Key"][], keysFetchedAtMs: number) => ({
     keys,
     keysFetchedAtMs,
-    packages: await Promise.all(
-      reply.packages.map(async (signed) => {
-        const { memberId, packageId, member } = await verifyPackage(signed, keys, state.deviceId);
-        return { memberId, packageId, memberName: member.name || memberId, signed };
-      }),
-    ),
+    ...(await verifyBundle(state, reply, keys)),
   });
   const verifyWithNewKeys = async () => {
     const { keys } = await sendRequest<Schemas["KeySet"]>("/.well-known/jwks.json", null).catch(

@@ -2,12 +2,16 @@ package com.cireda.ledger.client;
 
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.KeySet;
+import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.client.compact.DecodedReply;
+import com.cireda.ledger.client.compact.HeldContent;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Wire;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 
@@ -52,9 +56,21 @@ public final class DeviceClient {
     return transport.execute(createSyncRequest(body));
   }
 
-  /** Like {@link #sendSync}, for a caller that can resend fewer actions if the link fails. */
-  public Reply sendSplittableSync(SyncRequest body) {
-    return transport.execute(createSyncRequest(body).withSplittable(body.actions().size() > 1));
+  /**
+   * Syncs in the compact representation, for a caller that can resend fewer actions if the link
+   * fails. What {@link CompactCodec#canEncode} refuses is sent as JSON, and gets an empty bundle.
+   */
+  public DecodedReply sendCompactSync(SyncRequest body, HeldContent held) {
+    boolean isCompact = CompactCodec.canEncode(body);
+    Request request =
+        isCompact ? createCompactSyncRequest(body, held.computeDigests()) : createSyncRequest(body);
+    Reply reply = transport.execute(request.withSplittable(body.actions().size() > 1));
+    return isCompact
+        ? DecodedReply.decode(reply.status(), reply.decodeBody(), held)
+        : new DecodedReply(
+            reply.status() == 200,
+            reply.parseBody(SyncReply.class),
+            Wire.PackageBundle.getDefaultInstance());
   }
 
   public KeySet fetchKeys() {

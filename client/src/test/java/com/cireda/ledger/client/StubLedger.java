@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SignedPackage;
-import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Wire;
+import com.google.protobuf.ByteString;
 import io.vertx.core.http.HttpServerRequest;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.MessageDigest;
 import java.security.Signature;
 import java.time.Duration;
 import java.time.Instant;
@@ -27,7 +30,7 @@ final class StubLedger {
   static final Instant START = Instant.parse("2027-01-05T00:00:00Z");
 
   final List<Action> savedActions = new CopyOnWriteArrayList<>();
-  final List<SyncReply.Notice> notices = new CopyOnWriteArrayList<>();
+  final List<Wire.Notice> notices = new CopyOnWriteArrayList<>();
   volatile Instant now = START;
   volatile boolean truncateReplies;
   volatile int undecidedReplyCount;
@@ -67,7 +70,7 @@ final class StubLedger {
       request.response().setStatusCode(413).end("<html>Too large</html>");
       return;
     }
-    SyncRequest sync = Json.decode(body, SyncRequest.class);
+    SyncRequest sync = StubCodec.decodeRequest(request, body);
     if (sync.actions().size() > (refusesActions ? 0 : 1000)) {
       sendJson(request, 400, Map.of("code", "tooManyActions"));
       return;
@@ -99,28 +102,67 @@ final class StubLedger {
           .onComplete(_ -> request.connection().close());
     } else if (undecidedReplyCount > 0) {
       undecidedReplyCount = undecidedReplyCount - 1;
-      sendJson(request, 202, Map.of("systemTime", now, "acknowledgedThrough", savedActions.size()));
+      StubCodec.sendReply(request, 202, startReply().build());
     } else {
-      sendJson(
-          request,
-          200,
-          new SyncReply(
-              now,
-              savedActions.size(),
-              sync.actions().stream()
-                  .map(action ->
-                      new SyncReply.Result(
-                          action.sequence(), "applied", null, now, null, null, List.of(), 0))
-                  .toList(),
-              sync.packages() == null ? List.of(signPackage()) : List.of(),
-              sync.held().stream()
-                  .filter(_ -> recallHeld)
-                  .map(held ->
-                      new SyncReply.Recall(held.memberId(), held.packageId(), "identityChanged"))
-                  .toList(),
-              notices,
-              "nurse-1"));
+      StubCodec.sendReply(request, 200, createReply(sync));
     }
+  }
+
+  private Wire.SyncReply.Builder startReply() {
+    return Wire.SyncReply.newBuilder()
+        .setSystemTime(StubCodec.toMicros(now))
+        .setAcknowledgedThrough(savedActions.size());
+  }
+
+  private Wire.SyncReply createReply(SyncRequest sync) {
+    Wire.SyncReply.Builder reply =
+        startReply().setDecidedCount(sync.actions().size()).addAllNotices(notices);
+    sync.actions().stream()
+        .findFirst()
+        .ifPresent(first -> reply.setFirstSequence(first.sequence()));
+    if (recallHeld) {
+      sync.held()
+          .forEach(held ->
+              reply
+                  .addRecallsBuilder()
+                  .setMemberId(held.memberId())
+                  .setPackageId(held.packageId()));
+    }
+    return (sync.packages() == null ? reply.setBundle(signBundle()) : reply).build();
+  }
+
+  private Wire.PackageBundle.Builder signBundle() {
+    Wire.Package.Builder payload =
+        Wire.Package.newBuilder()
+            .setPackageId("p-" + ++packageCount)
+            .setMemberId("m-1")
+            .addRecommendations(
+                Wire.Recommendation.newBuilder().setRuleId("r").setVersion(1).setStalenessIndex(1));
+    MessageDigest digest = CompactFormat.createDigest();
+    digest.update(CompactFormat.createDigest().digest(payload.build().toByteArray()));
+    digest.update(CompactFormat.createDigest().digest());
+    ByteString manifest =
+        Wire.Manifest.newBuilder()
+            .setDeviceId(packageDeviceId)
+            .setExpiresAt(StubCodec.toMicros(now.plus(Duration.ofDays(4))))
+            .addStalenesses(
+                Wire.Staleness.newBuilder()
+                    .setStaleAt(StubCodec.toMicros(now.plus(Duration.ofDays(1)))))
+            .addStalenesses(
+                Wire.Staleness.newBuilder()
+                    .setStaleAt(StubCodec.toMicros(now.plus(Duration.ofDays(9)))))
+            .addPackageDigests(ByteString.copyFrom(digest.digest()))
+            .build()
+            .toByteString();
+    payload.setMemberId(payloadAlteration.apply(payload.getMemberId()));
+    return Wire.PackageBundle.newBuilder()
+        .setManifest(manifest)
+        .setKeyId("k" + keyGeneration)
+        .setSignature(ByteString.copyFrom(signBytes(CompactFormat.createSigningInput(manifest))))
+        .addEntries(
+            Wire.PackageBundle.Entry.newBuilder()
+                .setPayload(payload.build().toByteString())
+                .addVersions(Wire.Content.getDefaultInstance()));
   }
 
   synchronized SignedPackage signPackage() {
@@ -146,12 +188,16 @@ final class StubLedger {
                 packageDeviceId,
                 now.plus(Duration.ofDays(4)),
                 now.plus(Duration.ofHours(24)));
+    return new SignedPackage(
+        header, payload, encodeBase64(signBytes((header + "." + payload).getBytes(UTF_8))));
+  }
+
+  private byte[] signBytes(byte[] input) {
     try {
       Signature signature = Signature.getInstance("Ed25519");
       signature.initSign(keyPair.getPrivate());
-      signature.update((header + "." + payload).getBytes(UTF_8));
-      return new SignedPackage(
-          header, payloadAlteration.apply(payload), encodeBase64(signature.sign()));
+      signature.update(input);
+      return signature.sign();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }

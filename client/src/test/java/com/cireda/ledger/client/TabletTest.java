@@ -1,5 +1,6 @@
 package com.cireda.ledger.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,8 @@ import com.cireda.ledger.client.tablet.Tablet;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
+import com.cireda.ledger.protocol.Wire;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,21 +217,41 @@ class TabletTest {
   @Test
   void dropsAPackageAlteredOnDisk() throws IOException {
     Path stateFile = directory.resolve("tablet/state.json");
+    ObjectNode state = Json.decode(Files.readAllBytes(stateFile), ObjectNode.class);
+    String bundle = new String(state.get("bundle").binaryValue(), ISO_8859_1);
+    Files.write(
+        stateFile,
+        Json.encode(state.put("bundle", bundle.replace("m-1", "m-2").getBytes(ISO_8859_1))));
+    assertThat(openTablet(transport).getPackages()).isEmpty();
+  }
+
+  @Test
+  void verifiesAndKeepsThePackagesThatTheFirstReleaseStored() throws IOException {
+    Path stateFile = directory.resolve("tablet/state.json");
+    ObjectNode state =
+        Json.decode(Files.readAllBytes(stateFile), ObjectNode.class)
+            .retain("lastSequence", "outbox", "keys", "keysFetchedAt");
+    Files.write(stateFile, Json.encode(state.putPOJO("packages", List.of(ledger.signPackage()))));
+    openTablet(transport).uploadActions();
+    assertThat(openTablet(transport).getPackages()).hasSize(1);
     Files.writeString(stateFile, Files.readString(stateFile).replace("Zoë", "Max"));
     assertThat(openTablet(transport).getPackages()).isEmpty();
   }
 
   @Test
   void keepsARepeatedNoticeOnceUntilItIsRead() {
-    var notice =
-        new SyncReply.Notice(
-            1, "m-1", "Zoë", "m-1:r", "accept", "Summary", "split", ledger.now, List.of(), 0);
-    ledger.notices.add(notice);
+    ledger.notices.add(
+        Wire.Notice.newBuilder()
+            .setSequence(7)
+            .setSystemTime(StubCodec.toMicros(ledger.now))
+            .build());
     tablet.sync();
     tablet.sync();
     tablet = openTablet(transport);
-    assertThat(tablet.getUnreadNotices()).containsExactly(notice);
-    tablet.markNoticeRead(notice);
+    assertThat(tablet.getUnreadNotices())
+        .extracting(SyncReply.Notice::sequence)
+        .containsExactly(7L);
+    tablet.markNoticeRead(tablet.getUnreadNotices().getFirst());
     tablet.sync();
     assertThat(openTablet(transport).getUnreadNotices()).isEmpty();
   }

@@ -26,11 +26,15 @@ public final class PackageVerifier {
   public static MemberPackage verifyPackage(
       SignedPackage signed, KeySet keys, String deviceId, Instant now) {
     MemberPackage payload = verifyOrigin(signed, keys, deviceId);
+    checkExpiry(payload, now);
+    return payload;
+  }
+
+  static void checkExpiry(MemberPackage payload, Instant now) {
     if (!now.isBefore(payload.expiresAt())) {
       throw new InvalidPackageException(
           "package " + payload.packageId() + " expired at " + payload.expiresAt());
     }
-    return payload;
   }
 
   /** Verifies the signature and the device. Each entry then needs {@link #isListed}. */

@@ -8,8 +8,10 @@ import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.client.compact.DecodedReply;
+import com.cireda.ledger.client.compact.HeldContent;
 import com.cireda.ledger.client.transport.ApiException;
-import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.UnavailableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
@@ -56,16 +59,14 @@ public final class Tablet {
     this.clock = clock;
     TabletState state = storage.loadState();
     outbox = new Outbox(state);
-    packages = new PackageStore(client.getDeviceId(), state);
+    packages = PackageStore.loadStored(client.getDeviceId(), state);
     notices = state.notices();
     latestDeviceTime = state.latestDeviceTime();
   }
 
   public synchronized List<PackageView> getPackages() {
     Instant now = readDeviceTime();
-    return packages.getPackages().stream()
-        .map(held -> new PackageView(held.payload(), now))
-        .toList();
+    return packages.getPackages().stream().map(held -> new PackageView(held, now)).toList();
   }
 
   public synchronized Optional<PackageView> findPackage(String memberId) {
@@ -80,7 +81,7 @@ public final class Tablet {
     if (now.isAfter(previous)) {
       latestDeviceTime = now;
       if (packages.getPackages().stream()
-          .anyMatch(held -> new PackageView(held.payload(), now).hasAgedSince(previous))) {
+          .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
         saveState(outbox, packages);
       }
     }
@@ -198,7 +199,9 @@ public final class Tablet {
       List<Action> pending = outbox.getPendingActions();
       batch = batchLimit.selectBatch(sendsSingly ? pending.stream().limit(1).toList() : pending);
       List<Action> actions = batch.actions();
-      lastBatch = actions.size() == pending.size();
+      lastBatch =
+          actions.size() == pending.size()
+              && CompactCodec.canEncode(new SyncRequest(actions, List.of(), null));
       sentThrough = actions.isEmpty() ? outbox.getLastSequence() : actions.getLast().sequence();
       request =
           new SyncRequest(
@@ -207,10 +210,15 @@ public final class Tablet {
               download && lastBatch ? null : "none",
               notices.receivedThrough());
     }
-    Reply httpReply;
+    DecodedReply decoded;
     try {
       long startNanos = System.nanoTime();
-      httpReply = client.sendSplittableSync(request);
+      decoded =
+          client.sendCompactSync(
+              request,
+              request.packages() == null
+                  ? new HeldContent(packages.getBundle())
+                  : HeldContent.NONE);
       batchLimit.recordSuccess(batch, Duration.ofNanos(System.nanoTime() - startNanos));
     } catch (UnavailableException e) {
       if (!e.isSplitAdvised()) {
@@ -229,18 +237,17 @@ public final class Tablet {
         default -> throw e;
       };
     }
-    SyncReply reply = httpReply.parseBody(SyncReply.class);
+    SyncReply reply = decoded.body();
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
     }
     deleteRecalled(reply.recalls());
     recalls.addAll(reply.recalls());
-    boolean decided =
-        httpReply.status() == 200 && reply.results().size() == request.actions().size();
+    boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
       return Progress.RESEND;
     }
-    applyReply(reply, request.packages() == null);
+    applyReply(decoded, request.packages() == null);
     results.addAll(reply.results());
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
   }
@@ -282,28 +289,29 @@ public final class Tablet {
    * Stores the verdicts and the packages together or not at all: beside the earlier packages, a
    * decided recommendation would look open.
    */
-  private void applyReply(SyncReply reply, boolean hasPackages) {
+  private void applyReply(DecodedReply reply, boolean hasPackages) {
     // Only a sync replaces the packages, so they can be verified outside the monitor.
     PackageStore newPackages = hasPackages ? verifyPackages(reply) : packages;
     synchronized (this) {
       Outbox newOutbox = outbox.copy();
-      newOutbox.recordResults(reply);
+      newOutbox.recordResults(reply.body());
       Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
-      saveState(newOutbox, newPackages, notices.withReply(reply), deviceTime);
+      saveState(newOutbox, newPackages, notices.withReply(reply.body()), deviceTime);
     }
   }
 
   /** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */
-  private PackageStore verifyPackages(SyncReply reply) {
+  private PackageStore verifyPackages(DecodedReply reply) {
+    Instant systemTime = reply.body().systemTime();
     Instant fetchedAt = packages.getKeysFetchedAt();
-    if (!reply.systemTime().isAfter(fetchedAt.plus(KEY_MAX_AGE))) {
+    if (!systemTime.isAfter(fetchedAt.plus(KEY_MAX_AGE))) {
       try {
-        return new PackageStore(client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
+        return packages.verifyDownload(client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
       } catch (InvalidPackageException _) {
         // Verified again below, with the current keys.
       }
     }
-    return new PackageStore(client.getDeviceId(), reply, client.fetchKeys(), reply.systemTime());
+    return packages.verifyDownload(client.getDeviceId(), reply, client.fetchKeys(), systemTime);
   }
 
   private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {
@@ -317,11 +325,12 @@ public final class Tablet {
         new TabletState(
             newOutbox.getLastSequence(),
             newOutbox.getEntries(),
-            newPackages.getPackages().stream().map(PackageStore.Verified::signed).toList(),
+            newPackages.getJwsPackages(),
             newPackages.getKeys(),
             newPackages.getKeysFetchedAt(),
             deviceTime,
-            newNotices));
+            newNotices,
+            Base64.getEncoder().encodeToString(newPackages.getBundle().toByteArray())));
     notices = newNotices;
     outbox = newOutbox;
     packages = newPackages;

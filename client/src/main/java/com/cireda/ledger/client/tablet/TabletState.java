@@ -13,6 +13,8 @@ import java.util.Objects;
  *
  * @param lastSequence the highest sequence used so far
  * @param outbox pending and retained actions, in sequence order
+ * @param packages those that release 0.1.0 downloaded
+ * @param bundle the other packages: a {@code PackageBundle} in base64
  * @param latestDeviceTime the device time that the packages are known to have reached
  */
 public record TabletState(
@@ -22,7 +24,8 @@ public record TabletState(
     KeySet keys,
     Instant keysFetchedAt,
     Instant latestDeviceTime,
-    NoticeInbox notices) {
+    NoticeInbox notices,
+    String bundle) {
   static final TabletState EMPTY =
       new TabletState(
           0,
@@ -31,10 +34,12 @@ public record TabletState(
           new KeySet(List.of()),
           Instant.EPOCH,
           Instant.EPOCH,
-          NoticeInbox.EMPTY);
+          NoticeInbox.EMPTY,
+          "");
 
   /** Defaults the fields that an earlier release did not store. */
   public TabletState {
+    bundle = Objects.requireNonNullElse(bundle, "");
     notices = Objects.requireNonNullElse(notices, NoticeInbox.EMPTY);
     latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
   }
@@ -50,6 +55,6 @@ public record TabletState(
       }
     }
     return new TabletState(
-        sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime, notices);
+        sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime, notices, bundle);
   }
 }

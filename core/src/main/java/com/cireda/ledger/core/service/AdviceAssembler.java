@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Evaluation;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
@@ -17,30 +18,45 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /** Joins stored member states with the freshness of one system time. For one thread. */
 final class AdviceAssembler {
   private record RuleFlags(Freshness freshness, Staleness member, Map<String, Staleness> byRule) {}
+
+  /** All that the flags depend on within one snapshot. */
+  private record FlagsKey(List<String> linkedSourceIds, boolean pending) {}
+
+  private static final Comparator<RecommendationView> MOST_SEVERE_FIRST =
+      Comparator.comparingInt(view -> -view.state().getSeverityValue());
 
   private final Snapshot snapshot;
   private final Environment environment;
   private final Set<Source.Kind> neededKinds = EnumSet.noneOf(Source.Kind.class);
 
   /** Most members of one sync have the same sources, and share these. */
-  private @Nullable RuleFlags lastFlags;
+  private final Map<FlagsKey, RuleFlags> flagsByKey = new HashMap<>();
+
+  private final Set<String> linkedScopeSourceIds = new HashSet<>();
 
   AdviceAssembler(Snapshot snapshot) {
     this.snapshot = snapshot;
     environment = snapshot.getEnvironment();
     environment.rules().getRules().forEach(rule -> neededKinds.addAll(rule.neededKinds()));
+    for (Source source : environment.sources().values()) {
+      if (source.getScope() != Source.Scope.ALL) {
+        linkedScopeSourceIds.add(source.getSourceId());
+      }
+    }
   }
 
   static List<VersionId> listStandingIds(String memberId, MemberState state) {
@@ -72,11 +88,14 @@ final class AdviceAssembler {
       MemberState state,
       boolean pending,
       Map<VersionId, RecommendationVersion> versions) {
-    Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
-    RuleFlags flags = getFlags(freshness, pending);
+    RuleFlags flags = getFlags(member, pending);
     Evaluation evaluation = state.getEvaluation();
     var cannotAssess = new ArrayList<Advice.CannotAssess>();
-    for (Rule rule : environment.rules().getRules()) {
+    boolean isAssessed =
+        !flags.member().isSourceBehind()
+            && !evaluation.hasUnknown()
+            && evaluation.getIndeterminateRuleIdsCount() == 0;
+    for (Rule rule : isAssessed ? List.<Rule>of() : environment.rules().getRules()) {
       Staleness staleness = flags.byRule().getOrDefault(rule.id(), flags.member());
       var records = UnknownRecordTable.getExcerpt(evaluation.getUnknown(), rule.id());
       boolean indeterminate =
@@ -100,23 +119,36 @@ final class AdviceAssembler {
                 flags.byRule().getOrDefault(standing.getRuleId(), flags.member())));
       }
     }
-    recommendations.sort(Comparator.comparingInt(view -> -view.state().getSeverityValue()));
+    recommendations.sort(MOST_SEVERE_FIRST);
     OptionalLong reassessAt =
         evaluation.hasDueAt() ? OptionalLong.of(evaluation.getDueAt()) : OptionalLong.empty();
     return new Advice(
         member, flags.freshness(), flags.member(), reassessAt, cannotAssess, recommendations);
   }
 
-  private RuleFlags getFlags(Freshness freshness, boolean pending) {
-    if (lastFlags == null
-        || lastFlags.member().pendingRecompute() != pending
-        || !lastFlags.freshness().equals(freshness)) {
-      var byRule = new LinkedHashMap<String, Staleness>();
-      for (Rule rule : environment.rules().getRules()) {
-        byRule.put(rule.id(), Staleness.of(freshness, rule.neededKinds(), pending));
-      }
-      lastFlags = new RuleFlags(freshness, Staleness.of(freshness, neededKinds, pending), byRule);
+  private RuleFlags getFlags(Member member, boolean pending) {
+    List<String> linkedIds =
+        linkedScopeSourceIds.isEmpty()
+            ? List.of()
+            : member.getIdentifiersList().stream()
+                .map(Identifier::getSourceId)
+                .filter(linkedScopeSourceIds::contains)
+                .toList();
+    return flagsByKey.computeIfAbsent(
+        new FlagsKey(linkedIds, pending), _ -> computeFlags(member, pending));
+  }
+
+  private RuleFlags computeFlags(Member member, boolean pending) {
+    Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
+    // Equal flags become one object, which a reply renders once.
+    var distinct = new HashMap<Staleness, Staleness>();
+    Function<Collection<Source.Kind>, Staleness> judgeKinds =
+        kinds ->
+            distinct.computeIfAbsent(Staleness.of(freshness, kinds, pending), Function.identity());
+    var byRule = new HashMap<String, Staleness>();
+    for (Rule rule : environment.rules().getRules()) {
+      byRule.put(rule.id(), judgeKinds.apply(rule.neededKinds()));
     }
-    return lastFlags;
+    return new RuleFlags(freshness, judgeKinds.apply(neededKinds), byRule);
   }
 }

@@ -23,10 +23,11 @@ public record Staleness(
     var behind = new ArrayList<Source>(0);
     var missing = EnumSet.noneOf(Source.Kind.class);
     missing.addAll(neededKinds);
+    EnumSet<Source.Kind> needed = missing.clone();
     long now = freshness.systemTime();
     long staleAt = Long.MAX_VALUE;
     for (Source source : freshness.sources()) {
-      if (neededKinds.contains(source.getKind())) {
+      if (needed.contains(source.getKind())) {
         missing.remove(source.getKind());
         staleAt = Math.min(staleAt, source.hasWatermark() ? Freshness.getStaleAt(source) : now);
         if (Freshness.isBehind(source, now)) {

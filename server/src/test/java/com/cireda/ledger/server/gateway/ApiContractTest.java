@@ -352,6 +352,7 @@ class ApiContractTest {
     assertThat(node.get("/v1/status", ADMIN).getText("/leaderId")).isEqualTo("n1");
     node.get("/health", null);
     assertThat(node.send("HEAD", "/metrics", null, null).status()).isEqualTo(200);
+    assertThat(node.get("/sync.proto", null).http().body()).contains("message SyncReply");
     assertThat(node.get("/openapi.yaml", null).http().body()).startsWith("openapi: 3.1");
     assertThat(node.get("/metrics", null).http().body())
         .contains("route=\"/v1/members/{memberId}/facts\"")

@@ -10,7 +10,6 @@ import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.RecommendationJson;
 import com.cireda.ledger.server.gateway.format.VerdictJson;
-import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -18,6 +17,7 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.io.IOException;
 import java.util.List;
 
@@ -88,12 +88,12 @@ public final class ExplanationRoutes {
             Queries.findAsOf(request)),
         (json, stored) -> {
           OutputBuffer payload = new OutputBuffer(0);
-          advice.renderPayload(stored.view(), payload);
           // Ed25519 is deterministic, so the same key repeats the signature that the device
           // received.
           SigningKey key = keyRing.getKey(stored.signingKeyGeneration());
           json.put("protected", key.getProtectedHeader());
-          json.putDocumentText("payload", payload);
+          json.putDocumentText(
+              "payload", payload, inner -> advice.writePayload(inner, stored.view()));
           json.put("signature", key.sign(payload.getArray(), payload.size()));
         });
   }

@@ -12,10 +12,10 @@ import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.format.VerdictJson;
-import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.util.List;
 
 /** As-of reads of members, their facts, recommendations and actions. */

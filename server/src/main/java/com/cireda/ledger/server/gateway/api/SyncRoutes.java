@@ -2,13 +2,9 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
-import com.cireda.ledger.server.gateway.format.AdviceWriter;
-import com.cireda.ledger.server.gateway.format.SyncJson;
-import com.cireda.ledger.server.gateway.format.VersionCache;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
@@ -16,6 +12,8 @@ import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import com.cireda.ledger.server.gateway.sync.SyncCodec;
+import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,18 +44,15 @@ public final class SyncRoutes {
   }
 
   private Reply syncDevice(Request request) {
-    AdviceWriter advice = versionCache.createWriter();
-    SyncReply reply =
-        ledger
-            .getSync()
-            .syncDevice(
-                request.getCaller(),
-                SyncJson.decodeRequest(request.getBody()),
-                advice::needsContent);
-    // The sync has committed. Another call to the ledger could fail with 503, which denies that.
-    SigningKey key = keyRing.getKey(reply.signingKeyGeneration());
-    return Reply.ofJson(json -> SyncJson.writeReply(json, reply, advice, key))
-        .withStatus(reply.complete() ? 200 : 202);
+    var codec =
+        new SyncCodec(
+            keyRing,
+            versionCache,
+            request.findHeader("Content-Type"),
+            request.findHeader("Accept"),
+            request.getBody());
+    return codec.createReply(
+        ledger.getSync().syncDevice(request.getCaller(), codec.getRequest(), codec::needsContent));
   }
 
   private Reply grantAccess(Request request) {

@@ -38,6 +38,13 @@ public final class WebRoutes {
             "/openapi.yaml",
             Access.PUBLIC,
             _ -> Reply.ofBytes("application/yaml", getContent("openapi.yaml"))));
+    routes.add(
+        Route.get(
+            "/sync.proto",
+            Access.PUBLIC,
+            _ ->
+                Reply.ofBytes(
+                    "text/plain; charset=utf-8", getContent("cireda/sync/v1/sync.proto"))));
     for (String application : APPLICATIONS) {
       String root = "/" + application;
       routes.add(

@@ -41,10 +41,20 @@ public final class ActionJson {
       try {
         readField(reader, field, action);
       } catch (InvalidValueException e) {
-        markInvalid(action, field + " cannot be " + abbreviateValue(reader.readRawValue()));
+        rejectValue(action, field, reader.readRawValue());
       }
     }
     reader.requireField(action.getSequence() != 0, "sequence");
+    return completeAction(action, hasVersion);
+  }
+
+  /** Marks {@code action} invalid because of a value, given as JSON text. */
+  public static void rejectValue(Action.Builder action, String field, String value) {
+    markInvalid(action, field + " cannot be " + abbreviateValue(value));
+  }
+
+  /** Marks {@code action} invalid if it lacks a required field. */
+  public static Action completeAction(Action.Builder action, boolean hasVersion) {
     if (action.getInvalidCause().isEmpty()) {
       requireField(action, !action.getMemberId().isEmpty(), "memberId");
       requireField(action, !action.getPackageId().isEmpty(), "packageId");

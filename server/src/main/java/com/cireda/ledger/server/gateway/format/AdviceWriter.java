@@ -2,63 +2,54 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.RecommendationState;
-import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
-import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the packages or the recommendations of one reply. The members of a sync share their
  * freshness objects, so each is rendered once. Not thread-safe.
  */
 public final class AdviceWriter {
-  private final ByteCache cachedVersions;
+  private final JsonVersions cachedVersions;
   private final IdentityHashMap<Object, JsonFragment> sharedFragments = new IdentityHashMap<>();
 
   private final Map<VersionId, JsonFragment> versionFragments = new HashMap<>();
 
-  AdviceWriter(ByteCache cachedVersions) {
+  public AdviceWriter(JsonVersions cachedVersions) {
     this.cachedVersions = cachedVersions;
   }
 
   /** Returns whether the version must be read; if not, this writer now holds its rendered form. */
   public boolean needsContent(VersionId id) {
-    return versionFragments.computeIfAbsent(id, this::findCachedVersion) == null;
+    return versionFragments.computeIfAbsent(id, cachedVersions::findFragment) == null;
   }
 
-  /** Replaces the content of {@code payload} with a package's payload, as it is signed. */
-  public void renderPayload(PackageView view, OutputBuffer payload) throws IOException {
-    payload.reset();
-    JsonWriter.writeDocument(
-        payload,
-        json -> {
-          json.put("packageId", view.issued().getPackageId());
-          json.put("deviceId", view.deviceId());
-          json.putIfNotEmpty("clinicianId", view.clinicianId());
-          json.putSystemTime("systemTime", view.getSystemTime());
-          json.putSystemTime("expiresAt", view.getExpiresAt());
-          json.putObject(
-              "member",
-              _ -> MemberJson.writeDemographics(json, view.advice().member().getDemographics()));
-          json.putObjects("visits", view.issued().getVisitsList(), MemberJson::writeVisit);
-          writeAdvice(json, view.advice());
-        });
+  /** Writes a package's payload, as it is signed. */
+  public void writePayload(JsonWriter json, PackageView view) throws IOException {
+    json.put("packageId", view.issued().getPackageId());
+    json.put("deviceId", view.deviceId());
+    json.putIfNotEmpty("clinicianId", view.clinicianId());
+    json.putSystemTime("systemTime", view.getSystemTime());
+    json.putSystemTime("expiresAt", view.getExpiresAt());
+    json.putObject(
+        "member",
+        _ -> MemberJson.writeDemographics(json, view.advice().member().getDemographics()));
+    json.putObjects("visits", view.issued().getVisitsList(), MemberJson::writeVisit);
+    writeAdvice(json, view.advice());
   }
 
   public void writeAdvice(JsonWriter json, Advice advice) throws IOException {
@@ -77,7 +68,8 @@ public final class AdviceWriter {
     json.put(
         "recommendationId", Recommendations.formatId(view.id().memberId(), view.id().ruleId()));
     json.putFragment(
-        versionFragments.computeIfAbsent(view.id(), _ -> renderVersion(view.version())));
+        versionFragments.computeIfAbsent(
+            view.id(), _ -> cachedVersions.addVersion(view.version())));
     json.put("disposition", view.disposition());
     RecommendationState state = view.state();
     if (state.hasDecision()) {
@@ -88,17 +80,6 @@ public final class AdviceWriter {
           "previousDecision", _ -> ActionJson.writeDecision(json, state.getPreviousDecision()));
     }
     putShared(json, view.staleness(), AdviceWriter::writeStaleness);
-  }
-
-  private @Nullable JsonFragment findCachedVersion(VersionId id) {
-    byte[] cached = cachedVersions.get(id.encodeKey(), true);
-    return cached == null ? null : new JsonFragment(cached);
-  }
-
-  private JsonFragment renderVersion(RecommendationVersion version) {
-    JsonFragment fragment = RecommendationJson.renderFragment(version);
-    cachedVersions.put(VersionId.of(version).encodeKey(), fragment.getBytes());
-    return fragment;
   }
 
   private <T> void putShared(JsonWriter json, T value, JsonWriter.Encoder<T> encoder)

@@ -13,13 +13,13 @@ import java.util.List;
 
 /** Writes recommendation versions. */
 public final class RecommendationJson {
-  private static final int MAX_SHOWN_EVIDENCE_COUNT = 20;
+  public static final int MAX_SHOWN_EVIDENCE_COUNT = 20;
 
   private RecommendationJson() {}
 
   /** Returns the fields that follow {@code recommendationId} in a package. */
-  static JsonFragment renderFragment(RecommendationVersion version) {
-    return JsonFragment.render(json -> writeContent(json, version, MAX_SHOWN_EVIDENCE_COUNT));
+  static byte[] renderFragment(RecommendationVersion version) {
+    return JsonFragment.renderBytes(json -> writeContent(json, version, MAX_SHOWN_EVIDENCE_COUNT));
   }
 
   /** Writes a version with all of its evidence and the reasons that it exists. */

@@ -18,7 +18,7 @@ import java.util.OptionalLong;
 /** The request and reply of a sync. Unknown fields are ignored: a newer tablet may send more. */
 public final class SyncJson {
   public static final int MAX_ACTION_COUNT = 1000;
-  private static final int MAX_HELD_COUNT = 10_000;
+  public static final int MAX_HELD_COUNT = 10_000;
   private static final int TYPICAL_PAYLOAD_BYTES = 16 * 1024;
 
   private SyncJson() {}
@@ -39,9 +39,8 @@ public final class SyncJson {
         "packages",
         reply.packages(),
         (_, view) -> {
-          advice.renderPayload(view, payload);
           json.put("protected", key.getProtectedHeader());
-          json.putDocumentText("payload", payload);
+          json.putDocumentText("payload", payload, inner -> advice.writePayload(inner, view));
           json.put("signature", key.sign(payload.getArray(), payload.size()));
         });
     json.putObjects(

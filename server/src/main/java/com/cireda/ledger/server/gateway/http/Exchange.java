@@ -41,7 +41,6 @@ final class Exchange implements Ticket.Task {
   private final MultiMap query;
   private final ContentCoding replyCoding;
   private final @Nullable Principal caller;
-  private final @Nullable String idempotencyKey;
   private final RequestBody body;
   private final Cancellation cancellation = new Cancellation();
   private @Nullable Ticket ticket;
@@ -57,7 +56,6 @@ final class Exchange implements Ticket.Task {
     path = routing.normalizedPath();
     pathParameters = routing.pathParams();
     query = routing.queryParams();
-    idempotencyKey = request.getHeader("Idempotency-Key");
     replyCoding = ContentCoding.negotiate(request.getHeader(HttpHeaders.ACCEPT_ENCODING));
     if (route.access().isPublic()) {
       caller = null;
@@ -148,7 +146,7 @@ final class Exchange implements Ticket.Task {
       }
       byte[] content = body.decodeContent(this::reserveBytes);
       Request authorized =
-          new Request(path, pathParameters, query, caller, idempotencyKey, content);
+          new Request(path, pathParameters, query, caller, request.headers(), content);
       if (caller != null) {
         authorized.checkQueryNames();
       }

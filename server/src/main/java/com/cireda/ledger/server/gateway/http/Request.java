@@ -38,6 +38,7 @@ public final class Request {
   private final String path;
   private final Map<String, String> pathParameters;
   private final MultiMap query;
+  private final MultiMap headers;
   private final @Nullable Principal caller;
   private final @Nullable String idempotencyKey;
   private final byte[] body;
@@ -47,9 +48,10 @@ public final class Request {
       Map<String, String> pathParameters,
       MultiMap query,
       @Nullable Principal caller,
-      @Nullable String idempotencyKey,
+      MultiMap headers,
       byte[] body) {
-    this.idempotencyKey = idempotencyKey;
+    this.headers = headers;
+    idempotencyKey = headers.get("Idempotency-Key");
     this.path = path;
     this.pathParameters = pathParameters;
     this.query = query;
@@ -95,6 +97,10 @@ public final class Request {
 
   public String getPath() {
     return path;
+  }
+
+  public @Nullable String findHeader(String name) {
+    return headers.get(name);
   }
 
   public byte[] getBody() {

@@ -3,19 +3,19 @@ package com.cireda.ledger.server.gateway.json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** One or more fields, rendered once and copied into many objects. */
-public final class JsonFragment {
-  /** Starts with the comma that separates it from the preceding field. */
-  final byte[] bytes;
+/** One or more fields after a comma, rendered once and copied into many objects. */
+public interface JsonFragment {
+  /** Appends the text to {@code plain}, and as the content of a JSON string to {@code escaped}. */
+  void writeTo(OutputBuffer plain, @Nullable OutputBuffer escaped);
 
-  /** Wraps the result of {@link #getBytes}. */
-  public JsonFragment(byte[] bytes) {
-    this.bytes = bytes;
+  static JsonFragment render(JsonWriter.Fields fields) {
+    return new TextFragment(renderBytes(fields));
   }
 
-  public static JsonFragment render(JsonWriter.Fields fields) {
-    OutputBuffer document = new OutputBuffer(2048);
+  static byte[] renderBytes(JsonWriter.Fields fields) {
+    OutputBuffer document = new OutputBuffer(256);
     try {
       JsonWriter.writeDocument(document, fields);
     } catch (IOException e) {
@@ -23,10 +23,6 @@ public final class JsonFragment {
     }
     byte[] bytes = Arrays.copyOf(document.getArray(), document.size() - 1);
     bytes[0] = ',';
-    return new JsonFragment(bytes);
-  }
-
-  public byte[] getBytes() {
     return bytes;
   }
 }

@@ -22,6 +22,11 @@ public final class JsonWriter {
 
   private final JsonGenerator generator;
   private final OutputBuffer output;
+
+  /** If present, has the first {@code escapedThrough} bytes of the output as string content. */
+  private final @Nullable OutputBuffer escapedOutput;
+
+  private int escapedThrough;
   private final byte[] timeBuffer = new byte[ITU.MAX_FORMAT_LENGTH];
 
   // The verdicts of a sync share one time.
@@ -29,24 +34,41 @@ public final class JsonWriter {
   private int bufferedFractionDigits = -1;
   private int bufferedLength;
 
-  private JsonWriter(JsonGenerator generator, OutputBuffer output) {
+  private JsonWriter(
+      JsonGenerator generator, OutputBuffer output, @Nullable OutputBuffer escapedOutput) {
+    this.escapedOutput = escapedOutput;
     this.generator = generator;
     this.output = output;
   }
 
   public static void writeDocument(OutputBuffer output, Fields fields) throws IOException {
+    writeDocument(output, null, fields);
+  }
+
+  private static void writeDocument(
+      OutputBuffer output, @Nullable OutputBuffer escapedOutput, Fields fields) throws IOException {
     try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
       generator.setCharacterEscapes(UnassignedCharacterEscapes.INSTANCE);
+      var json = new JsonWriter(generator, output, escapedOutput);
       generator.writeStartObject();
-      fields.writeTo(new JsonWriter(generator, output));
+      fields.writeTo(json);
       generator.writeEndObject();
+      json.flushOutputs();
+    }
+  }
+
+  private void flushOutputs() throws IOException {
+    generator.flush();
+    if (escapedOutput != null) {
+      escapedOutput.writeEscaped(output.getArray(), escapedThrough, output.size() - escapedThrough);
     }
   }
 
   /** Appends rendered fields to the current object, which must already have a field. */
   public void putFragment(JsonFragment fragment) throws IOException {
-    generator.flush();
-    output.write(fragment.bytes);
+    flushOutputs();
+    fragment.writeTo(output, escapedOutput);
+    escapedThrough = output.size();
   }
 
   public void put(String name, @Nullable String value) throws IOException {
@@ -88,12 +110,14 @@ public final class JsonWriter {
     generator.writeNullField(name);
   }
 
-  /** Writes {@code document}, the output of {@link #writeDocument}, as a string. */
-  public void putDocumentText(String name, OutputBuffer document) throws IOException {
+  /** Writes an object of {@code fields} as a string, and leaves its text in {@code document}. */
+  public void putDocumentText(String name, OutputBuffer document, Fields fields)
+      throws IOException {
     generator.writeFieldName(name);
     generator.writeRawValue("\"");
     generator.flush();
-    output.writeEscaped(document);
+    document.reset();
+    writeDocument(document, output, fields);
     output.write('"');
   }
 

@@ -32,19 +32,28 @@ public final class OutputBuffer extends ByteArrayOutputStream {
    * quotes and backslashes need escapes. They are a tenth of the bytes and unpredictable, hence a
    * loop without branches instead of Jackson's (journal/sync-path.md).
    */
-  void writeEscaped(OutputBuffer document) {
-    byte[] source = document.buf;
-    int length = document.count;
-    if (buf.length - count < 2 * length) {
-      buf = Arrays.copyOf(buf, Math.max(2 * buf.length, count + 2 * length));
-    }
+  void writeEscaped(byte[] source, int offset, int length) {
+    reserveBytes(2 * length);
     byte[] target = buf;
     int end = count;
     for (int i = 0; i < length; i++) {
-      int escaped = ESCAPES[source[i] & 0xff];
+      int escaped = ESCAPES[source[offset + i] & 0xff];
       TWO_BYTES.set(target, end, (short) escaped);
       end += escaped >>> 16;
     }
     count = end;
+  }
+
+  /** Like {@link #write(byte[], int, int)}, without its lock. */
+  void appendBytes(byte[] source, int offset, int length) {
+    reserveBytes(length);
+    System.arraycopy(source, offset, buf, count, length);
+    count += length;
+  }
+
+  private void reserveBytes(int length) {
+    if (buf.length - count < length) {
+      buf = Arrays.copyOf(buf, Math.max(2 * buf.length, count + length));
+    }
   }
 }

@@ -102,7 +102,7 @@ public final class Times {
   }
 
   /** Returns the nearest time in the years 0001 to 9999. A rule's timer can fall outside them. */
-  static long clampTime(long micros) {
+  public static long clampTime(long micros) {
     return Math.clamp(micros, MIN_MICROS, MAX_MICROS);
   }
 

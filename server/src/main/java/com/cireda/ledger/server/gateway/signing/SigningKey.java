@@ -3,6 +3,8 @@ package com.cireda.ledger.server.gateway.signing;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.google.protobuf.ByteString;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
@@ -15,7 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.bouncycastle.crypto.digests.SHA256Digest;
 import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
 
-/** One Ed25519 key that produces JWS signatures over unencoded payloads (RFC 7797). */
+/** One Ed25519 key that signs manifests, and JWS with unencoded payloads (RFC 7797). */
 public final class SigningKey {
   private static final String ALGORITHM = "Ed25519";
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
@@ -65,17 +67,25 @@ public final class SigningKey {
 
   /** Returns the base64url-encoded signature of the first {@code length} bytes of a payload. */
   public String sign(byte[] payload, int length) {
+    return ENCODER.encodeToString(signBytes(signingPrefix, payload, length));
+  }
+
+  public byte[] signManifest(ByteString manifest) {
+    return signBytes(CompactFormat.createSigningInput(manifest), new byte[0], 0);
+  }
+
+  private byte[] signBytes(byte[] prefix, byte[] payload, int length) {
     try {
       Signature signature = idleSignatures.poll();
       if (signature == null) {
         signature = Signature.getInstance(ALGORITHM, AmazonCorrettoCryptoProvider.INSTANCE);
         signature.initSign(privateKey);
       }
-      signature.update(signingPrefix);
+      signature.update(prefix);
       signature.update(payload, 0, length);
       byte[] signed = signature.sign();
       idleSignatures.add(signature);
-      return ENCODER.encodeToString(signed);
+      return signed;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Signing with key " + keyId + " failed", e);
     }

@@ -1,6 +1,9 @@
-package com.cireda.ledger.server.gateway.format;
+package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.server.gateway.format.AdviceWriter;
+import com.cireda.ledger.server.gateway.format.JsonVersions;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,9 +14,14 @@ import java.util.function.LongSupplier;
 public final class VersionCache {
   private static final int STRIPE_COUNT = 64;
 
-  private record Generation(long divergenceCount, ByteCache fragments) {
+  /** A representation that no client uses takes almost no memory. */
+  private record Generation(long divergenceCount, JsonVersions json, CompactVersions compact) {
     Generation(long divergenceCount) {
-      this(divergenceCount, new ByteCache(Runtime.getRuntime().maxMemory() / 4, STRIPE_COUNT));
+      this(divergenceCount, new JsonVersions(createCache(4)), new CompactVersions(createCache(8)));
+    }
+
+    static ByteCache createCache(int heapDivisor) {
+      return new ByteCache(Runtime.getRuntime().maxMemory() / heapDivisor, STRIPE_COUNT);
     }
   }
 
@@ -26,6 +34,15 @@ public final class VersionCache {
 
   /** Call it before the reply's rows are read, so that they cannot enter a later generation. */
   public AdviceWriter createWriter() {
+    return new AdviceWriter(getGeneration().json());
+  }
+
+  /** The same for the compact representation. */
+  BundleWriter createBundleWriter(List<Long> heldDigests) {
+    return new BundleWriter(getGeneration().compact(), heldDigests);
+  }
+
+  private Generation getGeneration() {
     long count = divergenceCount.getAsLong();
     Generation generation = current;
     if (generation.divergenceCount() < count) {
@@ -33,6 +50,6 @@ public final class VersionCache {
       generation = new Generation(count);
       current = generation;
     }
-    return new AdviceWriter(generation.fragments());
+    return generation;
   }
 }

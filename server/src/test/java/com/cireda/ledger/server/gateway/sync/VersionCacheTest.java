@@ -1,4 +1,4 @@
-package com.cireda.ledger.server.gateway.format;
+package com.cireda.ledger.server.gateway.sync;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +11,7 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.Staleness;
+import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.io.IOException;

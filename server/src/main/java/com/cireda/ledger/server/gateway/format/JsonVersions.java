@@ -1,0 +1,42 @@
+package com.cireda.ledger.server.gateway.format;
+
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.server.gateway.json.FragmentPacker;
+import com.cireda.ledger.server.gateway.json.JsonFragment;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Versions as rendered JSON. Thread-safe. */
+public final class JsonVersions {
+  private final ByteCache cache;
+  private final FragmentPacker packer =
+      new FragmentPacker(
+          Set.of(
+              "ruleId",
+              "ruleVersion",
+              "severity",
+              "summary",
+              "sourceId",
+              "status",
+              "type",
+              "system",
+              "codeName",
+              "unit"));
+
+  public JsonVersions(ByteCache cache) {
+    this.cache = cache;
+  }
+
+  @Nullable JsonFragment findFragment(VersionId id) {
+    byte[] packed = cache.get(id.encodeKey(), true);
+    return packed == null ? null : packer.unpackFragment(packed);
+  }
+
+  JsonFragment addVersion(RecommendationVersion version) {
+    byte[] packed = packer.packFragment(RecommendationJson.renderFragment(version));
+    cache.put(VersionId.of(version).encodeKey(), packed);
+    return packer.unpackFragment(packed);
+  }
+}

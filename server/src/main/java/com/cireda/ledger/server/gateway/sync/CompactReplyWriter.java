@@ -1,0 +1,136 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfNotEmpty;
+import static com.cireda.ledger.server.gateway.sync.WireMessages.setIfPositive;
+
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.FactChange;
+import com.cireda.ledger.core.view.Recall;
+import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.server.gateway.signing.SigningKey;
+import java.util.List;
+
+/** Renders a {@link Wire.SyncReply}. Its enums have the numbers of the core's. */
+final class CompactReplyWriter {
+  private CompactReplyWriter() {}
+
+  static Wire.SyncReply encodeReply(SyncReply reply, BundleWriter bundleWriter, SigningKey key) {
+    Wire.SyncReply.Builder wire =
+        Wire.SyncReply.newBuilder()
+            .setSystemTime(reply.systemTime())
+            .setAcknowledgedThrough(reply.acknowledgedThrough())
+            .setDecidedCount(reply.results().size());
+    setIfNotEmpty(reply.clinicianId(), wire::setClinicianId);
+    if (!reply.results().isEmpty()) {
+      wire.setFirstSequence(reply.results().getFirst().action().getSequence());
+    }
+    for (ActionView result : reply.results()) {
+      if (result.verdict().getReason() != Verdict.Reason.APPLIED
+          || result.systemTime() != reply.systemTime()
+          || !result.getDetail().isEmpty()) {
+        wire.addResults(encodeResult(result, reply));
+      }
+    }
+    for (Recall recall : reply.recalls()) {
+      wire.addRecalls(
+          Wire.Recall.newBuilder()
+              .setMemberId(recall.held().memberId())
+              .setPackageId(recall.held().packageId())
+              .setReason(Wire.Recall.Reason.valueOf(recall.reason().name())));
+    }
+    reply.notices().forEach(notice -> wire.addNotices(encodeNotice(notice)));
+    if (!reply.packages().isEmpty()) {
+      wire.setBundle(bundleWriter.encodeBundle(reply.packages(), key));
+    }
+    return wire.build();
+  }
+
+  private static Wire.Result.Builder encodeResult(ActionView result, SyncReply reply) {
+    Verdict verdict = result.verdict();
+    Wire.Result.Builder wire =
+        Wire.Result.newBuilder()
+            .setSequence(result.action().getSequence())
+            .setSystemTime(result.systemTime());
+    switch (verdict.getReason()) {
+      case APPLIED -> wire.setOutcome(Wire.Result.Outcome.APPLIED);
+      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED ->
+          wire.setOutcome(Wire.Result.Outcome.CONFLICT)
+              .setReasonValue(verdict.getReasonValue())
+              .setReplacement(encodeReplacement(result, reply));
+      case UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED ->
+          wire.setOutcome(Wire.Result.Outcome.REJECTED).setReasonValue(verdict.getReasonValue());
+    }
+    setIfNotEmpty(result.getDetail(), wire::setDetail);
+    Explanation explanation = reply.explanations().get(result.action().getSequence());
+    if (explanation != null) {
+      wire.addAllChanges(encodeChanges(explanation));
+      setIfPositive(explanation.omittedCount(), wire::setChangesOmitted);
+    }
+    return wire;
+  }
+
+  private static Wire.Replacement.Builder encodeReplacement(ActionView result, SyncReply reply) {
+    Verdict verdict = result.verdict();
+    Wire.Replacement.Builder wire = Wire.Replacement.newBuilder();
+    setIfPositive(verdict.getIdentityVersion(), wire::setIdentityVersion);
+    setIfPositive(verdict.getVersion(), wire::setVersion);
+    if (verdict.hasWithdrawal()) {
+      wire.setWithdrawnAt(verdict.getWithdrawal().getSystemTime())
+          .addAllWithdrawalCausesValue(verdict.getWithdrawal().getCausesValueList());
+    }
+    RecommendationVersion successor =
+        verdict.getReason() == Verdict.Reason.SUPERSEDED
+            ? reply.replacements().get(SyncReply.getReplacementId(result))
+            : null;
+    if (successor != null) {
+      wire.setSeverityValue(successor.getSeverityValue())
+          .setSummary(successor.getSummary())
+          .addAllCausesValue(successor.getCausesValueList());
+    }
+    if (verdict.hasDecision()) {
+      wire.setDecision(WireMessages.encodeDecision(verdict.getDecision()));
+    }
+    return wire;
+  }
+
+  private static Wire.Notice.Builder encodeNotice(ExplainedReview notice) {
+    ActionView undermined = notice.review().action();
+    Explanation explanation = notice.explanation();
+    Wire.Notice.Builder wire =
+        Wire.Notice.newBuilder()
+            .setSequence(undermined.action().getSequence())
+            .setMemberId(undermined.getMemberId())
+            .setMemberName(explanation.member().getName())
+            .setRecommendationId(undermined.action().getRecommendationId())
+            .setRecommendationVersion(undermined.action().getRecommendationVersion())
+            .setKindValue(undermined.action().getKindValue())
+            .setCauseValue(notice.review().cause().getNumber())
+            .setSystemTime(notice.review().systemTime())
+            .setSeverityValue(explanation.cited().getSeverityValue())
+            .setSummary(explanation.cited().getSummary())
+            .addAllChanges(encodeChanges(explanation));
+    setIfPositive(explanation.omittedCount(), wire::setChangesOmitted);
+    return wire;
+  }
+
+  private static List<Wire.FactChange> encodeChanges(Explanation explanation) {
+    return explanation.changes().stream().map(CompactReplyWriter::encodeChange).toList();
+  }
+
+  private static Wire.FactChange encodeChange(FactChange change) {
+    Wire.FactChange.Builder wire =
+        Wire.FactChange.newBuilder().setChange(Wire.FactChange.Kind.valueOf(change.kind().name()));
+    if (change.before() != null) {
+      wire.setBefore(WireMessages.encodeFact(change.before()));
+    }
+    if (change.after() != null) {
+      wire.setAfter(WireMessages.encodeFact(change.after()));
+    }
+    return wire.build();
+  }
+}

@@ -1,0 +1,225 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
+import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.server.gateway.format.ActionJson;
+import com.cireda.ledger.server.gateway.format.SyncJson;
+import com.cireda.ledger.server.gateway.json.InvalidValueException;
+import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.server.gateway.problem.Problem;
+import com.fasterxml.jackson.databind.node.TextNode;
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+
+/**
+ * Parses a {@link Wire.SyncRequest}. The generated parser would allocate every element and unknown
+ * field of an oversized request before a limit could be checked.
+ */
+final class CompactRequestReader {
+  private static final int MAX_HELD_DIGEST_COUNT = 100_000;
+
+  // A tag is the field number times FIELD plus the wire type, which is 0 for a varint.
+  private static final int FIELD = 8;
+  private static final int DELIMITED = WIRETYPE_LENGTH_DELIMITED;
+
+  private final CodedInputStream input;
+  private final List<Action> citations = new ArrayList<>();
+  private final List<Wire.Action.Builder> actions = new ArrayList<>();
+  private final List<HeldPackage> held = new ArrayList<>();
+  private final List<Long> heldDigests = new ArrayList<>();
+
+  CompactRequestReader(byte[] body) {
+    input = CodedInputStream.newInstance(body);
+  }
+
+  /** Valid after {@link #decodeRequest}. */
+  List<Long> getHeldDigests() {
+    return heldDigests;
+  }
+
+  SyncService.Request decodeRequest() {
+    try {
+      return readRequest();
+    } catch (IOException e) {
+      throw Problem.INVALID_REQUEST.toException(
+          "The body is not a valid SyncRequest: " + e.getMessage());
+    }
+  }
+
+  private SyncService.Request readRequest() throws IOException {
+    long firstSequence = 0;
+    boolean includesPackages = true;
+    OptionalLong noticesAfter = OptionalLong.empty();
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case Wire.SyncRequest.FIRST_SEQUENCE_FIELD_NUMBER * FIELD ->
+            firstSequence = input.readUInt64();
+        case Wire.SyncRequest.CITATIONS_FIELD_NUMBER * FIELD + DELIMITED ->
+            addElement(citations, readCitation(), "citations", SyncJson.MAX_ACTION_COUNT);
+        case Wire.SyncRequest.ACTIONS_FIELD_NUMBER * FIELD + DELIMITED ->
+            addElement(actions, readAction(), "actions", SyncJson.MAX_ACTION_COUNT);
+        case Wire.SyncRequest.HELD_FIELD_NUMBER * FIELD + DELIMITED ->
+            addElement(held, readHeld(), "held", SyncJson.MAX_HELD_COUNT);
+        case Wire.SyncRequest.OMIT_PACKAGES_FIELD_NUMBER * FIELD ->
+            includesPackages = !input.readBool();
+        case Wire.SyncRequest.NOTICES_AFTER_FIELD_NUMBER * FIELD ->
+            noticesAfter = OptionalLong.of(Math.max(0, input.readInt64()));
+        case Wire.SyncRequest.HELD_DIGESTS_FIELD_NUMBER * FIELD + WIRETYPE_FIXED64 ->
+            readHeldDigest();
+        case Wire.SyncRequest.HELD_DIGESTS_FIELD_NUMBER * FIELD + DELIMITED -> {
+          int outerLimit = input.pushLimit(input.readRawVarint32());
+          while (input.getBytesUntilLimit() > 0) {
+            readHeldDigest();
+          }
+          input.popLimit(outerLimit);
+        }
+        default -> skipField(tag);
+      }
+    }
+    return noticesAfter.isPresent()
+        ? new SyncService.Request(
+            joinActions(firstSequence), held, includesPackages, noticesAfter.getAsLong())
+        : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
+  }
+
+  private void readHeldDigest() throws IOException {
+    addElement(heldDigests, input.readFixed64(), "held_digests", MAX_HELD_DIGEST_COUNT);
+  }
+
+  private Action readCitation() throws IOException {
+    Action.Builder citation = Action.newBuilder();
+    int outerLimit = input.pushLimit(input.readRawVarint32());
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case Wire.Citation.MEMBER_ID_FIELD_NUMBER * FIELD + DELIMITED ->
+            citation.setMemberId(
+                checkText(citation, "memberId", readText(), Texts::checkIdentifier));
+        case Wire.Citation.PACKAGE_ID_FIELD_NUMBER * FIELD + DELIMITED ->
+            citation.setPackageId(
+                checkText(citation, "packageId", readText(), ActionJson::checkReference));
+        case Wire.Citation.RECOMMENDATION_ID_FIELD_NUMBER * FIELD + DELIMITED ->
+            citation.setRecommendationId(
+                checkText(citation, "recommendationId", readText(), ActionJson::checkReference));
+        case Wire.Citation.RECOMMENDATION_VERSION_FIELD_NUMBER * FIELD ->
+            citation.setRecommendationVersion(input.readUInt32());
+        default -> skipField(tag);
+      }
+    }
+    input.popLimit(outerLimit);
+    if (citation.getRecommendationVersion() < 0) {
+      ActionJson.rejectValue(
+          citation, "recommendationVersion", Integer.toString(citation.getRecommendationVersion()));
+      citation.clearRecommendationVersion();
+    }
+    return citation.build();
+  }
+
+  private Wire.Action.Builder readAction() throws IOException {
+    Wire.Action.Builder action = Wire.Action.newBuilder();
+    int outerLimit = input.pushLimit(input.readRawVarint32());
+    for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+      switch (tag) {
+        case Wire.Action.CITATION_INDEX_FIELD_NUMBER * FIELD ->
+            action.setCitationIndex(input.readUInt32());
+        case Wire.Action.KIND_FIELD_NUMBER * FIELD -> action.setKindValue(input.readEnum());
+        case Wire.Action.OCCURRED_AT_FIELD_NUMBER * FIELD ->
+            action.setOccurredAt(input.readSInt64());
+        case Wire.Action.OVERRIDE_REASON_FIELD_NUMBER * FIELD + DELIMITED ->
+            action.setOverrideReason(readText());
+        case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.setNote(readText());
+        case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD ->
+            action.setDeferUntil(input.readSInt64());
+        default -> skipField(tag);
+      }
+    }
+    input.popLimit(outerLimit);
+    return action;
+  }
+
+  private HeldPackage readHeld() throws IOException {
+    // A held package has the first two fields of a citation.
+    Action citation = readCitation();
+    if (citation.getMemberId().isEmpty() || citation.getPackageId().isEmpty()) {
+      throw new IOException("held[" + held.size() + "] needs a valid member_id and package_id");
+    }
+    return new HeldPackage(citation.getMemberId(), citation.getPackageId());
+  }
+
+  /** As in JSON, a fault in an action marks it invalid, so that it cannot block the queue. */
+  private List<Action> joinActions(long firstSequence) throws IOException {
+    if (!actions.isEmpty() && (firstSequence < 1 || firstSequence - 1 + actions.size() < 1)) {
+      throw new IOException(
+          "the sequences from first_sequence must be from 1 to " + Long.MAX_VALUE);
+    }
+    List<Action> joined = new ArrayList<>(actions.size());
+    for (Wire.Action.Builder sent : actions) {
+      boolean hasCitation = Integer.compareUnsigned(sent.getCitationIndex(), citations.size()) < 0;
+      Action.Builder action =
+          hasCitation ? citations.get(sent.getCitationIndex()).toBuilder() : Action.newBuilder();
+      action.setSequence(firstSequence + joined.size());
+      if (sent.getKind() == Wire.Action.Kind.UNRECOGNIZED) {
+        ActionJson.rejectValue(action, "kind", Integer.toString(sent.getKindValue()));
+      } else {
+        action.setKindValue(sent.getKindValue());
+      }
+      if (sent.hasOccurredAt() && checkTime(action, "occurredAt", sent.getOccurredAt())) {
+        action.setOccurredAt(sent.getOccurredAt());
+      }
+      action.setOverrideReason(
+          checkText(action, "overrideReason", sent.getOverrideReason(), Texts::checkNote));
+      action.setNote(checkText(action, "note", sent.getNote(), Texts::checkNote));
+      if (sent.hasDeferUntil() && checkTime(action, "deferUntil", sent.getDeferUntil())) {
+        action.setDeferUntil(sent.getDeferUntil());
+      }
+      joined.add(ActionJson.completeAction(action, hasCitation));
+    }
+    return joined;
+  }
+
+  /** Returns {@code text}, or marks the action invalid and returns empty text. */
+  private static String checkText(
+      Action.Builder action, String field, String text, UnaryOperator<String> check) {
+    try {
+      return check.apply(text);
+    } catch (InvalidValueException e) {
+      ActionJson.rejectValue(action, field, TextNode.valueOf(text).toString());
+      return "";
+    }
+  }
+
+  private static boolean checkTime(Action.Builder action, String field, long micros) {
+    boolean isValid = Times.clampTime(micros) == micros;
+    if (!isValid) {
+      ActionJson.rejectValue(action, field, Long.toString(micros));
+    }
+    return isValid;
+  }
+
+  private String readText() throws IOException {
+    return input.readStringRequireUtf8();
+  }
+
+  private void skipField(int tag) throws IOException {
+    if (!input.skipField(tag)) {
+      throw new IOException("a group ends that did not start");
+    }
+  }
+
+  private static <T> void addElement(List<T> list, T element, String field, int maxCount) {
+    if (list.size() == maxCount) {
+      throw Problem.REQUEST_TOO_LARGE.toException(
+          field + " must have at most " + maxCount + " elements");
+    }
+    list.add(element);
+  }
+}

@@ -1,0 +1,96 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.server.gateway.format.AdviceWriter;
+import com.cireda.ledger.server.gateway.format.SyncJson;
+import com.cireda.ledger.server.gateway.http.Reply;
+import com.cireda.ledger.server.gateway.signing.SigningKey;
+import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Parses one sync and renders its reply. For one thread at a time. */
+public final class SyncCodec {
+  private static final Pattern WEIGHT = Pattern.compile(";\\s*[qQ]=([01](?:\\.\\d*)?)");
+
+  private final SigningKeyRing keyRing;
+  private final SyncService.Request request;
+  private final Predicate<VersionId> needsContent;
+  private final BiFunction<SyncReply, SigningKey, Reply> renderer;
+
+  /** Parses {@code body}, which is JSON unless {@code contentType} is the compact one. */
+  public SyncCodec(
+      SigningKeyRing keyRing,
+      VersionCache versions,
+      @Nullable String contentType,
+      @Nullable String accept,
+      byte[] body) {
+    this.keyRing = keyRing;
+    List<Long> heldDigests = List.of();
+    if (contentType != null && hasMediaType(contentType, CompactFormat.MEDIA_TYPE)) {
+      var reader = new CompactRequestReader(body);
+      request = reader.decodeRequest();
+      heldDigests = reader.getHeldDigests();
+    } else {
+      request = SyncJson.decodeRequest(body);
+    }
+    if (prefersCompact(accept)) {
+      BundleWriter bundle = versions.createBundleWriter(heldDigests);
+      needsContent = bundle::needsContent;
+      renderer =
+          (reply, key) ->
+              Reply.ofBytes(
+                  CompactFormat.MEDIA_TYPE,
+                  CompactReplyWriter.encodeReply(reply, bundle, key).toByteArray());
+    } else {
+      AdviceWriter advice = versions.createWriter();
+      needsContent = advice::needsContent;
+      renderer =
+          (reply, key) -> Reply.ofJson(json -> SyncJson.writeReply(json, reply, advice, key));
+    }
+  }
+
+  public SyncService.Request getRequest() {
+    return request;
+  }
+
+  /** Returns whether the version must be read; if not, this codec now holds its rendered form. */
+  public boolean needsContent(VersionId id) {
+    return needsContent.test(id);
+  }
+
+  public Reply createReply(SyncReply reply) {
+    return renderer
+        .apply(reply, keyRing.getKey(reply.signingKeyGeneration()))
+        .withStatus(reply.complete() ? 200 : 202);
+  }
+
+  private static boolean prefersCompact(@Nullable String accept) {
+    if (accept == null) {
+      return false;
+    }
+    double weight = findWeight(accept, CompactFormat.MEDIA_TYPE);
+    return weight > 0 && weight >= findWeight(accept, "application/json");
+  }
+
+  private static double findWeight(String accept, String mediaType) {
+    for (String range : accept.split(",", -1)) {
+      if (hasMediaType(range, mediaType)) {
+        Matcher weight = WEIGHT.matcher(range);
+        return weight.find() ? Double.parseDouble(weight.group(1)) : 1;
+      }
+    }
+    return 0;
+  }
+
+  private static boolean hasMediaType(String value, String mediaType) {
+    return value.split(";", 2)[0].strip().equalsIgnoreCase(mediaType);
+  }
+}

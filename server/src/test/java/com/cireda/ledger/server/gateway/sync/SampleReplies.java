@@ -1,0 +1,207 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Cause;
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Severity;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.UnknownRecords;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.model.Watermark;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.FactChange;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Recall;
+import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.core.view.ReviewView;
+import com.cireda.ledger.core.view.Staleness;
+import com.cireda.ledger.core.view.SyncReply;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Builds a reply that has every kind of verdict, flag and notice. */
+final class SampleReplies {
+  static final long NOW = 1_799_139_600_123_456L;
+  private static final long HOUR = 3_600_000_000L;
+
+  static final Fact LAB_RESULT =
+      Fact.newBuilder()
+          .setSourceId("lab-1")
+          .setPatientId("L-17")
+          .setRecordId("res-9")
+          .setRevision(2)
+          .setType(Fact.Type.LAB)
+          .setSystem("http://loinc.org")
+          .setCode("33914-3")
+          .setValue(24.5)
+          .setUnit("mL/min")
+          .setValidFrom(NOW - 50 * HOUR)
+          .setSystemTime(NOW - HOUR)
+          .build();
+
+  private static final Decision DEFERRAL =
+      Decision.newBuilder()
+          .setKind(Action.Kind.DEFER)
+          .setDeviceId("d-2")
+          .setSystemTime(NOW - HOUR)
+          .setVersion(2)
+          .setDeferUntil(NOW + HOUR)
+          .setOccurredAt(NOW - 2 * HOUR)
+          .build();
+  private static final Source LAB =
+      Source.newBuilder()
+          .setSourceId("lab-1")
+          .setKind(Source.Kind.LAB)
+          .setWatermark(NOW - HOUR)
+          .build();
+  private static final Source PHARMACY =
+      Source.newBuilder().setSourceId("rx-2").setKind(Source.Kind.PHARMACY).build();
+
+  private SampleReplies() {}
+
+  static SyncReply createReply(List<Fact> facts) {
+    RecommendationVersion version = createVersion("m-1", facts);
+    var explanation =
+        new Explanation(
+            Demographics.newBuilder().setName("Zoë").build(),
+            version,
+            List.of(
+                new FactChange(FactChange.Kind.CORRECTED, LAB_RESULT, facts.getFirst()),
+                new FactChange(FactChange.Kind.ADDED, null, facts.getLast())),
+            3);
+    var results = new ArrayList<ActionView>();
+    results.add(createResult(40, NOW - HOUR, Verdict.Reason.APPLIED));
+    for (Verdict.Reason reason : EnumSet.complementOf(EnumSet.of(Verdict.Reason.UNRECOGNIZED))) {
+      results.add(createResult(40L + results.size(), NOW, reason));
+    }
+    var review =
+        new ReviewView("", ReviewItem.Cause.RETRACTION, NOW - 1, results.getFirst(), 0, null);
+    return new SyncReply(
+        NOW,
+        "nurse-1",
+        39L + results.size(),
+        true,
+        results,
+        Map.of(VersionId.of(version), version),
+        Map.of(44L, explanation),
+        List.of(
+            createPackage(version, List.of(LAB, PHARMACY)),
+            createPackage(createVersion("m-2", List.of(LAB_RESULT, LAB_RESULT)), List.of(LAB))),
+        Stream.of(Recall.Reason.values())
+            .map(reason -> new Recall(new HeldPackage("m-3", "p-0"), reason))
+            .toList(),
+        List.of(new ExplainedReview(review, explanation)),
+        0);
+  }
+
+  private static ActionView createResult(long sequence, long systemTime, Verdict.Reason reason) {
+    Action.Builder action =
+        Action.newBuilder()
+            .setSequence(sequence)
+            .setRecommendationId("m-1:metformin-renal")
+            .setRecommendationVersion(1)
+            .setKind(Action.Kind.ACCEPT);
+    Verdict.Builder verdict = Verdict.newBuilder().setReason(reason);
+    switch (reason) {
+      case IDENTITY_CHANGED -> verdict.setIdentityVersion(2);
+      case WITHDRAWN -> verdict.getWithdrawalBuilder().setSystemTime(NOW - 5).addCauses(Cause.TIME);
+      case SUPERSEDED -> verdict.setVersion(2);
+      case ALREADY_DECIDED -> verdict.setDecision(DEFERRAL);
+      case INVALID -> action.setInvalidCause("occurredAt is missing");
+      default -> {}
+    }
+    return new ActionView("m-1", "d-1", "", systemTime, action.build(), verdict.build());
+  }
+
+  private static RecommendationVersion createVersion(String memberId, List<Fact> facts) {
+    return RecommendationVersion.newBuilder()
+        .setMemberId(memberId)
+        .setRuleId("metformin-renal")
+        .setVersion(2)
+        .setRuleVersion(1)
+        .setSeverity(Severity.CRITICAL)
+        .setSummary("Metformin is contraindicated at an eGFR below 30.")
+        .addAllSupporting(facts)
+        .addContradicting(LAB_RESULT)
+        .addAllCodeNames(Collections.nCopies(facts.size() + 1, "eGFR"))
+        .addWatermarks(Watermark.newBuilder().setSourceId("clinic-1").setTime(NOW / HOUR * HOUR))
+        .addWatermarks(
+            Watermark.newBuilder()
+                .setSourceId("lab-1")
+                .setTime(facts.getFirst().getSystemTime() / 1000 * 1000))
+        .addWatermarks(Watermark.newBuilder().setSourceId("rx-2"))
+        .addCauses(Cause.FACTS)
+        .build();
+  }
+
+  private static PackageView createPackage(RecommendationVersion version, List<Source> sources) {
+    boolean isStale = sources.contains(PHARMACY);
+    Staleness staleness =
+        isStale
+            ? new Staleness(List.of(PHARMACY), List.of(Source.Kind.HOME), true, NOW)
+            : new Staleness(List.of(), List.of(), false, NOW + 23 * HOUR);
+    var unknown =
+        UnknownRecords.Item.newBuilder()
+            .setReason(UnknownRecords.Item.Reason.NO_USABLE_RESULT)
+            .setFact(version.getSupporting(0));
+    var cannotAssess =
+        new Advice.CannotAssess(
+            "statin-gap",
+            "Statin gap",
+            staleness,
+            true,
+            new UnknownRecordTable.Excerpt(List.of(unknown.build()), 4));
+    Member.Builder member =
+        Member.newBuilder().setMemberId(version.getMemberId()).setIdentityVersion(2);
+    member
+        .getDemographicsBuilder()
+        .setName("Zoë \"Z\" Berg")
+        .setBirthDate("1948-03")
+        .setSex("female")
+        .setDeceasedAt(NOW - HOUR);
+    var state =
+        RecommendationState.newBuilder()
+            .setDecision(DEFERRAL)
+            .setPreviousDecision(DEFERRAL.toBuilder().setVersion(1));
+    return new PackageView(
+        PackageRecord.newBuilder()
+            .setPackageId("p-" + sources.size())
+            .addVisits(Visit.newBuilder().setVisitId("v-1").setStart(NOW + HOUR))
+            .build(),
+        "d-1",
+        "nurse-1",
+        new Advice(
+            member.build(),
+            new Freshness(sources, NOW, 0),
+            staleness,
+            OptionalLong.of(NOW + 100 * HOUR),
+            isStale ? List.of(cannotAssess) : List.of(),
+            List.of(
+                new RecommendationView(
+                    VersionId.of(version),
+                    version,
+                    state.build(),
+                    RecommendationView.Disposition.DEFERRED,
+                    staleness))));
+  }
+}
