@@ -44,9 +44,5 @@ insert into recommendation (member, rule, version, disposition)
 select member, rule, 1, 0
 from generate_series(0, :visited_member_count - 1) member, generate_series(0, :rule_count - 1) rule
 order by member, rule;
-insert into evidence
-select member, rule, version, rpad(member || ':', :package_bytes / :rule_count, md5(member || '/' || rule))
-from recommendation;
-
 create unique index on fact (source, record_id, revision);
 create index on fact (member);

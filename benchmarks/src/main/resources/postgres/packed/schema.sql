@@ -33,9 +33,5 @@ create view action_count as select sum(cardinality(sequences)) from action_group
 insert into member
 select id, 1, array_fill(1, array[case when id < :visited_member_count then :rule_count else 0 end]), '{}'
 from generate_series(0, :member_count - 1) id;
-insert into package_body
-select id, rpad(id || ':', :package_bytes, md5(id::text))
-from generate_series(0, :visited_member_count - 1) id;
-
 -- One index serves both deduplication and a member's chart.
 create unique index on fact (member, source, record_id, revision);

@@ -4,6 +4,7 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.simulator.cluster.PortRange;
 import com.cireda.ledger.simulator.run.CpuLayout;
 import com.cireda.ledger.simulator.run.Hardware;
+import com.cireda.ledger.simulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -13,7 +14,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -42,8 +42,45 @@ public final class Comparison implements Callable<Integer> {
       description = "JSON report, rewritten after each run.")
   private Path reportFile;
 
-  @Option(names = "--runs", paramLabel = "N", description = "Runs of each side.")
+  @Option(
+      names = "--runs",
+      paramLabel = "N",
+      description = "Runs of each side; 0 only loads --dir.")
   private int runCount = 3;
+
+  @Option(
+      names = "--first-seed",
+      paramLabel = "N",
+      description = "Seed of the first run's traffic.")
+  private int firstSeed = 1;
+
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      defaultValue = "storm,backfill,capacity",
+      description = "Scenarios to run.")
+  private List<String> scenarios;
+
+  @Option(
+      names = "--clients",
+      split = ",",
+      paramLabel = "CLIENT",
+      defaultValue = "java,plain",
+      description = "Clients to run, each against a peer with bodies of the same size.")
+  private List<Scenario.Client> clients;
+
+  @Option(
+      names = "--build",
+      paramLabel = "NAME=COMMAND",
+      description = "Adds a side whose nodes run the cireda COMMAND of an earlier build.")
+  private Map<String, String> commandsByBuild = new LinkedHashMap<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "Keeps the ledger's loaded population in D for later invocations.")
+  private @Nullable Path keptDirectory;
 
   @Option(
       names = "--sides",
@@ -59,7 +96,8 @@ public final class Comparison implements Callable<Integer> {
   @Option(
       names = "--set",
       paramLabel = "FIELD=VALUE",
-      description = "Overrides a field of every scenario, on both sides.")
+      description =
+          "Overrides a field of every scenario, or of one as SCENARIO:FIELD, on both sides.")
   private Map<String, String> scenarioOverrides = new LinkedHashMap<>();
 
   @Option(
@@ -107,57 +145,94 @@ public final class Comparison implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (runCount < 1 || !(scale > 0)) {
-      throw new IllegalArgumentException("--runs and --scale must be positive");
+    if (runCount < 0 || !List.of("storm", "backfill", "capacity").containsAll(scenarios)) {
+      throw new IllegalArgumentException(
+          "--runs must not be negative, and --scenarios must be among storm, backfill and capacity");
     }
-    var workload = new Workload(scale, capacitySeconds, scenarioOverrides);
+    var workload = new Workload(scenarios, clients, scale, capacitySeconds, scenarioOverrides);
     CpuLayout cpus = CpuLayout.computeDefault(workload.loadScenario("storm").cluster());
     report.putPOJO("workload", workload).putPOJO("hardware", Hardware.describeHardware(cpus));
     writeReport(); // An unwritable path fails before the first run.
     boolean allSucceeded = true;
     try (var ports = PortRange.reserveFreeRange()) {
       int firstPort = Objects.requireNonNullElse(basePort, ports.getBasePort());
-      var postgres = new PostgresSide(workload, cpus, firstPort, peerOptions);
-      try (var ledger = new LedgerSide(workload, firstPort)) {
-        for (int seed = 1; seed <= runCount; seed++) {
-          for (SideName name : sideNames) {
-            allSucceeded &=
-                recordRun(
-                    name.name().toLowerCase(Locale.ROOT),
-                    name == SideName.LEDGER ? ledger : postgres,
-                    seed);
-          }
+      Map<String, Side> sides = createSides(workload, cpus, firstPort);
+      for (int seed = firstSeed; seed < firstSeed + runCount; seed++) {
+        for (Map.Entry<String, Side> side : sides.entrySet()) {
+          allSucceeded &= recordRun(workload, side.getKey(), side.getValue(), seed);
         }
       }
     }
     return allSucceeded ? 0 : 1;
   }
 
-  /** Returns false if the run failed or had a violation; it then has no part in the medians. */
-  private boolean recordRun(String name, Side side, int seed)
+  private Map<String, Side> createSides(Workload workload, CpuLayout cpus, int firstPort)
       throws IOException, InterruptedException {
-    System.out.printf("%s, run %d of %d%n", name, seed, runCount);
-    ObjectNode summary = report.withObjectProperty(name);
-    ObjectNode run = Json.MAPPER.createObjectNode().put("seed", seed);
+    Map<String, Side> sides = new LinkedHashMap<>();
+    List<String> ledgerNames = new ArrayList<>(commandsByBuild.keySet());
+    if (sideNames.contains(SideName.LEDGER)) {
+      ledgerNames.addFirst("ledger");
+    }
+    for (String name : ledgerNames) {
+      var side =
+          new LedgerSide(
+              workload,
+              firstPort,
+              commandsByBuild.get(name),
+              keptDirectory == null ? null : keptDirectory.resolve(name));
+      side.loadPopulation();
+      sides.put(name, side);
+    }
+    if (sideNames.contains(SideName.POSTGRES)) {
+      sides.put("postgres", new PostgresSide(workload, cpus, firstPort, peerOptions));
+    }
+    return sides;
+  }
+
+  /** Returns false if the run failed or had a violation; it then has no part in the medians. */
+  private boolean recordRun(Workload workload, String name, Side side, int seed)
+      throws IOException, InterruptedException {
+    System.out.printf("%s, seed %d%n", name, seed);
+    Map<Scenario.Client, ObjectNode> runs = new LinkedHashMap<>();
+    clients.forEach(client -> runs.put(client, Json.MAPPER.createObjectNode().put("seed", seed)));
     Instant start = Instant.now();
     try {
-      side.measureRun(seed, run);
+      side.measureRun(seed, runs);
+      long elapsedSeconds = Duration.between(start, Instant.now()).toSeconds();
+      runs.forEach((client, run) ->
+          addResult(workload, formatName(name, client), run.put("elapsedSeconds", elapsedSeconds)));
+      return true;
     } catch (IOException e) {
-      System.err.printf("%s, run %d failed: %s%n", name, seed, e.getMessage());
-      summary.withArrayProperty("failedRuns").add(run.put("error", e.getMessage()));
-      writeReport();
+      System.err.printf("%s, seed %d failed: %s%n", name, seed, e.getMessage());
+      runs.forEach((client, run) ->
+          report
+              .withObjectProperty(formatName(name, client))
+              .withArrayProperty("failedRuns")
+              .add(run.put("error", e.getMessage())));
       return false;
+    } finally {
+      writeReport();
     }
-    run.put("elapsedSeconds", Duration.between(start, Instant.now()).toSeconds());
+  }
+
+  private void addResult(Workload workload, String name, ObjectNode run) {
+    ObjectNode summary = report.withObjectProperty(name);
     ArrayNode runs = summary.withArrayProperty("runs").add(run);
-    for (Figure figure : Figure.ALL) {
+    for (Figure figure : workload.listFigures()) {
       double median = figure.computeMedian(runs);
       summary.put(figure.name(), median);
       System.out.printf(
           "%s %s: %s, median %s%n", name, figure.name(), run.get(figure.name()), median);
     }
-    writeReport();
-    return true;
+  }
+
+  private static String formatName(String sideName, Scenario.Client client) {
+    return sideName
+        + switch (client) {
+          case JAVA -> "";
+          case JAVA_JSON -> "Json";
+          case PLAIN -> "Plain";
+        };
   }
 
   private void writeReport() throws IOException {

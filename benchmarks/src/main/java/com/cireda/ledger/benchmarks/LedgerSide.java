@@ -2,57 +2,86 @@ package com.cireda.ledger.benchmarks;
 
 import com.cireda.ledger.benchmarks.postgres.PeerBenchmark;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.simulator.cluster.ClusterProcesses;
+import com.cireda.ledger.simulator.cluster.Launcher;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
+import com.cireda.ledger.simulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the population once and restores a copy for each run. A run then has the peer's sequence on
  * one cluster: warm-up, storm, backfill and capacity.
  */
-final class LedgerSide implements Side, AutoCloseable {
+final class LedgerSide implements Side {
   private static final String COMMAND = System.getProperty("cireda.command");
 
   private final Workload workload;
   private final int basePort;
-  private final TemporaryCluster cluster = new TemporaryCluster(LedgerSide::createBuilder);
-  private final Path directory = cluster.getDirectory();
-  private final ClusterProcesses processes =
-      new ClusterProcesses(LedgerSide::createBuilder, directory);
-  private final ClusterSnapshot snapshot = new ClusterSnapshot(directory);
+  private final @Nullable String nodeCommand;
+  private final TemporaryCluster cluster;
+  private final Path directory;
+  private final ClusterSnapshot snapshot;
+  private final Map<Scenario.Client, Double> lastCapacities = new EnumMap<>(Scenario.Client.class);
 
-  LedgerSide(Workload workload, int basePort) throws IOException {
+  /**
+   * The nodes are stopped at JVM shutdown at the latest.
+   *
+   * @param nodeCommand the {@code cireda} of an earlier build, or null for this one
+   * @param keptDirectory where the loaded population stays for later invocations, or null
+   */
+  LedgerSide(
+      Workload workload, int basePort, @Nullable String nodeCommand, @Nullable Path keptDirectory)
+      throws IOException {
     this.workload = workload;
     this.basePort = basePort;
-    cluster.deleteOnClose();
+    this.nodeCommand = nodeCommand;
+    Launcher launcher = Launcher.ofCommand(Objects.requireNonNullElse(nodeCommand, COMMAND));
+    if (keptDirectory == null) {
+      cluster = new TemporaryCluster(launcher);
+      cluster.deleteOnClose();
+    } else {
+      cluster = new TemporaryCluster(launcher, keptDirectory);
+    }
+    directory = cluster.getDirectory();
+    snapshot = new ClusterSnapshot(directory);
+  }
+
+  /** Does nothing if the directory already holds the population. */
+  void loadPopulation() throws IOException, InterruptedException {
+    if (!snapshot.exists()) {
+      // The warm-up waits for the recomputation after the load, which no run then repeats.
+      runWarmup("load,run", Workload.POPULATION_SEED);
+      cluster.stopNodes();
+      snapshot.saveFiles();
+    }
   }
 
   @Override
-  public void measureRun(int seed, ObjectNode run) throws IOException, InterruptedException {
+  public void measureRun(int seed, Map<Scenario.Client, ObjectNode> runs)
+      throws IOException, InterruptedException {
     try {
-      if (!snapshot.exists()) {
-        // The warm-up waits for the recomputation after the load, which no run then repeats.
-        runWarmup("load,run", Workload.POPULATION_SEED);
-        cluster.stopNodes();
-        snapshot.saveFiles();
-      }
+      loadPopulation();
       snapshot.restoreFiles();
-      processes.startNodes(List.of());
       runWarmup("run", seed);
-      runScenarios(seed, run.putObject("reports"));
-      for (Figure figure : Figure.ALL) {
-        run.set(
-            figure.name(),
-            run.requiredAt("/reports/" + figure.scenario() + figure.reportPointer()));
+      runScenarios(seed, runs);
+      for (Figure figure : workload.listFigures()) {
+        runs.values()
+            .forEach(run ->
+                run.set(
+                    figure.name(),
+                    run.requiredAt("/reports/" + figure.scenario() + figure.reportPointer())));
       }
     } catch (IOException e) {
-      run.put("diagnosticsDirectory", saveDiagnostics().toString());
+      String diagnostics = saveDiagnostics().toString();
+      runs.values().forEach(run -> run.put("diagnosticsDirectory", diagnostics));
       throw e;
     } finally {
       // The peer needs the memory and the disk space.
@@ -61,13 +90,43 @@ final class LedgerSide implements Side, AutoCloseable {
     }
   }
 
-  private void runScenarios(int seed, ObjectNode reports) throws IOException, InterruptedException {
-    createCommand("storm", "run", seed, Map.of("measureStorage", "false"))
-        .collectReport(reports.putObject("storm"));
-    createCommand("backfill", "run", seed, Map.of()).collectReport(reports.putObject("backfill"));
+  private void runScenarios(int seed, Map<Scenario.Client, ObjectNode> runs)
+      throws IOException, InterruptedException {
+    for (String scenario : workload.scenarios()) {
+      ObjectNode report = Json.MAPPER.createObjectNode();
+      for (Map.Entry<Scenario.Client, ObjectNode> run : runs.entrySet()) {
+        // The backfill has no tablets, so all clients share its report.
+        report = scenario.equals("backfill") ? report : Json.MAPPER.createObjectNode();
+        run.getValue().withObjectProperty("reports").set(scenario, report);
+        if (report.isEmpty()) {
+          runScenario(scenario, run.getKey(), seed, report);
+        }
+      }
+    }
     // The check covers the histories of all runs on the cluster.
-    createCommand("capacity", "run,check", seed, Map.of("measureStorage", "false"))
-        .collectReport(reports.putObject("capacity"));
+    ObjectNode check = Json.MAPPER.createObjectNode();
+    runs.values().forEach(run -> run.set("check", check));
+    createCommand("backfill", "check", seed, Map.of("measureStorage", "false"))
+        .collectReport(check);
+    check.retain("violationCount", "unexplainedConflictCount", "checks");
+  }
+
+  private void runScenario(String scenario, Scenario.Client client, int seed, ObjectNode report)
+      throws IOException, InterruptedException {
+    Map<String, String> overrides = new LinkedHashMap<>();
+    overrides.put("measureStorage", Boolean.toString(scenario.equals("backfill")));
+    overrides.put(
+        "syncs.client",
+        (nodeCommand != null && client == Scenario.Client.JAVA ? Scenario.Client.JAVA_JSON : client)
+            .name());
+    if (scenario.equals("capacity") && lastCapacities.containsKey(client)) {
+      overrides.put("syncs.perSecond", lastCapacities.get(client).toString());
+      overrides.put("search.initialStep", "0.05");
+    }
+    createCommand(scenario, "run", seed, overrides).collectReport(report);
+    if (report.path("sustainedPerSecond").asDouble() > 0) {
+      lastCapacities.put(client, report.path("sustainedPerSecond").asDouble());
+    }
   }
 
   /** Inserts as many rows as the peer's warm-up; a scenario has its own untimed syncs. */
@@ -89,6 +148,9 @@ final class LedgerSide implements Side, AutoCloseable {
       throws IOException {
     Map<String, String> overrides = workload.computeOverrides(scenario);
     overrides.putAll(extraOverrides);
+    if (nodeCommand != null) {
+      overrides.put("cluster.command", nodeCommand);
+    }
     return new ReportingCommand(
         List.of(
             COMMAND,
@@ -113,17 +175,5 @@ final class LedgerSide implements Side, AutoCloseable {
       }
     }
     return target;
-  }
-
-  private static ProcessBuilder createBuilder(List<String> jvmOptions, List<String> arguments) {
-    var builder = new ProcessBuilder(COMMAND);
-    builder.command().addAll(arguments);
-    builder.environment().put("CIREDA_JAVA_OPTS", String.join(" ", jvmOptions));
-    return builder;
-  }
-
-  @Override
-  public void close() {
-    cluster.close();
   }
 }

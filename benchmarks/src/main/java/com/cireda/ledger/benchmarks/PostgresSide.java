@@ -1,12 +1,16 @@
 package com.cireda.ledger.benchmarks;
 
 import com.cireda.ledger.benchmarks.postgres.PeerBenchmark;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.simulator.run.CpuLayout;
+import com.cireda.ledger.simulator.scenario.Scenario;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * Loads a new PostgreSQL cluster for each run. Restoring one would take as long, because the
@@ -15,7 +19,8 @@ import java.util.List;
 record PostgresSide(Workload workload, CpuLayout cpus, int basePort, List<String> options)
     implements Side {
   @Override
-  public void measureRun(int seed, ObjectNode run) throws IOException, InterruptedException {
+  public void measureRun(int seed, Map<Scenario.Client, ObjectNode> runs)
+      throws IOException, InterruptedException {
     List<String> command = new ArrayList<>();
     if (cpus.loadCpus() != null) {
       command.addAll(List.of("taskset", "--cpu-list", cpus.loadCpus()));
@@ -28,10 +33,14 @@ record PostgresSide(Workload workload, CpuLayout cpus, int basePort, List<String
             PeerBenchmark.class.getName(),
             "--population-seed=" + Workload.POPULATION_SEED,
             "--seed=" + seed,
+            "--scenarios=" + String.join(",", workload.scenarios()),
+            "--clients=" + runs.keySet().stream().map(Enum::name).collect(Collectors.joining(",")),
             "--base-port=" + basePort,
             "--first-cpu=" + cpus.firstCpu(),
             "--cpus-per-node=" + cpus.cpusPerNode()));
     command.addAll(options);
-    new ReportingCommand(command, workload.computeOverrides("storm")).collectReport(run);
+    ObjectNode report = Json.MAPPER.createObjectNode();
+    new ReportingCommand(command, workload.computeOverrides("storm")).collectReport(report);
+    runs.forEach((client, run) -> run.setAll(report.withObjectProperty(client.name())));
   }
 }

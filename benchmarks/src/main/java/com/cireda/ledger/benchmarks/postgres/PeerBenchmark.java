@@ -7,6 +7,7 @@ import com.cireda.ledger.simulator.scenario.Scenarios;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +27,19 @@ import picocli.CommandLine.Option;
 public final class PeerBenchmark implements Callable<Integer> {
   /** The warm-up inserts the rows of a backfill divided by this. */
   public static final int WARMUP_ROW_DIVISOR = 5;
+
+  private static final int JSON_PACKAGE_BYTES = 8000;
+
+  /** A twentieth of a compressed compact reply with every version. */
+  private static final int COMPACT_PACKAGE_BYTES = 600;
+
+  private static final double PROBE_SECONDS = 5;
+
+  @Option(names = "--scenarios", split = ",", required = true)
+  private List<String> scenarios;
+
+  @Option(names = "--clients", split = ",", required = true)
+  private List<Scenario.Client> clients;
 
   @Option(names = "--report", required = true)
   private Path reportFile;
@@ -57,13 +71,13 @@ public final class PeerBenchmark implements Callable<Integer> {
   @Option(names = "--storm-connections")
   private int stormConnectionCount = 12;
 
-  @Option(names = "--storm-writers", split = ",", defaultValue = "1,4")
+  @Option(names = "--storm-writers", split = ",", defaultValue = "4")
   private List<Integer> stormWriterCounts;
 
   @Option(names = "--backfill-writers", split = ",", defaultValue = "8")
   private List<Integer> backfillWriterCounts;
 
-  @Option(names = "--capacity-connections", split = ",", defaultValue = "12,24")
+  @Option(names = "--capacity-connections", split = ",", defaultValue = "8,12,16,24,48")
   private List<Integer> capacityConnectionCounts;
 
   public static void main(String[] arguments) {
@@ -78,28 +92,31 @@ public final class PeerBenchmark implements Callable<Integer> {
     var cluster = new PostgresCluster(basePort, firstCpu, cpusPerNode);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> destroyCluster(cluster)));
     cluster.startNodes(serverSettings);
-    var database = new PeerDatabase(cluster, schemaName);
-    database.loadPopulation(population, encoder, scenario.devices().count());
+    var database = new PeerDatabase(cluster, schemaName, scenario);
+    database.loadPopulation(population, encoder);
     // The indexes were just built, so this is the peer's smallest size.
-    double bytesPerFact = (double) database.measureFactBytes() / database.countFacts();
-
+    ObjectNode common =
+        Json.MAPPER
+            .createObjectNode()
+            .put("bytesPerFact", (double) database.measureFactBytes() / database.countFacts());
     var load = new PeerLoad(cluster, scenario, population, encoder, seed);
-    load.warmUp(WARMUP_ROW_DIVISOR);
-    List<PeerLoad.StormResult> storms = new ArrayList<>();
-    for (int writerCount : stormWriterCounts) {
-      database.waitForStandbys();
-      storms.add(load.runStorm(stormConnectionCount, writerCount));
-    }
-    Map<Integer, Double> backfillRates = new TreeMap<>();
-    for (int writerCount : backfillWriterCounts) {
-      database.waitForStandbys();
-      backfillRates.put(writerCount, load.measureBackfill(writerCount));
-    }
-    Map<Integer, Double> syncRates = new TreeMap<>();
-    for (int connectionCount : capacityConnectionCounts) {
-      database.waitForStandbys();
-      syncRates.put(
-          connectionCount, load.measureCapacity(connectionCount, scenario.syncs().seconds()));
+    ObjectNode report = Json.MAPPER.createObjectNode();
+    for (Scenario.Client client : clients) {
+      int packageBytes =
+          client == Scenario.Client.JAVA ? COMPACT_PACKAGE_BYTES : JSON_PACKAGE_BYTES;
+      ObjectNode run = report.putObject(client.name()).put("packageBytes", packageBytes);
+      database.storeBodies(packageBytes);
+      load.warmUp(WARMUP_ROW_DIVISOR);
+      if (scenarios.contains("storm")) {
+        measureStorms(database, load, run);
+      }
+      if (scenarios.contains("backfill") && client == clients.getFirst()) {
+        measureBackfills(database, load, common);
+      }
+      if (scenarios.contains("capacity")) {
+        measureCapacity(database, load, run);
+      }
+      run.setAll(common);
     }
     long storedCount = database.countActions();
     if (storedCount != load.countActions()) {
@@ -107,19 +124,59 @@ public final class PeerBenchmark implements Callable<Integer> {
           "%d actions were acknowledged, but %d are stored"
               .formatted(load.countActions(), storedCount));
     }
-
-    ObjectNode report =
-        Json.MAPPER
-            .createObjectNode()
-            .put("stormP99Ms", selectStorm(storms, scenario).waits().p99Ms())
-            .put("syncsPerSecond", Collections.max(syncRates.values()))
-            .put("backfillRowsPerSecond", Collections.max(backfillRates.values()))
-            .put("bytesPerFact", bytesPerFact)
-            .putPOJO("storms", storms)
-            .putPOJO("syncsPerSecondByConnectionCount", syncRates)
-            .putPOJO("backfillRowsPerSecondByWriterCount", backfillRates);
     Json.MAPPER.writeValue(reportFile.toFile(), report);
     return 0;
+  }
+
+  private void measureStorms(PeerDatabase database, PeerLoad load, ObjectNode run)
+      throws IOException, InterruptedException, SQLException {
+    List<PeerLoad.StormResult> storms = new ArrayList<>();
+    for (int writerCount : stormWriterCounts) {
+      database.waitForStandbys();
+      storms.add(load.runStorm(stormConnectionCount, writerCount));
+    }
+    run.put("stormP99Ms", selectStorm(storms, database.scenario()).waits().p99Ms())
+        .putPOJO("storms", storms);
+  }
+
+  private void measureBackfills(PeerDatabase database, PeerLoad load, ObjectNode run)
+      throws IOException, InterruptedException, SQLException {
+    Map<Integer, Double> rates = new TreeMap<>();
+    for (int writerCount : backfillWriterCounts) {
+      database.waitForStandbys();
+      rates.put(writerCount, load.measureBackfill(writerCount));
+    }
+    run.put("backfillRowsPerSecond", Collections.max(rates.values()))
+        .putPOJO("backfillRowsPerSecondByWriterCount", rates);
+  }
+
+  /** Probes each connection count, then runs the best two for the length of a storm. */
+  private void measureCapacity(PeerDatabase database, PeerLoad load, ObjectNode run)
+      throws IOException, InterruptedException, SQLException {
+    Map<Integer, Double> probes =
+        measureSyncRates(database, load, capacityConnectionCounts, PROBE_SECONDS);
+    List<Integer> bestCounts =
+        probes.entrySet().stream()
+            .sorted(Map.Entry.<Integer, Double>comparingByValue().reversed())
+            .limit(2)
+            .map(Map.Entry::getKey)
+            .toList();
+    Map<Integer, Double> rates =
+        measureSyncRates(database, load, bestCounts, database.scenario().syncs().seconds());
+    run.put("syncsPerSecond", Collections.max(rates.values()))
+        .putPOJO("probedSyncsPerSecondByConnectionCount", probes)
+        .putPOJO("syncsPerSecondByConnectionCount", rates);
+  }
+
+  private static Map<Integer, Double> measureSyncRates(
+      PeerDatabase database, PeerLoad load, List<Integer> connectionCounts, double seconds)
+      throws IOException, InterruptedException, SQLException {
+    Map<Integer, Double> rates = new TreeMap<>();
+    for (int connectionCount : connectionCounts) {
+      database.waitForStandbys();
+      rates.put(connectionCount, Math.rint(load.measureCapacity(connectionCount, seconds)));
+    }
+    return rates;
   }
 
   /**

@@ -3,7 +3,7 @@ package com.cireda.ledger.benchmarks.postgres;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.population.Fact;
 import com.cireda.ledger.simulator.population.Population;
-import com.cireda.ledger.simulator.population.PopulationSpec;
+import com.cireda.ledger.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -15,25 +15,21 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The untimed work on the peer: loading, maintenance and counting. */
-record PeerDatabase(PostgresCluster cluster, String schemaName) {
-  private static final int PACKAGE_BYTES = 8000;
+record PeerDatabase(PostgresCluster cluster, String schemaName, Scenario scenario) {
   private static final int LOAD_CONNECTION_COUNT = 8;
   private static final int LOAD_BATCH_MEMBER_COUNT = 200;
 
-  void loadPopulation(Population population, FactEncoder encoder, int deviceCount)
+  void loadPopulation(Population population, FactEncoder encoder)
       throws IOException, InterruptedException, SQLException {
-    PopulationSpec spec = population.getSpec();
-    Map<String, Integer> variables =
-        Map.of(
-            ":device_count", deviceCount,
-            ":member_count", spec.size().memberCount(),
-            ":visited_member_count", spec.size().visitedMemberCount(),
-            ":rule_count", spec.size().profilesPerMember(),
-            ":package_bytes", PACKAGE_BYTES);
-    executeScript("schema.sql", variables);
+    executeScript("schema.sql", 0);
     loadFacts(population, encoder);
-    executeScript(schemaName + "/schema.sql", variables);
-    executeScript(schemaName + "/sync.sql", variables);
+    executeScript(schemaName + "/schema.sql", 0);
+    executeScript(schemaName + "/sync.sql", 0);
+  }
+
+  /** Replaces the package bodies, and leaves all tables vacuumed, checkpointed and cached. */
+  void storeBodies(int packageBytes) throws IOException, InterruptedException, SQLException {
+    executeScript(schemaName + "/bodies.sql", packageBytes);
     executeSql(0, "vacuum (freeze, analyze)");
     for (int nodeIndex = 0; nodeIndex < PostgresCluster.NODE_COUNT; nodeIndex++) {
       waitForStandbys();
@@ -93,8 +89,19 @@ record PeerDatabase(PostgresCluster cluster, String schemaName) {
     }
   }
 
-  private void executeScript(String name, Map<String, Integer> variables)
-      throws IOException, SQLException {
+  private void executeScript(String name, int packageBytes) throws IOException, SQLException {
+    Map<String, Integer> variables =
+        Map.of(
+            ":device_count",
+            scenario.devices().count(),
+            ":member_count",
+            scenario.population().memberCount(),
+            ":visited_member_count",
+            scenario.population().visitedMemberCount(),
+            ":rule_count",
+            scenario.population().profilesPerMember(),
+            ":package_bytes",
+            packageBytes);
     String sql = PostgresCluster.readResource(name);
     for (Map.Entry<String, Integer> variable : variables.entrySet()) {
       sql = sql.replace(variable.getKey(), variable.getValue().toString());

@@ -19,8 +19,12 @@ public final class TemporaryCluster implements AutoCloseable {
   private boolean closed;
 
   public TemporaryCluster(Launcher launcher) throws IOException {
+    this(launcher, Files.createTempDirectory("cireda-simulation-"));
+  }
+
+  public TemporaryCluster(Launcher launcher, Path directory) throws IOException {
     this.launcher = launcher;
-    directory = Files.createTempDirectory("cireda-simulation-").toRealPath();
+    this.directory = Files.createDirectories(directory).toRealPath();
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
