@@ -5,10 +5,10 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
-import io.vertx.core.http.MimeMapping;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.URLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,7 @@ public final class WebRoutes {
     }
     String type =
         Objects.requireNonNullElse(
-            MimeMapping.mimeTypeForFilename(file), "application/octet-stream");
+            URLConnection.guessContentTypeFromName(file), "application/octet-stream");
     return Reply.ofBytes(
             type.startsWith("text/") ? type + "; charset=utf-8" : type, getContent("web/" + file))
         .withHeader("Cache-Control", "no-cache")

@@ -1,61 +1,93 @@
 package com.cireda.ledger.server.gateway.http;
 
-import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.impl.HttpServerConnection;
+import io.netty.channel.Channel;
+import java.time.Duration;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Bounds the open connections by closing the one that has been without an admitted request for
  * longest, so that idle clients and those that never finish their headers cannot lock others out.
  */
 final class ConnectionLimiter {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
+
   private final int maxConnectionCount;
-  private final SequencedSet<HttpConnection> idleByAge = new LinkedHashSet<>();
-  private final Set<HttpConnection> busy = new HashSet<>();
+  private final SequencedMap<Channel, Long> idleSinceNanos = new LinkedHashMap<>();
+  private final Set<Channel> busy = new HashSet<>();
+  private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private volatile boolean isDraining;
 
   ConnectionLimiter(int maxConnectionCount) {
     this.maxConnectionCount = maxConnectionCount;
   }
 
-  void addConnection(HttpConnection connection) {
-    connection.closeHandler(_ -> removeConnection(connection));
-    HttpConnection oldest;
+  /** Closes {@code channel} without waiting, as the TLS handler does, for the peer to read. */
+  static void abortConnection(Channel channel) {
+    channel
+        .eventLoop()
+        .execute(() -> {
+          if (channel.isOpen()) {
+            var _ = channel.pipeline().firstContext().close();
+          }
+        });
+  }
+
+  synchronized void addConnection(Channel channel) {
+    idleSinceNanos.put(channel, System.nanoTime());
+    if (getCount() > maxConnectionCount) {
+      abortConnection(idleSinceNanos.pollFirstEntry().getKey());
+    }
+  }
+
+  synchronized void removeConnection(Channel channel) {
+    markIdle(channel);
+    idleSinceNanos.remove(channel);
+  }
+
+  synchronized void markBusy(Channel channel) {
+    if (idleSinceNanos.remove(channel) != null) {
+      busy.add(channel);
+    }
+  }
+
+  synchronized void markIdle(Channel channel) {
+    if (busy.remove(channel)) {
+      idleSinceNanos.put(channel, System.nanoTime());
+    }
+    if (isDraining && busy.isEmpty()) {
+      drained.complete(true);
+    }
+  }
+
+  synchronized void closeIdleConnections() {
+    long oldestNanos = System.nanoTime() - IDLE_TIMEOUT.toNanos();
+    while (!idleSinceNanos.isEmpty() && idleSinceNanos.firstEntry().getValue() - oldestNanos < 0) {
+      abortConnection(idleSinceNanos.pollFirstEntry().getKey());
+    }
+  }
+
+  /** Returns once no request is in progress, or after {@code timeout}. */
+  void drainConnections(Duration timeout) {
     synchronized (this) {
-      idleByAge.add(connection);
-      if (getCount() <= maxConnectionCount) {
+      isDraining = true;
+      if (busy.isEmpty()) {
         return;
       }
-      oldest = idleByAge.removeFirst();
     }
-    abortConnection(oldest);
+    drained.completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
   }
 
-  /** Closes {@code connection} without waiting, as its own close does, for the peer to read. */
-  static void abortConnection(HttpConnection connection) {
-    var _ = ((HttpServerConnection) connection).channelHandlerContext().close();
-  }
-
-  synchronized void markBusy(HttpConnection connection) {
-    if (idleByAge.remove(connection)) {
-      busy.add(connection);
-    }
-  }
-
-  synchronized void markIdle(HttpConnection connection) {
-    if (busy.remove(connection)) {
-      idleByAge.add(connection);
-    }
+  /** Whether the server is stopping, and so admits no further request. */
+  boolean isDraining() {
+    return isDraining;
   }
 
   synchronized int getCount() {
-    return idleByAge.size() + busy.size();
-  }
-
-  private synchronized void removeConnection(HttpConnection connection) {
-    idleByAge.remove(connection);
-    busy.remove(connection);
+    return idleSinceNanos.size() + busy.size();
   }
 }

@@ -53,18 +53,14 @@ enum ContentCoding {
     return best;
   }
 
-  /** Decodes a request body, stopping with a 413 problem once it exceeds {@code maxBytes}. */
-  byte[] decode(byte[] encoded, int maxBytes) {
+  /** Decodes a request body, or returns null as soon as it exceeds {@code maxBytes}. */
+  byte @Nullable [] decode(byte[] encoded, int maxBytes) {
     if (this == IDENTITY) {
-      return encoded;
+      return encoded.length > maxBytes ? null : encoded;
     }
     try (InputStream decoder = openDecoder(new ByteArrayInputStream(encoded))) {
       byte[] decoded = decoder.readNBytes(maxBytes + 1);
-      if (decoded.length > maxBytes) {
-        throw Problem.REQUEST_TOO_LARGE.toException(
-            "The decompressed body exceeds " + maxBytes + " bytes");
-      }
-      return decoded;
+      return decoded.length > maxBytes ? null : decoded;
     } catch (IOException e) {
       throw Problem.INVALID_REQUEST.toException(
           "The body is not valid " + token + " data: " + e.getMessage());

@@ -1,195 +1,206 @@
 package com.cireda.ledger.server.gateway.http;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
-import io.vertx.core.Context;
-import io.vertx.core.MultiMap;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.HttpServerRequest;
-import io.vertx.ext.web.RoutingContext;
-import java.util.Map;
-import java.util.Objects;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One request from its headers to the last byte of its reply. {@link #run} executes on a worker;
- * everything else, including all socket I/O, stays on the connection's event loop.
+ * One admitted request. A blocking handler runs on a worker; everything else, including a small
+ * request's asynchronous handler, stays on the connection's event loop.
  */
 final class Exchange implements Ticket.Task {
-  /** What the exchanges of one route share. */
-  record Endpoint(
-      Route route,
-      ExchangeContext node,
-      ReplyEncoder encoder,
-      Responder responder,
-      ConnectionLimiter connections,
-      RouteMetrics metrics) {}
+  /** Parsing a larger body would delay the loop's other connections by over a millisecond. */
+  private static final int MAX_EVENT_LOOP_BYTES = 256 << 10;
 
   private final long startNanos = System.nanoTime();
-  private final Endpoint endpoint;
-  private final Route route;
+  private final Connection connection;
+  private final ExchangeContext node;
+  private final ReplyEncoder encoder;
   private final Admission admission;
-  private final Context eventLoop;
-  private final HttpServerRequest request;
-  private final String path;
-  private final Map<String, String> pathParameters;
-  private final MultiMap query;
-  private final ContentCoding replyCoding;
+  private final Router.Match match;
+  private final Route route;
+  private final HttpHeaders headers;
   private final @Nullable Principal caller;
   private final RequestBody body;
+  private final Priority priority;
+  private final Ticket ticket;
   private final Cancellation cancellation = new Cancellation();
-  private @Nullable Ticket ticket;
-  private volatile boolean hasStarted;
+  private boolean isEnded;
 
-  /** Throws a problem if the headers alone rule the request out. */
-  private Exchange(Endpoint endpoint, RoutingContext routing) {
-    this.endpoint = endpoint;
-    route = endpoint.route();
-    admission = endpoint.node().admission();
-    eventLoop = routing.vertx().getOrCreateContext();
-    request = routing.request();
-    path = routing.normalizedPath();
-    pathParameters = routing.pathParams();
-    query = routing.queryParams();
-    replyCoding = ContentCoding.negotiate(request.getHeader(HttpHeaders.ACCEPT_ENCODING));
+  /** Throws a problem if the headers alone rule the request out, or admission refuses it. */
+  Exchange(
+      Connection connection, Connection.Services services, Router.Match match, HttpRequest head) {
+    this.connection = connection;
+    this.match = match;
+    node = services.node();
+    encoder = services.encoder();
+    admission = node.admission();
+    route = match.route();
+    headers = head.headers();
     if (route.access().isPublic()) {
       caller = null;
     } else {
-      caller = endpoint.node().tokens().verifyToken(request.getHeader(HttpHeaders.AUTHORIZATION));
-      route.access().checkPrincipal(caller, pathParameters);
+      caller = node.tokens().verifyToken(headers.get(HttpHeaderNames.AUTHORIZATION));
+      route.access().checkPrincipal(caller, match.pathParameters());
     }
-    body = new RequestBody(request, route.maxBodyBytes());
-  }
-
-  static void start(Endpoint endpoint, RoutingContext routing) {
-    try {
-      new Exchange(endpoint, routing).admitRequest();
-    } catch (ProblemException problem) {
-      endpoint.metrics().recordResponse(problem.getStatus(), 0);
-      endpoint.responder().sendProblem(routing.request(), problem);
-    }
-  }
-
-  private void admitRequest() {
-    if (route.needsReadyNode() && !endpoint.node().readiness().getAsBoolean()) {
+    body = new RequestBody(head, route.maxBodyBytes());
+    priority =
+        route.priority() == Priority.LIVE_FEED && !body.isSmall()
+            ? Priority.BACKFILL
+            : route.priority();
+    if (services.limiter().isDraining()
+        || (route.needsReadyNode() && !node.readiness().getAsBoolean())) {
       throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
     }
-    if (route.priority() == Priority.SYNC
-        && request.headers().contains("Prefer", "fail-fast", true)
+    if (priority == Priority.SYNC
+        && headers.containsValue("Prefer", "fail-fast", true)
         && admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
           "Other nodes are faster, and the request prefers fail-fast");
     }
-    Object client = caller != null ? caller : request.remoteAddress().hostAddress();
-    Ticket admitted = admission.openTicket(getPriority(), client, body.getDeclaredBytes(), this);
-    ticket = admitted;
-    endpoint.connections().markBusy(request.connection());
-    request
-        .response()
-        .closeHandler(_ -> {
-          cancellation.cancelRequest();
-          releaseTicket();
-        });
-    request.handler(chunk -> attemptStep(() -> body.appendChunk(chunk, this::reserveBytes)));
-    request.endHandler(_ -> attemptStep(() -> admission.enqueueTicket(admitted)));
-    if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
-      request.response().writeContinue();
+    Object client = caller != null ? caller : connection.getRemoteHost();
+    ticket = admission.openTicket(priority, client, body.getDeclaredBytes(), this);
+  }
+
+  /** Throws a problem if the body is too large, or admission refuses its memory. */
+  void receiveContent(ByteBuf chunk, boolean isLast) {
+    body.appendChunk(chunk, this::reserveBytes);
+    if (isLast) {
+      admission.enqueueTicket(ticket);
     }
   }
 
   @Override
   public void start() {
-    endpoint.node().workers().apply(getPriority()).execute(this::run);
-  }
-
-  private Priority getPriority() {
-    return route.priority() == Priority.LIVE_FEED && !body.isSmall()
-        ? Priority.BACKFILL
-        : route.priority();
-  }
-
-  private void run() {
-    hasStarted = true;
-    ReplyEncoder.Encoded reply = executeHandler();
-    admission.finishTicket(getTicket(), reply.body().length);
-    eventLoop.runOnContext(_ -> {
-      endpoint.metrics().recordResponse(reply.reply().status(), System.nanoTime() - startNanos);
-      endpoint
-          .responder()
-          .sendReply(request, reply, () -> admission.recordProgress(getTicket()))
-          .onComplete(_ -> releaseTicket());
-    });
+    // A user's role is in the catalog, and looking it up may block.
+    if (route.handler() instanceof Route.AsyncHandler handler
+        && (caller == null || caller.kind() != Credential.Kind.USER)) {
+      runOnEventLoop(() -> startHandler(handler));
+    } else {
+      getWorkers().execute(this::runHandler);
+    }
   }
 
   @Override
   public void abort(ProblemException problem) {
-    eventLoop.runOnContext(_ -> {
-      // A request that has executed may have committed, so it must never get a 503.
-      if (hasStarted) {
-        ConnectionLimiter.abortConnection(request.connection());
-      } else {
-        sendProblem(problem);
+    runOnEventLoop(() -> {
+      if (!isEnded) {
+        connection.sendProblem(problem);
       }
     });
   }
 
-  private ReplyEncoder.Encoded executeHandler() {
-    var commits = new CommitScope();
+  void recordResponse(int status) {
+    match.metrics().recordResponse(status, System.nanoTime() - startNanos);
+  }
+
+  /** Called when the request is refused, its reply is sent or its connection is closed. */
+  void releaseResources() {
+    isEnded = true;
+    cancellation.cancelRequest();
+    admission.releaseTicket(ticket);
+  }
+
+  private void startHandler(Route.AsyncHandler handler) {
     try {
-      if (caller != null) {
-        route.access().checkRole(endpoint.node().authenticator().apply(caller));
+      if (!body.tryDecode(MAX_EVENT_LOOP_BYTES)) {
+        getWorkers().execute(this::runHandler);
+        return;
       }
-      byte[] content = body.decodeContent(this::reserveBytes);
-      Request authorized =
-          new Request(path, pathParameters, query, caller, request.headers(), content);
-      if (caller != null) {
-        authorized.checkQueryNames();
-      }
-      Reply reply =
-          commits.runRequest(
-              () -> cancellation.runRequest(() -> route.handler().handle(authorized)));
-      return endpoint.encoder().encodeReply(reply, replyCoding);
+      var _ =
+          handler
+              .startRequest(createRequest(), this::runOnEventLoop)
+              .whenComplete(this::completeHandler);
     } catch (RuntimeException | Error failure) {
-      // A read commits only its audit record, so it may always be refused.
-      boolean mayHaveCommitted =
-          commits.mayHaveCommitted() && !route.method().equals(HttpMethod.GET);
-      ProblemException problem = Failures.toProblem(failure, route, mayHaveCommitted);
-      return endpoint.encoder().encodeReply(Reply.ofProblem(problem), replyCoding);
+      finishRequest(encodeFailure(failure, false));
     }
   }
 
-  private void attemptStep(Runnable step) {
+  private void completeHandler(Reply reply, @Nullable Throwable failure) {
+    finishRequest(failure == null ? encodeReply(reply) : encodeFailure(failure, false));
+  }
+
+  private void runHandler() {
+    var commits = new CommitScope();
+    ReplyEncoder.Encoded encoded;
     try {
-      step.run();
-    } catch (ProblemException problem) {
-      sendProblem(problem);
+      if (caller != null) {
+        route.access().checkRole(node.authenticator().apply(caller));
+      }
+      Request request = createRequest();
+      Reply reply =
+          commits.runRequest(() -> cancellation.runRequest(() -> route.handler().handle(request)));
+      encoded = encodeReply(reply);
+    } catch (RuntimeException | Error failure) {
+      encoded = encodeFailure(failure, commits.mayHaveCommitted());
+    }
+    finishRequest(encoded);
+  }
+
+  private Request createRequest() {
+    var request = new Request(match, headers, caller, body.takeContent(this::reserveBytes));
+    if (caller != null) {
+      request.checkQueryNames();
+    }
+    return request;
+  }
+
+  private ReplyEncoder.Encoded encodeReply(Reply reply) {
+    try {
+      return encoder.encodeReply(
+          reply, ContentCoding.negotiate(headers.get(HttpHeaderNames.ACCEPT_ENCODING)));
+    } catch (RuntimeException | Error failure) {
+      return encodeFailure(failure, true);
     }
   }
 
-  private void sendProblem(ProblemException problem) {
-    releaseTicket();
-    body.discard();
-    if (!request.response().ended() && !request.response().closed()) {
-      endpoint.metrics().recordResponse(problem.getStatus(), System.nanoTime() - startNanos);
-      endpoint.responder().sendProblem(request, problem);
+  private ReplyEncoder.Encoded encodeFailure(Throwable failure, boolean mayHaveCommitted) {
+    // A read commits only its audit record, so it may always be refused.
+    ProblemException problem =
+        Failures.toProblem(
+            failure, route, mayHaveCommitted && !route.method().equals(HttpMethod.GET));
+    return encoder.encodeReply(Reply.ofProblem(problem), ContentCoding.IDENTITY);
+  }
+
+  private void finishRequest(ReplyEncoder.Encoded encoded) {
+    if (!connection.getEventLoop().inEventLoop()) {
+      runOnEventLoop(() -> finishRequest(encoded));
+      return;
+    }
+    admission.finishTicket(ticket, encoded.body().length);
+    recordResponse(encoded.reply().status());
+    if (isEnded) {
+      admission.releaseTicket(ticket);
+    } else {
+      connection.sendReply(encoded, () -> admission.recordProgress(ticket));
     }
   }
 
-  private void reserveBytes(long byteCount) {
-    admission.reserveBytes(getTicket(), byteCount);
+  private void runOnEventLoop(Runnable task) {
+    try {
+      connection.getEventLoop().execute(task);
+    } catch (RejectedExecutionException _) {
+      // The server has stopped, and has closed the connection.
+    }
   }
 
-  private void releaseTicket() {
-    admission.releaseTicket(getTicket());
-    endpoint.connections().markIdle(request.connection());
+  private Executor getWorkers() {
+    return node.workers().apply(priority);
   }
 
-  private Ticket getTicket() {
-    return Objects.requireNonNull(ticket);
+  private void reserveBytes(long bodyBytes) {
+    admission.reserveBytes(ticket, bodyBytes);
   }
 }

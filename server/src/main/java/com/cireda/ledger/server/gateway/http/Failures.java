@@ -5,6 +5,8 @@ import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import com.cireda.ledger.store.StoreException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,7 +17,12 @@ final class Failures {
   private Failures() {}
 
   static ProblemException toProblem(Throwable failure, Route route, boolean mayHaveCommitted) {
-    ProblemException problem = classifyFailure(failure, route);
+    ProblemException problem =
+        classifyFailure(
+            failure instanceof CompletionException
+                ? Objects.requireNonNullElse(failure.getCause(), failure)
+                : failure,
+            route);
     return mayHaveCommitted && problem.isRetryLater()
         ? convertRefusal(
             new LedgerException(LedgerException.Code.OUTCOME_UNKNOWN, problem.getDetail()))

@@ -46,6 +46,9 @@ public record Reply(int status, Map<String, String> headers, Body body) {
                 })
             .withStatus(status)
             .withHeader(CONTENT_TYPE, "application/problem+json");
+    for (var header : problem.getHeaders().entrySet()) {
+      reply = reply.withHeader(header.getKey(), header.getValue());
+    }
     if (problem.isRetryLater()) {
       return reply.withHeader("Retry-After", Long.toString(problem.getRetryAfterSeconds()));
     }

@@ -7,8 +7,8 @@ import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringEncoder;
-import io.vertx.core.MultiMap;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -37,31 +37,23 @@ public final class Request {
 
   private final String path;
   private final Map<String, String> pathParameters;
-  private final MultiMap query;
-  private final MultiMap headers;
+  private final Map<String, List<String>> query;
+  private final HttpHeaders headers;
   private final @Nullable Principal caller;
-  private final @Nullable String idempotencyKey;
   private final byte[] body;
 
-  Request(
-      String path,
-      Map<String, String> pathParameters,
-      MultiMap query,
-      @Nullable Principal caller,
-      MultiMap headers,
-      byte[] body) {
+  Request(Router.Match match, HttpHeaders headers, @Nullable Principal caller, byte[] body) {
+    path = match.path();
+    pathParameters = match.pathParameters();
+    query = match.query();
     this.headers = headers;
-    idempotencyKey = headers.get("Idempotency-Key");
-    this.path = path;
-    this.pathParameters = pathParameters;
-    this.query = query;
     this.caller = caller;
     this.body = body;
   }
 
   /** A misspelled {@code asOf} must not be answered as of now. */
   void checkQueryNames() {
-    for (String name : query.names()) {
+    for (String name : query.keySet()) {
       if (!QUERY_NAMES.contains(name)) {
         throw Problem.INVALID_REQUEST
             .toException("The query has an unknown parameter; the known ones are " + QUERY_NAMES)
@@ -80,6 +72,7 @@ public final class Request {
    * covers the caller and the content, so a key that is reused cannot suppress another write.
    */
   public @Nullable String computeRequestId() {
+    String idempotencyKey = findHeader("Idempotency-Key");
     if (idempotencyKey == null) {
       return null;
     }
@@ -95,12 +88,12 @@ public final class Request {
     }
   }
 
-  public String getPath() {
-    return path;
-  }
-
   public @Nullable String findHeader(String name) {
     return headers.get(name);
+  }
+
+  public String getPath() {
+    return path;
   }
 
   public byte[] getBody() {
@@ -126,15 +119,18 @@ public final class Request {
   }
 
   public <T> Optional<T> findQuery(String name, Function<String, T> parser) {
-    return Optional.ofNullable(query.get(name)).map(text -> parseParameter(name, text, parser));
+    return Optional.ofNullable(query.get(name))
+        .map(values -> parseParameter(name, values.getFirst(), parser));
   }
 
   /** Returns this request's path and query with the parameters {@code replacements} set. */
   public String formatUri(Map<String, String> replacements) {
     QueryStringEncoder uri = new QueryStringEncoder(path);
-    query.entries().stream()
-        .filter(parameter -> !replacements.containsKey(parameter.getKey()))
-        .forEach(parameter -> uri.addParam(parameter.getKey(), parameter.getValue()));
+    query.forEach((name, values) -> {
+      if (!replacements.containsKey(name)) {
+        values.forEach(value -> uri.addParam(name, value));
+      }
+    });
     replacements.forEach(uri::addParam);
     return uri.toString();
   }

@@ -1,9 +1,10 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.problem.Problem;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpServerRequest;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
@@ -13,20 +14,19 @@ final class RequestBody {
   private static final int MAX_SMALL_BYTES = 128 * 1024;
   private static final int TYPICAL_COMPRESSION_RATIO = 16;
 
-  private final ContentCoding coding;
   private final int maxBytes;
   private final boolean isChunked;
   private final long declaredBytes;
+  private ContentCoding coding;
   private byte[] bytes = new byte[0];
   private int length;
 
   /** Throws a 413 or 415 problem if the headers already rule the body out. */
-  RequestBody(HttpServerRequest request, int maxBytes) {
+  RequestBody(HttpRequest head, int maxBytes) {
     this.maxBytes = maxBytes;
-    coding = ContentCoding.parse(request.getHeader(HttpHeaders.CONTENT_ENCODING));
-    isChunked = request.headers().contains(HttpHeaders.TRANSFER_ENCODING);
-    String contentLength = request.getHeader(HttpHeaders.CONTENT_LENGTH);
-    declaredBytes = isChunked || contentLength == null ? 0 : Long.parseLong(contentLength.strip());
+    coding = ContentCoding.parse(head.headers().get(HttpHeaderNames.CONTENT_ENCODING));
+    isChunked = HttpUtil.isTransferEncodingChunked(head);
+    declaredBytes = isChunked ? 0 : HttpUtil.getContentLength(head, 0L);
     checkSize(declaredBytes);
   }
 
@@ -40,8 +40,8 @@ final class RequestBody {
     return !isChunked && declaredBytes * ratio <= MAX_SMALL_BYTES;
   }
 
-  void appendChunk(Buffer chunk, LongConsumer reserve) {
-    int newLength = length + chunk.length();
+  void appendChunk(ByteBuf chunk, LongConsumer reserve) {
+    int newLength = length + chunk.readableBytes();
     checkSize(newLength);
     int capacity = bytes.length;
     if (newLength > capacity) {
@@ -52,24 +52,34 @@ final class RequestBody {
     if (capacity > bytes.length) {
       bytes = Arrays.copyOf(bytes, capacity);
     }
-    chunk.getBytes(bytes, length);
+    chunk.readBytes(bytes, length, newLength - length);
     length = newLength;
   }
 
-  /** Transfers ownership of the decompressed content. */
-  byte[] decodeContent(LongConsumer reserve) {
-    byte[] received = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-    discard();
-    byte[] decoded = coding.decode(received, maxBytes);
-    if (decoded.length > received.length) {
-      reserve.accept(decoded.length);
+  /** Decompresses the complete body, unless the result would exceed {@code limitBytes}. */
+  boolean tryDecode(int limitBytes) {
+    byte[] decoded =
+        coding.decode(
+            length == bytes.length ? bytes : Arrays.copyOf(bytes, length),
+            Math.min(limitBytes, maxBytes));
+    if (decoded != null) {
+      coding = ContentCoding.IDENTITY;
+      bytes = decoded;
+      length = decoded.length;
     }
-    return decoded;
+    return decoded != null;
   }
 
-  void discard() {
+  /** Transfers ownership of the decompressed content. */
+  byte[] takeContent(LongConsumer reserve) {
+    if (!tryDecode(maxBytes)) {
+      throw Problem.REQUEST_TOO_LARGE.toException(
+          "The decompressed body exceeds " + maxBytes + " bytes");
+    }
+    byte[] content = bytes;
     bytes = new byte[0];
-    length = 0;
+    reserve.accept(content.length);
+    return content;
   }
 
   private void checkSize(long byteCount) {

@@ -2,8 +2,10 @@ package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * One row of the routing table.
@@ -26,6 +28,26 @@ public record Route(
   /** Answers an authorized request on a worker thread. It may block. */
   public interface Handler {
     Reply handle(Request request);
+  }
+
+  /**
+   * Answers a request without blocking. It must authenticate the caller, and may fail with status
+   * 429 or 503 only if it has committed nothing.
+   */
+  public interface AsyncHandler extends Handler {
+    /**
+     * The reply is rendered by the thread that completes the result, preferably {@code eventLoop}.
+     */
+    CompletableFuture<Reply> startRequest(Request request, Executor eventLoop);
+
+    @Override
+    default Reply handle(Request request) {
+      return startRequest(request, Thread::startVirtualThread).join();
+    }
+  }
+
+  public static Route postAsync(String path, Access access, AsyncHandler handler) {
+    return post(path, access, handler);
   }
 
   public static Route of(HttpMethod method, String path, Access access, Handler handler) {

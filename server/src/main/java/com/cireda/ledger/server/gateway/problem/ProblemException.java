@@ -12,6 +12,7 @@ public final class ProblemException extends RuntimeException {
   private final String detail;
   private final transient Map<String, Object> extensions = new LinkedHashMap<>();
 
+  private final transient Map<String, String> headers = new LinkedHashMap<>();
   private long retryAfterSeconds = 1;
 
   public ProblemException(int status, String code, String detail) {
@@ -28,6 +29,15 @@ public final class ProblemException extends RuntimeException {
 
   public long getRetryAfterSeconds() {
     return retryAfterSeconds;
+  }
+
+  public ProblemException withHeader(String name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  public Map<String, String> getHeaders() {
+    return headers;
   }
 
   /** Adds an extension member to the problem document. */

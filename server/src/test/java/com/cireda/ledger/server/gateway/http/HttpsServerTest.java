@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.LedgerException;
@@ -23,6 +24,7 @@ import com.cireda.ledger.testing.TestCertificate;
 import com.github.luben.zstd.Zstd;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -56,7 +58,10 @@ class HttpsServerTest {
   private static volatile boolean isAccepting = true;
   private static volatile boolean isReady = true;
   private static final Admission ADMISSION =
-      new Admission(_ -> new Priority.Limits(1, 150_000), (_, _) -> isAccepting, CLOCK_NANOS::get);
+      new Admission(
+          priority -> new Priority.Limits(1, priority == Priority.STATUS ? 1 << 20 : 150_000),
+          (_, _) -> isAccepting,
+          CLOCK_NANOS::get);
   private static TestCertificate certificate;
   private static HttpsServer server;
   private static ReservedPort port;
@@ -80,6 +85,17 @@ class HttpsServerTest {
                 "/items/{id}",
                 Access.ADMIN,
                 request -> Reply.ofJson(json -> json.put("id", request.getPathIdentifier("id")))),
+            Route.postAsync(
+                "/thread",
+                Access.PUBLIC,
+                (request, executor) ->
+                    CompletableFuture.supplyAsync(
+                        () -> {
+                          var _ = request.decodeBody(body -> body.get("text", value -> value));
+                          return Reply.ofJson(
+                              json -> json.put("isWorker", Thread.currentThread().isVirtual()));
+                        },
+                        executor)),
             Route.get("/large", Access.ADMIN, _ -> Reply.ofBytes("text/plain", new byte[64 << 20])),
             Route.post("/writes/{outcome}", Access.ADMIN, HttpsServerTest::writeAndLoseCatalog),
             Route.get(
@@ -179,6 +195,49 @@ class HttpsServerTest {
     assertProblem(connection.readResponse(), 413, "requestTooLarge");
     assertThat(connection.sendHead("GET /items/1", AUTHORIZATION).readResponse().status())
         .isEqualTo(200);
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAndClosesWhenAsked() throws IOException {
+    String head = " HTTP/1.1\r\nHost: localhost\r\n" + AUTHORIZATION + "\r\n";
+    String requests =
+        "GET /items/1%s\r\nGET /unknown%s\r\nGET https://localhost/items/2%sConnection: close\r\n\r\n"
+            .formatted(head, head, head);
+
+    RawConnection connection = openConnection().sendBytes(requests.getBytes(UTF_8));
+
+    assertThat(connection.readResponse().parseJson().get("id").asText()).isEqualTo("1");
+    assertProblem(connection.readResponse(), 404, "notFound");
+    assertThat(connection.readResponse().parseJson().get("id").asText()).isEqualTo("2");
+    assertThatThrownBy(connection::readResponse).isInstanceOf(EOFException.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50000, false", "500000, true"})
+  void asynchronousHandlerLeavesTheEventLoopOnlyForALargeBody(int byteCount, boolean expectsWorker)
+      throws IOException {
+    byte[] body = Zstd.compress(createBody(byteCount));
+
+    Response response =
+        openConnection()
+            .sendHead("POST /thread", "Content-Encoding: zstd", "Content-Length: " + body.length)
+            .sendBytes(body)
+            .readResponse();
+
+    assertThat(response.parseJson().get("isWorker").asBoolean()).isEqualTo(expectsWorker);
+    assertProblem(openConnection().sendHead("POST /thread").readResponse(), 400, "invalidRequest");
+  }
+
+  @Test
+  void secondServerCannotShareThePort() {
+    var binding =
+        new HttpsServer.Binding(
+            "127.0.0.1", port.getNumber(), certificate.certFile(), certificate.keyFile());
+
+    assertThatThrownBy(() ->
+            new HttpsServer(
+                binding, List.of(), new ExchangeContext(null, null, null, null, null, null)))
+        .hasMessageContaining("Cannot serve HTTPS on 127.0.0.1:" + port.getNumber());
   }
 
   @Test

@@ -1,0 +1,236 @@
+package com.cireda.ledger.server.gateway.http;
+
+import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** The HTTP/1.1 state of one connection, which has one exchange at a time. For its event loop. */
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int TLS_RECORD_BYTES = 16 << 10;
+
+  /** What all connections share. */
+  record Services(
+      ExchangeContext node, Router router, ReplyEncoder encoder, ConnectionLimiter limiter) {}
+
+  private enum ReplyState {
+    NONE,
+    SENDING,
+    SENT
+  }
+
+  private final Channel channel;
+  private final Services services;
+  private final Queue<HttpObject> pipelined = new ArrayDeque<>(2);
+  private @Nullable Exchange exchange;
+  private ReplyState replyState = ReplyState.NONE;
+  private boolean isRequestComplete;
+  private boolean expectsContinue;
+  private boolean keepsAlive;
+  private boolean isProcessing;
+
+  Connection(Channel channel, Services services) {
+    this.channel = channel;
+    this.services = services;
+  }
+
+  EventLoop getEventLoop() {
+    return channel.eventLoop();
+  }
+
+  Object getRemoteHost() {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    services.limiter().addConnection(channel);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    services.limiter().removeConnection(channel);
+    pipelined.forEach(ReferenceCountUtil::release);
+    pipelined.clear();
+    endExchange();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    boolean isRoutine = failure instanceof IOException || failure instanceof DecoderException;
+    LOG.atLevel(isRoutine ? Level.DEBUG : Level.ERROR).log("A connection failed", failure);
+    abortConnection();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    pipelined.add((HttpObject) message);
+    processMessages();
+  }
+
+  /** Stops reading from the socket while a request waits for the reply to an earlier one. */
+  private void processMessages() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    while (!pipelined.isEmpty()
+        && (!isRequestComplete || (replyState == ReplyState.SENT && keepsAlive))) {
+      HttpObject message = pipelined.remove();
+      try {
+        handleMessage(message);
+      } finally {
+        ReferenceCountUtil.release(message);
+      }
+    }
+    isProcessing = false;
+    if (!keepsAlive && replyState == ReplyState.SENT && (isRequestComplete || expectsContinue)) {
+      var _ = channel.close();
+    } else {
+      channel.config().setAutoRead(pipelined.isEmpty());
+    }
+  }
+
+  private void handleMessage(HttpObject message) {
+    if (message instanceof HttpRequest head) {
+      replyState = ReplyState.NONE;
+      expectsContinue = HttpUtil.is100ContinueExpected(head);
+      keepsAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
+    }
+    isRequestComplete = message instanceof LastHttpContent || message.decoderResult().isFailure();
+    try {
+      if (message.decoderResult().isFailure()) {
+        keepsAlive = false;
+        throw Problem.INVALID_REQUEST.toException(
+            "The request line, headers or chunks are malformed or too long: "
+                + message.decoderResult().cause().getMessage());
+      }
+      if (message instanceof HttpRequest head) {
+        startExchange(head);
+      }
+      // The body of a refused request is discarded. Many clients read the reply only after sending
+      // everything, and closing at once would turn a clear refusal into a reset.
+      if (exchange != null && message instanceof HttpContent chunk) {
+        exchange.receiveContent(chunk.content(), isRequestComplete);
+      }
+    } catch (ProblemException problem) {
+      sendProblem(problem);
+    }
+  }
+
+  private void startExchange(HttpRequest head) {
+    if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+        && !head.headers().contains(HttpHeaderNames.HOST)) {
+      throw Problem.INVALID_REQUEST.toException("The Host header is missing");
+    }
+    Router.Match match = services.router().findRoute(head.method(), head.uri());
+    try {
+      exchange = new Exchange(this, services, match, head);
+    } catch (ProblemException problem) {
+      match.metrics().recordResponse(problem.getStatus(), 0);
+      throw problem;
+    }
+    services.limiter().markBusy(channel);
+    if (expectsContinue) {
+      var _ =
+          channel.writeAndFlush(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  /** Answers the current request with {@code problem}, whether or not its body has been read. */
+  void sendProblem(ProblemException problem) {
+    if (replyState != ReplyState.NONE) {
+      // A request that has executed may have committed, so it must never get a refusal.
+      abortConnection();
+      return;
+    }
+    if (exchange != null) {
+      exchange.recordResponse(problem.getStatus());
+    }
+    endExchange();
+    // A client that awaits 100 Continue may never send its body, so the stream cannot be reused.
+    keepsAlive &= isRequestComplete || !expectsContinue;
+    sendReply(
+        services.encoder().encodeReply(Reply.ofProblem(problem), ContentCoding.IDENTITY), () -> {});
+  }
+
+  /** Calls {@code onProgress} whenever the kernel has taken another part of a large body. */
+  void sendReply(ReplyEncoder.Encoded encoded, Runnable onProgress) {
+    replyState = ReplyState.SENDING;
+    keepsAlive &= !services.limiter().isDraining();
+    var _ = channel.write(createHead(encoded));
+    ByteBuf body = Unpooled.wrappedBuffer(encoded.body());
+    while (body.readableBytes() > TLS_RECORD_BYTES) {
+      channel
+          .write(new DefaultHttpContent(body.readRetainedSlice(TLS_RECORD_BYTES)))
+          .addListener(_ -> onProgress.run());
+    }
+    channel.writeAndFlush(new DefaultLastHttpContent(body)).addListener(_ -> finishReply());
+  }
+
+  private DefaultHttpResponse createHead(ReplyEncoder.Encoded encoded) {
+    var head =
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(encoded.reply().status()));
+    HttpHeaders headers = head.headers();
+    encoded.reply().headers().forEach(headers::add);
+    headers.add("X-Content-Type-Options", "nosniff");
+    headers.addInt(HttpHeaderNames.CONTENT_LENGTH, encoded.body().length);
+    if (encoded.coding() != ContentCoding.IDENTITY) {
+      headers.add(HttpHeaderNames.CONTENT_ENCODING, encoded.coding().getToken());
+      headers.add(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+    }
+    if (!keepsAlive) {
+      headers.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    }
+    return head;
+  }
+
+  private void finishReply() {
+    replyState = ReplyState.SENT;
+    endExchange();
+    services.limiter().markIdle(channel);
+    processMessages();
+  }
+
+  private void endExchange() {
+    if (exchange != null) {
+      exchange.releaseResources();
+      exchange = null;
+    }
+  }
+
+  private void abortConnection() {
+    ConnectionLimiter.abortConnection(channel);
+  }
+}

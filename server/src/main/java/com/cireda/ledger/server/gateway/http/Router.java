@@ -1,0 +1,97 @@
+package com.cireda.ledger.server.gateway.http;
+
+import com.cireda.ledger.server.gateway.problem.Problem;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the route of a request's method and target. */
+final class Router {
+  private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^https?://[^/?]*");
+  private static final String WILDCARD = "*";
+
+  /** A request's route, with its raw path and its decoded parameters. */
+  record Match(
+      Route route,
+      RouteMetrics metrics,
+      String path,
+      Map<String, String> pathParameters,
+      Map<String, List<String>> query) {}
+
+  private record Entry(Route route, RouteMetrics metrics, List<String> template) {}
+
+  private final List<Entry> entries;
+
+  Router(List<Route> routes, MeterRegistry meters) {
+    entries =
+        routes.stream()
+            .map(
+                route -> new Entry(route, new RouteMetrics(route, meters), splitPath(route.path())))
+            .toList();
+  }
+
+  /** Returns the first route that matches, or throws a 400, 404 or 405 problem. */
+  Match findRoute(HttpMethod method, String target) {
+    String relative =
+        target.startsWith("/") ? target : SCHEME_AND_AUTHORITY.matcher(target).replaceFirst("");
+    QueryStringDecoder decoder =
+        QueryStringDecoder.builder().semicolonIsNormalChar(true).build(relative);
+    List<String> segments = splitPath(decoder.rawPath());
+    Map<String, List<String>> query;
+    try {
+      segments.replaceAll(segment -> new QueryStringDecoder(segment).path());
+      query = decoder.parameters();
+    } catch (IllegalArgumentException e) {
+      throw Problem.INVALID_REQUEST.toException(
+          "The request's target has a malformed percent-encoding");
+    }
+    var allowedMethods = new StringJoiner(", ");
+    for (Entry entry : entries) {
+      Map<String, String> parameters = matchTemplate(entry.template(), segments);
+      if (parameters != null) {
+        List<HttpMethod> methods = entry.route().listAcceptedMethods();
+        if (methods.contains(method)) {
+          return new Match(entry.route(), entry.metrics(), decoder.rawPath(), parameters, query);
+        }
+        methods.forEach(allowed -> allowedMethods.add(allowed.name()));
+      }
+    }
+    throw allowedMethods.length() == 0
+        ? Problem.NOT_FOUND.toException("No route has this path; see /openapi.yaml")
+        : Problem.METHOD_NOT_ALLOWED
+            .toException("This path accepts " + allowedMethods)
+            .withHeader("Allow", allowedMethods.toString());
+  }
+
+  private static @Nullable Map<String, String> matchTemplate(
+      List<String> template, List<String> segments) {
+    boolean hasWildcard = !template.isEmpty() && template.getLast().equals(WILDCARD);
+    int fixedCount = template.size() - (hasWildcard ? 1 : 0);
+    if (hasWildcard ? segments.size() < fixedCount : segments.size() != fixedCount) {
+      return null;
+    }
+    var parameters = new HashMap<String, String>();
+    for (int index = 0; index < fixedCount; index++) {
+      String expected = template.get(index);
+      if (expected.startsWith("{")) {
+        parameters.put(expected.substring(1, expected.length() - 1), segments.get(index));
+      } else if (!expected.equals(segments.get(index))) {
+        return null;
+      }
+    }
+    return parameters;
+  }
+
+  private static List<String> splitPath(String path) {
+    var segments = new ArrayList<>(List.of(path.split("/", -1)));
+    segments.removeIf(String::isEmpty);
+    return segments;
+  }
+}
