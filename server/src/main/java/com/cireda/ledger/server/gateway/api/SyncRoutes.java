@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
@@ -16,11 +17,16 @@ import com.cireda.ledger.server.gateway.sync.SyncCodec;
 import com.cireda.ledger.server.gateway.sync.VersionCache;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** What a tablet calls: the sync, unscheduled access and the public signing keys. */
 public final class SyncRoutes {
   private static final int MAX_SYNC_BYTES = 8 << 20;
+
+  /** Signing more would delay the event loop's other connections by several milliseconds. */
+  private static final int MAX_EVENT_LOOP_PACKAGE_COUNT = 64;
 
   private final Ledger ledger;
   private final SigningKeyRing keyRing;
@@ -35,7 +41,7 @@ public final class SyncRoutes {
   public List<Route> getRoutes() {
     Access device = Access.of(Role.DEVICE);
     return List.of(
-        Route.post("/v1/devices/{deviceId}/sync", device, this::syncDevice)
+        Route.postAsync("/v1/devices/{deviceId}/sync", device, this::startSync)
             .withPriority(Priority.SYNC)
             .withMaxBodyBytes(MAX_SYNC_BYTES),
         Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess)
@@ -43,7 +49,7 @@ public final class SyncRoutes {
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet()).requireReadyNode());
   }
 
-  private Reply syncDevice(Request request) {
+  private CompletableFuture<Reply> startSync(Request request, Executor eventLoop) {
     var codec =
         new SyncCodec(
             keyRing,
@@ -51,8 +57,17 @@ public final class SyncRoutes {
             request.findHeader("Content-Type"),
             request.findHeader("Accept"),
             request.getBody());
-    return codec.createReply(
-        ledger.getSync().syncDevice(request.getCaller(), codec.getRequest(), codec::needsContent));
+    return ledger
+        .getSync()
+        .startSync(request.getCaller(), codec.getRequest(), codec::needsContent, eventLoop)
+        .thenCompose(SyncRoutes::moveToWorkerIfLarge)
+        .thenApply(codec::createReply);
+  }
+
+  private static CompletableFuture<SyncReply> moveToWorkerIfLarge(SyncReply reply) {
+    return reply.packages().size() > MAX_EVENT_LOOP_PACKAGE_COUNT
+        ? CompletableFuture.supplyAsync(() -> reply, Thread::startVirtualThread)
+        : CompletableFuture.completedFuture(reply);
   }
 
   private Reply grantAccess(Request request) {

@@ -124,7 +124,23 @@ final class Exchange implements Ticket.Task {
               .startRequest(createRequest(), this::runOnEventLoop)
               .whenComplete(this::completeHandler);
     } catch (RuntimeException | Error failure) {
-      finishRequest(encodeFailure(failure, false));
+      getWorkers().execute(() -> finishRequest(encodeFailure(selectFailure(failure), false)));
+    }
+  }
+
+  /** A revoked token gets status 401 whatever its body is. */
+  private Throwable selectFailure(Throwable handlerFailure) {
+    try {
+      authenticateCaller();
+      return handlerFailure;
+    } catch (RuntimeException e) {
+      return e;
+    }
+  }
+
+  private void authenticateCaller() {
+    if (caller != null) {
+      route.access().checkRole(node.authenticator().apply(caller));
     }
   }
 
@@ -136,9 +152,7 @@ final class Exchange implements Ticket.Task {
     var commits = new CommitScope();
     ReplyEncoder.Encoded encoded;
     try {
-      if (caller != null) {
-        route.access().checkRole(node.authenticator().apply(caller));
-      }
+      authenticateCaller();
       Request request = createRequest();
       Reply reply =
           commits.runRequest(() -> cancellation.runRequest(() -> route.handler().handle(request)));
