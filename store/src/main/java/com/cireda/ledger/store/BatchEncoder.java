@@ -1,5 +1,8 @@
 package com.cireda.ledger.store;
 
+import java.util.stream.IntStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import com.cireda.ledger.store.Write.Operation;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
@@ -16,42 +19,73 @@ final class BatchEncoder {
   /** A sequence number, which RocksDB assigns, and the write count. */
   private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
 
+  /** A record that RocksDB only copies to its write-ahead log, which is off. */
+  private static final byte LOG_DATA_TAG = 3;
+
+  private static final int MAX_VARINT_BYTES = 5;
+
   private BatchEncoder() {}
 
-  /** The caller closes the batch. */
-  static WriteBatch encodeBatch(List<Write> writes, int factsFamilyId) {
-    int byteCount = HEADER_BYTES;
-    for (Write write : writes) {
-      byteCount +=
-          1
-              + CodedOutputStream.computeUInt32SizeNoTag(selectFamilyId(write, factsFamilyId))
-              + CodedOutputStream.computeByteArraySizeNoTag(write.key())
-              + (hasValue(write) ? CodedOutputStream.computeByteArraySizeNoTag(write.value()) : 0);
-    }
-    byte[] bytes = new byte[byteCount];
-    var output = CodedOutputStream.newInstance(bytes);
+  /** Returns a batch with the effect of {@code data}, which holds {@link WriteRecords}: one write per key, in key order. */
+  static byte[] encodeBatch(byte[] data, StoreState state, int factsFamilyId) {
+    int[] writes =
+        IntStream.iterate(0, index -> index < data.length, index -> WriteRecords.getValueStart(data, index) + WriteRecords.getValueLength(data, index)).toArray();
+    KeySorter.sortByKey(data, writes);
+    byte[] encodedState = state.encode();
+    // A record's header is longer than its encoding in the batch.
+    byte[] batch = new byte[HEADER_BYTES + WriteRecords.HEADER_BYTES + encodedState.length + data.length];
+    var output = CodedOutputStream.newInstance(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
+    int keyCount = 1;
     try {
-      output.writeFixed64NoTag(0);
-      output.writeFixed32NoTag(writes.size());
-      for (Write write : writes) {
-        output.writeRawByte(write.operation().tag);
-        output.writeUInt32NoTag(selectFamilyId(write, factsFamilyId));
-        output.writeByteArrayNoTag(write.key());
-        if (hasValue(write)) {
-          output.writeByteArrayNoTag(write.value());
+      output.writeRawByte(Write.Operation.PUT.tag);
+      output.writeUInt32NoTag(0);
+      output.writeByteArrayNoTag(StoreKeys.STATE);
+      output.writeByteArrayNoTag(encodedState);
+      for (int start = 0, end; start < writes.length; start = end, keyCount++) {
+        for (end = start + 1; end < writes.length && WriteRecords.compareKeys(data, writes[start], writes[end]) == 0; end++) {
+          start = WriteRecords.getOperation(data, writes[end]) == Write.Operation.APPEND ? start : end;
         }
+        encodeKey(data, writes, start, end, factsFamilyId, output);
       }
+      padBatch(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return new WriteBatch(bytes);
+    ByteBuffer.wrap(batch).order(ByteOrder.LITTLE_ENDIAN).putInt(Long.BYTES, keyCount);
+    return batch;
   }
 
-  private static int selectFamilyId(Write write, int factsFamilyId) {
-    return ColumnFamilies.isFactKey(write.key()) ? factsFamilyId : 0;
+  /** Encodes the write at {@code start} and the appends that follow it, up to {@code end}, as one. */
+  private static void encodeKey(byte[] data, int[] writes, int start, int end, int factsFamilyId, CodedOutputStream output) throws IOException {
+    Write.Operation operation = WriteRecords.getOperation(data, writes[start]);
+    if (operation == Write.Operation.DELETE && end > start + 1) {
+      operation = Write.Operation.PUT;
+    }
+    int keyStart = writes[start] + WriteRecords.HEADER_BYTES;
+    int keyLength = WriteRecords.getKeyLength(data, writes[start]);
+    output.writeRawByte(operation.tag);
+    output.writeUInt32NoTag(ColumnFamilies.isFactTable(data[keyStart]) ? factsFamilyId : 0);
+    output.writeUInt32NoTag(keyLength);
+    output.writeRawBytes(data, keyStart, keyLength);
+    if (operation != Write.Operation.DELETE) {
+      int valueLength = 0;
+      for (int index = start; index < end; index++) {
+        valueLength += WriteRecords.getValueLength(data, writes[index]);
+      }
+      output.writeUInt32NoTag(valueLength);
+      for (int index = start; index < end; index++) {
+        output.writeRawBytes(data, WriteRecords.getValueStart(data, writes[index]), WriteRecords.getValueLength(data, writes[index]));
+      }
+    }
   }
 
-  private static boolean hasValue(Write write) {
-    return write.operation() != Operation.DELETE;
+  /** Fills the array, because the Java API takes no length. */
+  private static void padBatch(CodedOutputStream output) throws IOException {
+    output.writeRawByte(LOG_DATA_TAG);
+    int length = output.spaceLeft() - MAX_VARINT_BYTES;
+    for (int index = 1; index < MAX_VARINT_BYTES; index++, length >>>= 7) {
+      output.writeRawByte(length | 0x80);
+    }
+    output.writeRawByte(length);
   }
 }

@@ -25,12 +25,12 @@ record ColumnFamilies(ColumnFamilyHandle other, ColumnFamilyHandle facts) {
           .mapToLong(table -> 1L << table.getId())
           .sum();
 
-  static boolean isFactKey(byte[] encodedKey) {
-    return (FACT_TABLE_BITS >>> encodedKey[0] & 1) != 0;
+  static boolean isFactTable(byte tableId) {
+    return (FACT_TABLE_BITS >>> tableId & 1) != 0;
   }
 
   ColumnFamilyHandle selectHandle(byte[] encodedKey) {
-    return isFactKey(encodedKey) ? facts : other;
+    return isFactTable(encodedKey[0]) ? facts : other;
   }
 
   List<ColumnFamilyHandle> listHandles() {

@@ -49,6 +49,7 @@ final class Database implements AutoCloseable {
 
   private final RocksDB database;
   private final ColumnFamilies families;
+ private final int factsFamilyId;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
@@ -63,6 +64,7 @@ final class Database implements AutoCloseable {
 
   Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
     this.families = families;
+ factsFamilyId = families.facts().getID();
     this.database = database;
     this.options = options;
     // JNI attaches the flag at the first call, which must precede the compaction that it cancels.
@@ -221,10 +223,15 @@ final class Database implements AutoCloseable {
     });
   }
 
-  /** Writes atomically. Writes in key order are the cheapest. */
-  void writeBatch(List<Write> writes) {
+  /** Encodes {@link WriteRecords}, and the state after them, for {@link #writeBatch}. */
+  byte[] encodeBatch(byte[] records, StoreState state) {
+    return BatchEncoder.encodeBatch(records, state, factsFamilyId);
+  }
+
+  /** Writes atomically. */
+  void writeBatch(byte[] encoded) {
     runNativeCall(() -> {
-      try (WriteBatch batch = BatchEncoder.encodeBatch(writes, families.facts().getID())) {
+      try (WriteBatch batch = new WriteBatch(encoded)) {
         database.write(writeOptions, batch);
       }
       return null;

@@ -3,11 +3,11 @@ package com.cireda.ledger.store;
 import java.util.Arrays;
 
 /**
- * A stable sort of writes by key. It sorts four bytes of each key at a time in a primitive array,
- * because a comparison sort would follow two pointers to uncached keys in each comparison.
+ * A stable sort of {@link WriteRecords} by key. It sorts four bytes of each key at a time in a primitive array,
+ * because a comparison sort would read two scattered keys in each comparison.
  */
 final class KeySorter {
-  private static final int MIN_PACKED_COUNT = 16;
+  private static final int MIN_PACKED_COUNT = 6;
   private static final int INDEX_BITS = 28;
   private static final int LENGTH_BITS = 4;
 
@@ -16,20 +16,29 @@ final class KeySorter {
 
   private KeySorter() {}
 
-  static void sortByKey(Write[] writes) {
-    sortRange(writes, 0, writes.length, 0);
+  /** Sorts {@code writes}, which are indexes into {@code data}. */
+  static void sortByKey(byte[] data, int[] writes) {
+    sortRange(data, writes, 0, writes.length, 0);
   }
 
   /** Sorts a range whose keys share their first {@code depth} bytes. */
-  private static void sortRange(Write[] writes, int from, int to, int depth) {
+  private static void sortRange(byte[] data, int[] writes, int from, int to, int depth) {
     if (to - from < MIN_PACKED_COUNT) {
-      Arrays.sort(
-          writes, from, to, (first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+      for (int sortedEnd = from + 1; sortedEnd < to; sortedEnd++) {
+        int write = writes[sortedEnd];
+        int index = sortedEnd;
+        for (; index > from && WriteRecords.compareKeys(data, writes[index - 1], write) > 0; index--) {
+          writes[index] = writes[index - 1];
+        }
+        writes[index] = write;
+      }
       return;
     }
-    Write[] unsorted = Arrays.copyOfRange(writes, from, to);
+    int[] unsorted = Arrays.copyOfRange(writes, from, to);
     long[] packed = new long[unsorted.length];
-    Arrays.setAll(packed, index -> (packKey(unsorted[index].key(), depth) << INDEX_BITS) | index);
+    for (int index = 0; index < packed.length; index++) {
+      packed[index] = (packKey(data, unsorted[index], depth) << INDEX_BITS) | index;
+    }
     Arrays.sort(packed);
     for (int index = 0; index < packed.length; index++) {
       writes[from + index] = unsorted[(int) packed[index] & ((1 << INDEX_BITS) - 1)];
@@ -41,18 +50,19 @@ final class KeySorter {
         end++;
       }
       if (end - start > 1 && (part & ((1 << LENGTH_BITS) - 1)) == CONTINUED) {
-        sortRange(writes, from + start, from + end, depth + Integer.BYTES);
+        sortRange(data, writes, from + start, from + end, depth + Integer.BYTES);
       }
     }
   }
 
   /** Returns a number that orders the key by its four bytes at {@code depth}, then by length. */
-  private static long packKey(byte[] key, int depth) {
+  private static long packKey(byte[] data, int write, int depth) {
+ int keyLength = WriteRecords.getKeyLength(data, write);
     int bytes = 0;
     for (int index = depth; index < depth + Integer.BYTES; index++) {
-      bytes = (bytes << Byte.SIZE) | (index < key.length ? key[index] & 0xff : 0);
+      bytes = (bytes << Byte.SIZE) | (index < keyLength ? data[write + WriteRecords.HEADER_BYTES + index] & 0xff : 0);
     }
     return ((long) (bytes ^ Integer.MIN_VALUE) << LENGTH_BITS)
-        | Math.min(key.length - depth, CONTINUED);
+        | Math.min(keyLength - depth, CONTINUED);
   }
 }

@@ -28,7 +28,7 @@ record Write(Operation operation, byte[] key, byte[] value) {
   /** Returns one write per key, in key order, with the same effect. */
   static List<Write> combineByKey(List<Write> newestFirst) {
     Write[] sorted = newestFirst.toArray(Write[]::new);
-    KeySorter.sortByKey(sorted);
+    Arrays.sort(sorted, (first, second) -> Arrays.compareUnsigned(first.key, second.key));
     var combined = new ArrayList<Write>(sorted.length);
     for (int start = 0, end; start < sorted.length; start = end) {
       end = start + 1;

@@ -35,8 +35,9 @@ final class WriteBuffer {
    */
   private record Tail(long sequence, long start, long nextStart) {}
 
-  /** The combined writes from {@code from} to {@code to}, in key order. */
-  private record Batch(Tail from, Head to, List<Write> writes) {}
+  /** The writes from {@code from} to {@code to}; null if another batch has taken them. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Batch(Tail from, Head to, byte @Nullable [] writes) {}
 
   private final Database database;
   private final Executor drainExecutor;
@@ -113,24 +114,20 @@ final class WriteBuffer {
   /** Bypasses the ring, which is empty, for a commit that does not fit into it. */
   private synchronized void writeThrough(List<Write> writes, StoreState state) {
     var next = new Head(head.end(), state);
-    writeBatch(createBatch(tail, next, new ArrayList<>(writes.reversed())));
+    writeBatch(new Batch(tail, next, database.encodeBatch(WriteRecords.encodeWrites(writes), state)));
     head = next;
   }
 
   private Batch collectBatch() {
     Tail from = tail;
     Head to = head;
-    return createBatch(from, to, ring.listWrites(new Range(from.start(), to.end())));
-  }
-
-  private static Batch createBatch(Tail from, Head to, List<Write> newestFirst) {
-    newestFirst.addFirst(new Write(Operation.PUT, StoreKeys.STATE, to.state().encode()));
-    return new Batch(from, to, Write.combineByKey(newestFirst));
+    byte[] records = ring.copyRange(new Range(from.start(), to.end()));
+    return new Batch(from, to, records == null ? null : database.encodeBatch(records, to.state()));
   }
 
   /** Returns false, and writes nothing, if another batch was written after this one was begun. */
   private synchronized boolean writeBatch(Batch batch) {
-    if (batch.from().sequence() != tail.sequence()) {
+    if (batch.writes() == null || batch.from().sequence() != tail.sequence()) {
       return false;
     }
     long end = batch.to().end();

@@ -1,5 +1,10 @@
 package com.cireda.ledger.store;
 
+import org.jspecify.annotations.Nullable;
+import static com.cireda.ledger.store.WriteRecords.HEADER_BYTES;
+import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_BUCKET;
+import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_TABLE;
+
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.store.Write.Operation;
 import java.lang.invoke.MethodHandles;
@@ -24,16 +29,6 @@ final class WriteRing {
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final VarHandle INTS =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
-
-  // The fields of a write's header. Its key and value follow.
-  private static final int PREVIOUS_IN_BUCKET = 0;
-  private static final int PREVIOUS_IN_TABLE = 8;
-  private static final int KEY_LENGTH = 16;
-  private static final int VALUE_LENGTH = 20;
-  private static final int OPERATION_TAG = 24;
-  private static final int HEADER_BYTES = 25;
 
   private static final int BYTES_PER_BUCKET = 128;
   private static final int TABLE_COUNT = Byte.MAX_VALUE + 1;
@@ -42,6 +37,9 @@ final class WriteRing {
   private final AtomicLongArray lastByBucket;
   private final AtomicLongArray lastByTable = new AtomicLongArray(TABLE_COUNT);
   private volatile long releasedOffset = FIRST_OFFSET;
+
+  /** Where the writes ended before the latest wrap-around. */
+  private volatile int wrapIndex;
 
   /** The offsets from {@code start} up to, but without, {@code end}. */
   record Range(long start, long end) {}
@@ -53,32 +51,27 @@ final class WriteRing {
 
   /** Returns whether {@code writes} fit between {@code end} and the first unreleased write. */
   boolean hasSpace(long end, List<Write> writes) {
-    long offset = end;
-    for (Write write : writes) {
-      offset = findContiguousOffset(offset, write) + measureBytes(write);
-    }
-    return offset - releasedOffset <= data.length;
+    long byteCount = measureBytes(writes);
+    return findContiguousOffset(end, byteCount) + byteCount - releasedOffset <= data.length;
   }
 
   /** Adds {@code writes}, for which there must be space, at {@code end}; returns the new end. */
   long addWrites(long end, List<Write> writes) {
-    long offset = end;
+    long offset = findContiguousOffset(end, measureBytes(writes));
+    int index = toIndex(offset);
+    if (index == 0) {
+      wrapIndex = toIndex(end - 1) + 1;
+    }
     for (Write write : writes) {
-      offset = findContiguousOffset(offset, write);
       byte[] key = write.key();
       int bucket = findBucket(key);
-      int index = toIndex(offset);
+      WriteRecords.putWrite(data, index, write);
       LONGS.set(data, index + PREVIOUS_IN_BUCKET, lastByBucket.getPlain(bucket));
       LONGS.set(data, index + PREVIOUS_IN_TABLE, lastByTable.getPlain(key[0]));
-      INTS.set(data, index + KEY_LENGTH, key.length);
-      INTS.set(data, index + VALUE_LENGTH, write.value().length);
-      data[index + OPERATION_TAG] = write.operation().tag;
-      System.arraycopy(key, 0, data, index + HEADER_BYTES, key.length);
-      System.arraycopy(
-          write.value(), 0, data, index + HEADER_BYTES + key.length, write.value().length);
       lastByBucket.setRelease(bucket, offset);
       lastByTable.setRelease(key[0], offset);
-      offset += measureBytes(write);
+      offset += WriteRecords.measureBytes(write);
+      index += WriteRecords.measureBytes(write);
     }
     return offset;
   }
@@ -120,17 +113,19 @@ final class WriteRing {
     return writes;
   }
 
-  /** Returns all writes by table, and newest first within a table. */
-  List<Write> listWrites(Range range) {
-    var writes = new ArrayList<Write>();
-    for (int table = 0; table < TABLE_COUNT; table++) {
-      visitChain(
-          lastByTable.getAcquire(table),
-          PREVIOUS_IN_TABLE,
-          range,
-          (index, keyLength, valueLength) -> writes.add(readWrite(index, keyLength, valueLength)));
+  /** Returns the range as {@link WriteRecords}, or null if it has been released. */
+  byte @Nullable [] copyRange(Range range) {
+    int start = toIndex(range.start());
+    long length = range.end() - range.start();
+    int firstEnd = start + length > data.length ? wrapIndex : start + (int) length;
+    if (range.start() < releasedOffset) {
+      return null;
     }
-    return writes;
+    int wrappedBytes = (int) Math.max(0, start + length - data.length);
+    byte[] copy = Arrays.copyOfRange(data, start, firstEnd + wrappedBytes);
+    System.arraycopy(data, 0, copy, firstEnd - start, wrappedBytes);
+    VarHandle.acquireFence();
+    return range.start() < releasedOffset ? null : copy;
   }
 
   private interface Visitor {
@@ -142,8 +137,8 @@ final class WriteRing {
     for (long offset = lastOffset; offset >= range.start(); ) {
       int index = toIndex(offset);
       long previousOffset = (long) LONGS.get(data, index + linkField);
-      int keyLength = (int) INTS.get(data, index + KEY_LENGTH);
-      int valueLength = (int) INTS.get(data, index + VALUE_LENGTH);
+      int keyLength = WriteRecords.getKeyLength(data, index);
+      int valueLength = WriteRecords.getValueLength(data, index);
       // The header is trusted only if it had not been released, and so overwritten, when read.
       VarHandle.acquireFence();
       if (offset < releasedOffset
@@ -162,19 +157,23 @@ final class WriteRing {
   private Write readWrite(int index, int keyLength, int valueLength) {
     int valueStart = index + HEADER_BYTES + keyLength;
     return new Write(
-        Operation.fromTag(data[index + OPERATION_TAG]),
+        WriteRecords.getOperation(data, index),
         Arrays.copyOfRange(data, index + HEADER_BYTES, valueStart),
         Arrays.copyOfRange(data, valueStart, valueStart + valueLength));
   }
 
-  /** Skips the rest of the array if {@code write} would wrap around. */
-  private long findContiguousOffset(long offset, Write write) {
+  /** Skips the rest of the array if {@code byteCount} bytes would wrap around. */
+  private long findContiguousOffset(long offset, long byteCount) {
     int remaining = data.length - toIndex(offset);
-    return measureBytes(write) <= remaining ? offset : offset + remaining;
+    return byteCount <= remaining ? offset : offset + remaining;
   }
 
-  private static long measureBytes(Write write) {
-    return (long) HEADER_BYTES + write.key().length + write.value().length;
+  private static long measureBytes(List<Write> writes) {
+    long byteCount = 0;
+    for (Write write : writes) {
+      byteCount += WriteRecords.measureBytes(write);
+    }
+    return byteCount;
   }
 
   private int toIndex(long offset) {

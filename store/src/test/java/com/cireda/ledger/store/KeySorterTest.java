@@ -1,5 +1,9 @@
 package com.cireda.ledger.store;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -21,12 +25,17 @@ class KeySorterTest {
         }
         writes[index] = new Write(Write.Operation.PUT, key, key);
       }
-      Write[] expected = writes.clone();
-      Arrays.sort(expected, (first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+      int[] indexes = new int[writes.length];
+      var keysByIndex = new HashMap<Integer, byte[]>();
+      for (int number = 0, index = 0; number < writes.length; index += WriteRecords.measureBytes(writes[number++])) {
+        indexes[number] = index;
+        keysByIndex.put(index, writes[number].key());
+      }
+      List<Integer> expected = IntStream.of(indexes).boxed().sorted(Comparator.comparing(keysByIndex::get, Arrays::compareUnsigned)).toList();
 
-      KeySorter.sortByKey(writes);
+      KeySorter.sortByKey(WriteRecords.encodeWrites(List.of(writes)), indexes);
 
-      assertThat(writes).isEqualTo(expected);
+      assertThat(IntStream.of(indexes).boxed().toList()).isEqualTo(expected);
     }
   }
 }
