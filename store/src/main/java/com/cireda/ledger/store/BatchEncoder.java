@@ -1,14 +1,11 @@
 package com.cireda.ledger.store;
 
-import java.util.stream.IntStream;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import com.cireda.ledger.store.Write.Operation;
 import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
-import org.rocksdb.WriteBatch;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.stream.IntStream;
 
 /**
  * Builds a write batch in RocksDB's serialized form, which is also the record format of its
@@ -26,14 +23,24 @@ final class BatchEncoder {
 
   private BatchEncoder() {}
 
-  /** Returns a batch with the effect of {@code data}, which holds {@link WriteRecords}: one write per key, in key order. */
+  /**
+   * Returns a batch with the effect of {@code data}, which holds {@link WriteRecords}: one write
+   * per key, in key order.
+   */
   static byte[] encodeBatch(byte[] data, StoreState state, int factsFamilyId) {
     int[] writes =
-        IntStream.iterate(0, index -> index < data.length, index -> WriteRecords.getValueStart(data, index) + WriteRecords.getValueLength(data, index)).toArray();
+        IntStream.iterate(
+                0,
+                index -> index < data.length,
+                index ->
+                    WriteRecords.getValueStart(data, index)
+                        + WriteRecords.getValueLength(data, index))
+            .toArray();
     KeySorter.sortByKey(data, writes);
     byte[] encodedState = state.encode();
     // A record's header is longer than its encoding in the batch.
-    byte[] batch = new byte[HEADER_BYTES + WriteRecords.HEADER_BYTES + encodedState.length + data.length];
+    byte[] batch =
+        new byte[HEADER_BYTES + WriteRecords.HEADER_BYTES + encodedState.length + data.length];
     var output = CodedOutputStream.newInstance(batch, HEADER_BYTES, batch.length - HEADER_BYTES);
     int keyCount = 1;
     try {
@@ -42,8 +49,11 @@ final class BatchEncoder {
       output.writeByteArrayNoTag(StoreKeys.STATE);
       output.writeByteArrayNoTag(encodedState);
       for (int start = 0, end; start < writes.length; start = end, keyCount++) {
-        for (end = start + 1; end < writes.length && WriteRecords.compareKeys(data, writes[start], writes[end]) == 0; end++) {
-          start = WriteRecords.getOperation(data, writes[end]) == Write.Operation.APPEND ? start : end;
+        for (end = start + 1;
+            end < writes.length && WriteRecords.compareKeys(data, writes[start], writes[end]) == 0;
+            end++) {
+          start =
+              WriteRecords.getOperation(data, writes[end]) == Write.Operation.APPEND ? start : end;
         }
         encodeKey(data, writes, start, end, factsFamilyId, output);
       }
@@ -55,8 +65,12 @@ final class BatchEncoder {
     return batch;
   }
 
-  /** Encodes the write at {@code start} and the appends that follow it, up to {@code end}, as one. */
-  private static void encodeKey(byte[] data, int[] writes, int start, int end, int factsFamilyId, CodedOutputStream output) throws IOException {
+  /**
+   * Encodes the write at {@code start} and the appends that follow it, up to {@code end}, as one.
+   */
+  private static void encodeKey(
+      byte[] data, int[] writes, int start, int end, int factsFamilyId, CodedOutputStream output)
+      throws IOException {
     Write.Operation operation = WriteRecords.getOperation(data, writes[start]);
     if (operation == Write.Operation.DELETE && end > start + 1) {
       operation = Write.Operation.PUT;
@@ -74,7 +88,10 @@ final class BatchEncoder {
       }
       output.writeUInt32NoTag(valueLength);
       for (int index = start; index < end; index++) {
-        output.writeRawBytes(data, WriteRecords.getValueStart(data, writes[index]), WriteRecords.getValueLength(data, writes[index]));
+        output.writeRawBytes(
+            data,
+            WriteRecords.getValueStart(data, writes[index]),
+            WriteRecords.getValueLength(data, writes[index]));
       }
     }
   }

@@ -49,7 +49,7 @@ final class Database implements AutoCloseable {
 
   private final RocksDB database;
   private final ColumnFamilies families;
- private final int factsFamilyId;
+  private final int factsFamilyId;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
@@ -64,7 +64,7 @@ final class Database implements AutoCloseable {
 
   Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
     this.families = families;
- factsFamilyId = families.facts().getID();
+    factsFamilyId = families.facts().getID();
     this.database = database;
     this.options = options;
     // JNI attaches the flag at the first call, which must precede the compaction that it cancels.

@@ -3,8 +3,8 @@ package com.cireda.ledger.store;
 import java.util.Arrays;
 
 /**
- * A stable sort of {@link WriteRecords} by key. It sorts four bytes of each key at a time in a primitive array,
- * because a comparison sort would read two scattered keys in each comparison.
+ * A stable sort of {@link WriteRecords} by key. It sorts four bytes of each key at a time in a
+ * primitive array, because a comparison sort would read two scattered keys in each comparison.
  */
 final class KeySorter {
   private static final int MIN_PACKED_COUNT = 6;
@@ -27,7 +27,9 @@ final class KeySorter {
       for (int sortedEnd = from + 1; sortedEnd < to; sortedEnd++) {
         int write = writes[sortedEnd];
         int index = sortedEnd;
-        for (; index > from && WriteRecords.compareKeys(data, writes[index - 1], write) > 0; index--) {
+        for (;
+            index > from && WriteRecords.compareKeys(data, writes[index - 1], write) > 0;
+            index--) {
           writes[index] = writes[index - 1];
         }
         writes[index] = write;
@@ -57,10 +59,12 @@ final class KeySorter {
 
   /** Returns a number that orders the key by its four bytes at {@code depth}, then by length. */
   private static long packKey(byte[] data, int write, int depth) {
- int keyLength = WriteRecords.getKeyLength(data, write);
+    int keyLength = WriteRecords.getKeyLength(data, write);
     int bytes = 0;
     for (int index = depth; index < depth + Integer.BYTES; index++) {
-      bytes = (bytes << Byte.SIZE) | (index < keyLength ? data[write + WriteRecords.HEADER_BYTES + index] & 0xff : 0);
+      bytes =
+          (bytes << Byte.SIZE)
+              | (index < keyLength ? data[write + WriteRecords.HEADER_BYTES + index] & 0xff : 0);
     }
     return ((long) (bytes ^ Integer.MIN_VALUE) << LENGTH_BITS)
         | Math.min(keyLength - depth, CONTINUED);

@@ -114,7 +114,8 @@ final class WriteBuffer {
   /** Bypasses the ring, which is empty, for a commit that does not fit into it. */
   private synchronized void writeThrough(List<Write> writes, StoreState state) {
     var next = new Head(head.end(), state);
-    writeBatch(new Batch(tail, next, database.encodeBatch(WriteRecords.encodeWrites(writes), state)));
+    writeBatch(
+        new Batch(tail, next, database.encodeBatch(WriteRecords.encodeWrites(writes), state)));
     head = next;
   }
 

@@ -1,10 +1,11 @@
 package com.cireda.ledger.store;
 
-import java.util.List;
-import java.lang.invoke.VarHandle;
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.List;
+
 /** The layout of writes that follow each other in a byte array: a header, the key and the value. */
 final class WriteRecords {
   /** The header starts with the two links of a {@link WriteRing}. */
@@ -16,7 +17,8 @@ final class WriteRecords {
   private static final int VALUE_LENGTH = 20;
   private static final int OPERATION_TAG = 24;
 
-  private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private WriteRecords() {}
 
@@ -25,7 +27,8 @@ final class WriteRecords {
   }
 
   static byte[] encodeWrites(List<Write> writes) {
-    byte[] data = new byte[Math.toIntExact(writes.stream().mapToLong(WriteRecords::measureBytes).sum())];
+    byte[] data =
+        new byte[Math.toIntExact(writes.stream().mapToLong(WriteRecords::measureBytes).sum())];
     int index = 0;
     for (Write write : writes) {
       putWrite(data, index, write);
@@ -40,7 +43,8 @@ final class WriteRecords {
     INTS.set(data, index + VALUE_LENGTH, write.value().length);
     data[index + OPERATION_TAG] = write.operation().tag;
     System.arraycopy(key, 0, data, index + HEADER_BYTES, key.length);
-    System.arraycopy(write.value(), 0, data, index + HEADER_BYTES + key.length, write.value().length);
+    System.arraycopy(
+        write.value(), 0, data, index + HEADER_BYTES + key.length, write.value().length);
   }
 
   static int getKeyLength(byte[] data, int index) {
@@ -60,6 +64,12 @@ final class WriteRecords {
   }
 
   static int compareKeys(byte[] data, int firstIndex, int secondIndex) {
-    return Arrays.compareUnsigned(data, firstIndex + HEADER_BYTES, getValueStart(data, firstIndex), data, secondIndex + HEADER_BYTES, getValueStart(data, secondIndex));
+    return Arrays.compareUnsigned(
+        data,
+        firstIndex + HEADER_BYTES,
+        getValueStart(data, firstIndex),
+        data,
+        secondIndex + HEADER_BYTES,
+        getValueStart(data, secondIndex));
   }
 }

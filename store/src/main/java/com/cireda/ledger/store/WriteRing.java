@@ -1,6 +1,5 @@
 package com.cireda.ledger.store;
 
-import org.jspecify.annotations.Nullable;
 import static com.cireda.ledger.store.WriteRecords.HEADER_BYTES;
 import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_BUCKET;
 import static com.cireda.ledger.store.WriteRecords.PREVIOUS_IN_TABLE;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recent writes in one circular array, addressed by offsets that only grow. Each write links to the

@@ -1,13 +1,13 @@
 package com.cireda.ledger.store;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeySorterTest {
@@ -27,11 +27,17 @@ class KeySorterTest {
       }
       int[] indexes = new int[writes.length];
       var keysByIndex = new HashMap<Integer, byte[]>();
-      for (int number = 0, index = 0; number < writes.length; index += WriteRecords.measureBytes(writes[number++])) {
+      for (int number = 0, index = 0;
+          number < writes.length;
+          index += WriteRecords.measureBytes(writes[number++])) {
         indexes[number] = index;
         keysByIndex.put(index, writes[number].key());
       }
-      List<Integer> expected = IntStream.of(indexes).boxed().sorted(Comparator.comparing(keysByIndex::get, Arrays::compareUnsigned)).toList();
+      List<Integer> expected =
+          IntStream.of(indexes)
+              .boxed()
+              .sorted(Comparator.comparing(keysByIndex::get, Arrays::compareUnsigned))
+              .toList();
 
       KeySorter.sortByKey(WriteRecords.encodeWrites(List.of(writes)), indexes);
 

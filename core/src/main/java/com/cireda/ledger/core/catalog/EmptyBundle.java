@@ -2,9 +2,11 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.Assessment;
+import com.cireda.ledger.core.rules.FactIndex;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
 
@@ -18,6 +20,16 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   @Override
   public boolean isRelevant(Fact fact) {
     return false;
+  }
+
+  @Override
+  public long computeSetBits(Fact fact) {
+    return 0;
+  }
+
+  @Override
+  public FactIndex indexFacts(List<Fact> facts) {
+    throw new IllegalArgumentException("no fact is relevant before the first activation");
   }
 
   @Override
@@ -45,7 +57,7 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
 
   @Override
   public Assessment evaluate(RuleInput input) {
-    return new Assessment(List.of(), Long.MAX_VALUE);
+    return new Assessment(List.of(), Long.MAX_VALUE, SetBits.ALL);
   }
 
   @Override

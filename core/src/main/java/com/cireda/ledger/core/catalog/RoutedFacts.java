@@ -49,7 +49,11 @@ public final class RoutedFacts {
       String holder, List<Fact> facts, ByteString block, Environment environment) {
     var group = HolderFacts.newBuilder().setHolder(holder).setBlock(block);
     for (Fact fact : facts) {
-      group.setRelevant(group.getRelevant() || environment.rules().isRelevant(fact));
+      if (environment.rules().isRelevant(fact)) {
+        long setBits =
+            environment.engineVersion() == 1 ? 0 : environment.rules().computeSetBits(fact);
+        group.setRelevant(true).setSetBits(group.getSetBits() | setBits);
+      }
       group.setHighestRevision(Math.max(group.getHighestRevision(), fact.getRevision()));
       group.setHasRevisionZero(group.getHasRevisionZero() || fact.getRevision() == 0);
     }

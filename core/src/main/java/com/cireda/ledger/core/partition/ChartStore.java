@@ -10,6 +10,8 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
@@ -19,7 +21,9 @@ import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's charts and record directory. One thread writes; any thread may read. */
@@ -27,12 +31,18 @@ final class ChartStore {
   private final int partition;
   private final KeyValueReader reader;
   private final ChartWriter chartWriter;
+  private final ChartCache cache;
+  private final Object cacheOwner = new Object();
   private final BiConsumer<HolderFacts, ApplyContext> appendListener;
 
   ChartStore(
-      int partition, KeyValueReader reader, BiConsumer<HolderFacts, ApplyContext> appendListener) {
+      int partition,
+      KeyValueReader reader,
+      ChartCache cache,
+      BiConsumer<HolderFacts, ApplyContext> appendListener) {
     this.partition = partition;
     this.reader = reader;
+    this.cache = cache;
     chartWriter = new ChartWriter(reader);
     this.appendListener = appendListener;
   }
@@ -67,15 +77,58 @@ final class ChartStore {
     return ChartLimits.replaceRefused(block, refused).setSystemTime(context.systemTime()).build();
   }
 
-  /** As {@link Triggers#findChanges}, for the member's current chart. */
-  Triggers.@Nullable Input findChanges(
-      String memberId, Evaluation evaluation, Environment environment, Freshness freshness) {
+  /**
+   * Passes the member's current chart to {@code evaluator}, which must not keep it. Returns null
+   * instead if {@code evaluation} is current.
+   */
+  <T> @Nullable T evaluateChanges(
+      String memberId,
+      Evaluation evaluation,
+      Environment environment,
+      Freshness freshness,
+      Function<Triggers.Input, T> evaluator) {
+    Function<Triggers.@Nullable Input, Optional<T>> evaluateInput =
+        input -> Optional.ofNullable(input).map(evaluator);
+    var key = new ChartCache.Key(cacheOwner, memberId, environment.rulesActivatedAt());
+    boolean isCacheable = !Triggers.needsAllRecords(evaluation, environment);
+    ChartCache.Entry entry = isCacheable ? cache.findEntry(key) : null;
+    if (entry == null) {
+      ChartHandle chart = ChartHandle.open(reader, memberId);
+      if (!isCacheable || !cache.admitsChart(chart)) {
+        return ChartMemory.EVALUATIONS
+            .runTask(
+                chart.estimateHeapBytes(),
+                () ->
+                    evaluateInput.apply(
+                        Triggers.findChanges(
+                            evaluation, environment, freshness, chart.loadChart(), Long.MAX_VALUE)))
+            .orElse(null);
+      }
+      entry = cache.getOrCreateEntry(key);
+    }
+    synchronized (entry) {
+      RelevantChart cached = entry.chart;
+      // A failed read must not leave a partly updated chart behind.
+      entry.chart = null;
+      RelevantChart chart = updateChart(cached, memberId, environment.rules());
+      cache.putChart(key, entry, chart);
+      return evaluateInput
+          .apply(Triggers.findChanges(evaluation, environment, freshness, chart))
+          .orElse(null);
+    }
+  }
+
+  private RelevantChart updateChart(
+      @Nullable RelevantChart cached, String memberId, RuleBundle rules) {
+    if (cached != null
+        && ChartHandle.readBlocksAfter(reader, memberId, cached.getLastBlockTime()).stream()
+            .allMatch(cached::tryAddBlock)) {
+      return cached;
+    }
     ChartHandle chart = ChartHandle.open(reader, memberId);
-    return ChartMemory.EVALUATIONS.<Triggers.@Nullable Input>runTask(
+    return ChartMemory.EVALUATIONS.runTask(
         chart.estimateHeapBytes(),
-        () ->
-            Triggers.findChanges(
-                evaluation, environment, freshness, chart.loadChart(), Long.MAX_VALUE));
+        () -> new RelevantChart(chart.loadChart(), Long.MAX_VALUE, rules, false));
   }
 
   long findLastChangeTime(String memberId) {
@@ -102,7 +155,10 @@ final class ChartStore {
     }
     // Every rule reads the marker that replaces refused facts.
     appendListener.accept(
-        refused.isEmpty() ? group : group.toBuilder().setRelevant(true).build(), context);
+        refused.isEmpty()
+            ? group
+            : group.toBuilder().setRelevant(true).setSetBits(SetBits.ALL).build(),
+        context);
     return refused;
   }
 }

@@ -54,7 +54,7 @@ public final class EvaluationPreparer {
         && Triggers.listWithoutFacts(previous, environment, freshness).isEmpty()) {
       return null;
     }
-    Triggers.Input input = charts.findChanges(memberId, previous, environment, freshness);
+
     var prepared =
         Recomputation.newBuilder()
             .setPreparedAt(appliedTime)
@@ -68,18 +68,27 @@ public final class EvaluationPreparer {
         previous.hasDueAt() && previous.getDueAt() > appliedTime
             ? previous.getDueAt()
             : Long.MAX_VALUE;
-    if (input != null) {
-      var evaluation =
-          new MemberEvaluation(
-              environment, freshness, store, head, input.timeline(), input.causes());
-      prepared.setResult(evaluation.run(input.relevantFacts()));
-      validUntil = Math.min(validUntil, evaluation.getValidUntil());
-      var reviews = new ReviewCollector(reader, environment);
-      reviews.addAfterRetractions(head, prepared.getResult().getState(), input.timeline());
-      if (!reviews.isEmpty() || prepared.getResult().getSerializedSize() > MAX_RESULT_BYTES) {
-        return null;
-      }
-    }
-    return prepared.setValidUntil(validUntil);
+    prepared.setValidUntil(validUntil);
+    ReviewCollector reviews =
+        charts.evaluateChanges(
+            memberId,
+            previous,
+            environment,
+            freshness,
+            input -> {
+              var evaluation =
+                  new MemberEvaluation(
+                      environment, freshness, store, head, input.timeline(), input.causes());
+              prepared
+                  .setResult(evaluation.run(input.relevantFacts()))
+                  .setValidUntil(Math.min(validUntil, evaluation.getValidUntil()));
+              var raised = new ReviewCollector(reader, environment);
+              raised.addAfterRetractions(head, prepared.getResult().getState(), input.timeline());
+              return raised;
+            });
+    return (reviews != null && !reviews.isEmpty())
+            || prepared.getResult().getSerializedSize() > MAX_RESULT_BYTES
+        ? null
+        : prepared;
   }
 }

@@ -98,11 +98,16 @@ final class Evaluator {
         && Triggers.listWithoutFacts(evaluation, context.environment(), freshness).isEmpty()) {
       return head;
     }
-    Triggers.Input input =
-        charts.findChanges(memberId, evaluation, context.environment(), freshness);
-    return input == null
-        ? head
-        : evaluateMember(head, input.timeline(), input.relevantFacts(), input.causes(), context);
+    return Objects.requireNonNullElse(
+        charts.evaluateChanges(
+            memberId,
+            evaluation,
+            context.environment(),
+            freshness,
+            input ->
+                evaluateMember(
+                    head, input.timeline(), input.relevantFacts(), input.causes(), context)),
+        head);
   }
 
   /** Evaluates a member whose profile or links changed in this entry. */
@@ -160,10 +165,11 @@ final class Evaluator {
         state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
     scanner.recordEvaluation(evaluation);
+    pending.recordEvaluation(memberId, evaluation);
     if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {
       state.setUnderminedAt(context.systemTime());
     }
-    return state.setEvaluation(evaluation).build();
+    return state.setEvaluation(evaluation.toBuilder().clearRelevantRecordBits()).build();
   }
 
   private static void writeVersion(

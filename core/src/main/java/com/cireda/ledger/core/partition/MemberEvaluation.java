@@ -44,6 +44,8 @@ final class MemberEvaluation {
   private final MemberState.Builder next;
   private final EvaluationResult.Builder result = EvaluationResult.newBuilder();
   private long validUntil = Long.MAX_VALUE;
+  private long readSetBits;
+  private long citedRecordBits;
 
   MemberEvaluation(
       Environment environment,
@@ -119,6 +121,12 @@ final class MemberEvaluation {
     if (dueAt != Long.MAX_VALUE) {
       evaluation.setDueAt(dueAt);
     }
+    if (environment.engineVersion() > 1) {
+      evaluation
+          .setReadSetBits(readSetBits)
+          .setCitedRecordBits(citedRecordBits)
+          .setRelevantRecordBits(Dependencies.computeRecordBits(relevantFacts));
+    }
     return result.setState(next.setEvaluation(evaluation)).build();
   }
 
@@ -150,7 +158,7 @@ final class MemberEvaluation {
     }
     Assessment inHand =
         environment.rules().evaluateFactsInHand(ruleIndex, createInput(relevantFacts, Set.of()));
-    validUntil = Math.min(validUntil, inHand.nextChangeAt());
+    recordDependencies(inHand);
     if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
       issueIfChanged(rule, fires);
       return true;
@@ -191,8 +199,18 @@ final class MemberEvaluation {
 
   private Assessment evaluateRules(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {
     Assessment assessment = environment.rules().evaluate(createInput(relevantFacts, behindKinds));
-    validUntil = Math.min(validUntil, assessment.nextChangeAt());
+    recordDependencies(assessment);
     return assessment;
+  }
+
+  private void recordDependencies(Assessment assessment) {
+    validUntil = Math.min(validUntil, assessment.nextChangeAt());
+    readSetBits |= assessment.readSetBits();
+    for (RuleOutcome outcome : assessment.outcomes()) {
+      if (outcome instanceof RuleOutcome.Fires fires) {
+        citedRecordBits |= Dependencies.computeRecordBits(fires.supporting());
+      }
+    }
   }
 
   private RuleInput createInput(List<Fact> relevantFacts, Set<Source.Kind> behindKinds) {

@@ -53,7 +53,7 @@ final class MemberUpdates {
             .addAllUnlinked(update.getUnlinkedList())
             .addAllFacts(imports.facts());
     if (block.getFactsCount() > 0 || block.getUnlinkedCount() > 0) {
-      timeline.add(charts.appendMoved(memberId, block.build(), context));
+      timeline.addBlock(charts.appendMoved(memberId, block.build(), context), _ -> true);
     }
     context.reviews().excludeImports(update);
     store.putInheritedActions(memberId, imports.actions(), context);

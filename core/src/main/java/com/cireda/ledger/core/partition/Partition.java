@@ -33,12 +33,12 @@ public final class Partition {
   private final MemberUpdates memberUpdates;
 
   /** {@code cacheBytes} bounds the members' heads, which no result depends on. */
-  public Partition(int number, long cacheBytes, KeyValueReader reader) {
+  public Partition(int number, long cacheBytes, ChartCache chartCache, KeyValueReader reader) {
     this.reader = reader;
-    pending = new PendingMembers(reader);
+    pending = new PendingMembers(reader, cacheBytes);
     store = new MemberStore(reader, new Heads(cacheBytes), pending);
     scanner = new DueMemberScanner(reader);
-    charts = new ChartStore(number, reader, this::recordFacts);
+    charts = new ChartStore(number, reader, chartCache, this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
     memberUpdates = new MemberUpdates(store, charts, evaluator);
   }

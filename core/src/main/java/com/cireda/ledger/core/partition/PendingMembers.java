@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -22,13 +23,15 @@ public final class PendingMembers {
 
   private static final int MAX_ADDED_COUNT = 8192;
 
+  private final Dependencies dependencies;
   private final MemberIdSet memberIds = new MemberIdSet();
   private final BlockingQueue<String> addedIds = new LinkedBlockingQueue<>(MAX_ADDED_COUNT);
 
   /** Until the partition sees a revision 0, a revision 1 cannot replace anything. */
   private boolean hasRevisionZero;
 
-  PendingMembers(KeyValueReader reader) {
+  PendingMembers(KeyValueReader reader, long cacheBytes) {
+    dependencies = new Dependencies(reader, cacheBytes);
     hasRevisionZero = reader.get(Table.SETTINGS, REVISION_ZERO_KEY) != null;
     for (Row row : reader.scan(Table.PENDING, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
       addMember(Keys.decodeId(row.key()));
@@ -64,13 +67,19 @@ public final class PendingMembers {
       context.writer().put(Table.SETTINGS, REVISION_ZERO_KEY, NO_VALUE);
     }
     String holder = group.getHolder();
-    boolean mayMatter =
-        group.getRelevant() || group.getHighestRevision() > (hasRevisionZero ? 0 : 1);
-    if (mayMatter && Keys.isMember(holder) && addMember(holder)) {
+    int lowestRevision = hasRevisionZero ? 0 : 1;
+    if ((group.getRelevant() || group.getHighestRevision() > lowestRevision)
+        && Keys.isMember(holder)
+        && dependencies.mayBeChangedBy(group, lowestRevision)
+        && addMember(holder)) {
       context.writer().put(Table.PENDING, Keys.encode(holder), NO_VALUE);
       return true;
     }
     return false;
+  }
+
+  void recordEvaluation(String memberId, Evaluation evaluation) {
+    dependencies.recordEvaluation(memberId, evaluation);
   }
 
   private boolean addMember(String memberId) {

@@ -125,6 +125,10 @@ final class ReviewCollector {
    */
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
+    if (!timeline.mayHaveReplacedSince(evaluatedAt)) {
+      return;
+    }
+    boolean readsAllRecords = Triggers.needsAllRecords(before.state().getEvaluation(), environment);
     var imported =
         new HashSet<>(importedByMember.getOrDefault(before.member().getMemberId(), List.of()));
     var isEvidenceByReplacedRecord = new HashMap<RecordKey, Boolean>();
@@ -132,6 +136,8 @@ final class ReviewCollector {
         .getRecords()
         .forEach((key, history) -> {
           if (history.isReplacedSince(evaluatedAt)
+              && (readsAllRecords
+                  || history.getRevisions().stream().anyMatch(environment.rules()::isRelevant))
               && !Timeline.isFrom(history.getRevisions().getFirst(), imported)) {
             isEvidenceByReplacedRecord.put(key, isEvidence(history));
           }

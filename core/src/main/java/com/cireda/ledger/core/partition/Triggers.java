@@ -11,7 +11,6 @@ import com.cireda.ledger.core.timeline.Timeline;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Why an evaluation is out of date. Apply and as-of reads share this definition. */
@@ -45,27 +44,63 @@ public final class Triggers {
       Freshness freshness,
       StoredChart chart,
       long chartTime) {
-    Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
-    Predicate<Fact> isRelevant = environment.rules()::isRelevant;
-    if (causes.isEmpty()
-        && !ChartChanges.mayDiffer(chart, evaluation.getSystemTime(), chartTime, isRelevant)) {
+    if (listWithoutFacts(evaluation, environment, freshness).isEmpty()
+        && !ChartChanges.mayDiffer(
+            chart,
+            evaluation.getSystemTime(),
+            chartTime,
+            environment.rules()::isRelevant,
+            fact -> isRead(fact, evaluation, environment))) {
       return null;
     }
-    Timeline timeline = Timeline.of(chart, chartTime);
-    List<Fact> facts = timeline.listEffective(isRelevant);
-    if (haveFactsChanged(evaluation, facts)) {
+    return findChanges(
+        evaluation,
+        environment,
+        freshness,
+        new RelevantChart(
+            chart, chartTime, environment.rules(), needsAllRecords(evaluation, environment)));
+  }
+
+  static @Nullable Input findChanges(
+      Evaluation evaluation, Environment environment, Freshness freshness, RelevantChart chart) {
+    Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
+    if (haveFactsChanged(evaluation, environment, chart.getFacts())) {
       causes.add(Cause.FACTS);
     }
-    return causes.isEmpty() ? null : new Input(causes, timeline, facts);
+    return causes.isEmpty() ? null : new Input(causes, chart.getTimeline(), chart.getFacts());
   }
 
   /**
-   * Returns whether the effective, relevant facts differ from those evaluated. A fact enters that
-   * set only by arriving, so with no later arrival the set is unchanged exactly when its size is.
+   * Returns whether the next evaluation raises reviews also for records that its rules do not read.
    */
-  private static boolean haveFactsChanged(Evaluation evaluation, List<Fact> relevantFacts) {
-    return relevantFacts.size() != evaluation.getRelevantFactCount()
-        || relevantFacts.stream()
-            .anyMatch(fact -> fact.getSystemTime() > evaluation.getSystemTime());
+  static boolean needsAllRecords(Evaluation evaluation, Environment environment) {
+    return environment.engineVersion() == 1
+        || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt();
+  }
+
+  /**
+   * Returns whether a fact that {@code evaluation} saw is no longer effective, or a later one can
+   * change it. A fact becomes effective only by arriving, so the earlier ones are unchanged exactly
+   * when their count is.
+   */
+  private static boolean haveFactsChanged(
+      Evaluation evaluation, Environment environment, List<Fact> relevantFacts) {
+    int earlierCount = 0;
+    for (Fact fact : relevantFacts.reversed()) {
+      if (fact.getSystemTime() <= evaluation.getSystemTime()) {
+        earlierCount++;
+      } else if (isRead(fact, evaluation, environment)) {
+        return true;
+      }
+    }
+    return earlierCount != evaluation.getRelevantFactCount();
+  }
+
+  /** Returns whether {@code evaluation} might have read the relevant {@code fact}. */
+  private static boolean isRead(Fact fact, Evaluation evaluation, Environment environment) {
+    return evaluation.getReadSetBits() == 0
+        || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt()
+        || (environment.rules().computeSetBits(fact) & evaluation.getReadSetBits()) != 0
+        || Dependencies.mayContain(evaluation.getCitedRecordBits(), fact.getRecordId());
   }
 }

@@ -55,6 +55,21 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
+  public long computeSetBits(Fact fact) {
+    return SetBits.ofFact(fact, classifier.classifyFact(fact));
+  }
+
+  @Override
+  public FactIndex indexFacts(List<Fact> facts) {
+    if (facts instanceof FactIndex index && index.isClassifiedBy(classifier)) {
+      return index;
+    }
+    var index = new FactIndex(classifier, DateBound.WIDEST, setCount);
+    facts.forEach(fact -> index.putRecord(index.size(), List.of(fact)));
+    return index;
+  }
+
+  @Override
   public boolean isUnclassified(Fact fact) {
     return classifier.classifyFact(fact).status() == Classification.Status.UNCLASSIFIED;
   }
@@ -109,20 +124,23 @@ final class CompiledBundle implements RuleBundle {
 
   private Assessment evaluateRules(
       List<CompiledRule> selectedRules, RuleInput input, boolean readsUnknownFacts) {
-    var context = createContext(input, DateBound.WIDEST, readsUnknownFacts);
+    FactIndex facts = indexFacts(input.facts());
+    var context = createContext(input, facts, DateBound.WIDEST, readsUnknownFacts);
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
       return new Assessment(
-          Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()), Long.MAX_VALUE);
+          Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()),
+          Long.MAX_VALUE,
+          context.getReadSetBits());
     }
     var outcomes = new ArrayList<RuleOutcome>(selectedRules.size());
     for (CompiledRule rule : selectedRules) {
       outcomes.add(rule.evaluate(input, context));
     }
     if (!context.hasImpreciseDate()) {
-      return new Assessment(outcomes, context.getNextChangeAt());
+      return new Assessment(outcomes, context.getNextChangeAt(), context.getReadSetBits());
     }
-    var narrowContext = createContext(input, DateBound.NARROWEST, readsUnknownFacts);
+    var narrowContext = createContext(input, facts, DateBound.NARROWEST, readsUnknownFacts);
     for (int index = 0; index < outcomes.size(); index++) {
       RuleOutcome narrowOutcome = selectedRules.get(index).evaluate(input, narrowContext);
       if (narrowOutcome.getClass() != outcomes.get(index).getClass()) {
@@ -135,7 +153,9 @@ final class CompiledBundle implements RuleBundle {
       }
     }
     return new Assessment(
-        outcomes, Math.min(context.getNextChangeAt(), narrowContext.getNextChangeAt()));
+        outcomes,
+        Math.min(context.getNextChangeAt(), narrowContext.getNextChangeAt()),
+        context.getReadSetBits() | narrowContext.getReadSetBits());
   }
 
   @Override
@@ -179,8 +199,9 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private EvaluationContext createContext(
-      RuleInput input, DateBound bound, boolean readsUnknownFacts) {
-    var context = new EvaluationContext(input, bound, classifier, setCount, bindingCount);
+      RuleInput input, FactIndex facts, DateBound bound, boolean readsUnknownFacts) {
+    var context =
+        new EvaluationContext(input, facts, bound, classifier.format(), setCount, bindingCount);
     if (!readsUnknownFacts) {
       context.discardUnknownFacts();
     }

@@ -66,7 +66,7 @@ record CompiledRule(
     }
     RuleOutcome outcome = CLEAR;
     if (!firedClauses.isEmpty()) {
-      outcome = describeFinding(firedClauses, listRecords(candidates), input, context);
+      outcome = describeFinding(firedClauses, listRecords(candidates), context);
     } else if (isUnknown) {
       outcome = new RuleOutcome.Unknown(isIndeterminate, listRecords(candidates));
     }
@@ -93,10 +93,9 @@ record CompiledRule(
   private RuleOutcome describeFinding(
       List<Clause> firedClauses,
       List<UnknownRecords.Item> unknownRecords,
-      RuleInput input,
       EvaluationContext context) {
     int findingIndex = findings.size() - 1;
-    var evidence = new Evidence(input.facts());
+    var evidence = new Evidence(context.getInputFacts());
     for (Clause clause : firedClauses) {
       for (int index = 0; index < findingIndex; index++) {
         if (clause.findingConditions.get(index).evaluate(context).equals(true)) {

@@ -6,15 +6,13 @@ import dev.cel.runtime.CelUnknownSet;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of one evaluation of one member. {@link #isBefore} is the only way to read the clock,
- * so the earliest deadline that was tested is the earliest time at which any result can change.
+ * The state of one evaluation of one member. Every deadline passes through {@link #isBefore}, so
+ * the earliest deadline that was tested is the earliest time at which any result can change.
  */
 final class EvaluationContext {
   private final RuleInput input;
@@ -27,13 +25,13 @@ final class EvaluationContext {
   /** What each unknown from {@link #createUnknown} rests on. */
   private final List<List<Candidate>> candidateLists = new ArrayList<>();
 
-  private final @Nullable List<IndexedFact>[] factsBySet;
+  private final FactIndex inputFacts;
+  private final FactIndex index;
   private final @Nullable FactList[] visibleFactsBySet;
   private final @Nullable Object[] bindingValues;
   private @Nullable Object age;
   private long nextChangeAt = Long.MAX_VALUE;
-  private boolean hasImpreciseDate;
-  private boolean hasFill;
+  private long readSetBits = SetBits.UNKNOWN_CODE;
 
   // The rule being evaluated.
   private boolean isBehind;
@@ -41,36 +39,42 @@ final class EvaluationContext {
   private boolean hasError;
   private final List<Candidate> findingCandidates = new ArrayList<>();
 
-  @SuppressWarnings("unchecked") // Java cannot create an array of a generic type.
   EvaluationContext(
-      RuleInput input, DateBound bound, Classifier classifier, int setCount, int bindingCount) {
+      RuleInput input,
+      FactIndex inputFacts,
+      DateBound bound,
+      BundleFormat format,
+      int setCount,
+      int bindingCount) {
     this.input = input;
+    this.inputFacts = inputFacts;
     this.bound = bound;
-    format = classifier.format();
-    factsBySet = (List<IndexedFact>[]) new List<?>[setCount];
+    this.format = format;
+    index = bound == DateBound.WIDEST ? inputFacts : inputFacts.getNarrowIndex();
     visibleFactsBySet = new FactList[setCount];
     bindingValues = new Object[bindingCount];
-    hasImpreciseDate = DateBound.isImprecise(input.demographics().getBirthDate());
-    int inputIndex = 0;
-    for (Fact fact : input.facts()) {
-      Classification classification = classifier.classifyFact(fact);
-      var indexed = IndexedFact.of(fact, inputIndex++, bound, classification);
-      BitSet sets = classification.sets();
-      for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
-        addFact(index, indexed);
+    for (IndexedFact fact : index.getUnknownFacts()) {
+      if (!isBefore(fact.start())) {
+        unknownFacts.add(fact.toCandidate());
       }
-      if (ValueSet.isDrugOrAllergy(fact)
-          && classification.status() != Classification.Status.IGNORED) {
-        addFact(ValueSet.DRUGS_AND_ALLERGIES_INDEX, indexed);
-      }
-      if (indexed.hasUnknownCode() && !isBefore(indexed.start())) {
-        unknownFacts.add(indexed.toCandidate());
-      }
-      hasFill |= fact.getType() == Fact.Type.MEDICATION_DISPENSE;
-      hasImpreciseDate |=
-          DateBound.isImprecise(fact.getValidFromDate())
-              || DateBound.isImprecise(fact.getValidToDate());
     }
+  }
+
+  FactIndex getInputFacts() {
+    return inputFacts;
+  }
+
+  /** A caller must also pass the next deadline that it derives from this to {@link #isBefore}. */
+  long getNow() {
+    return input.now();
+  }
+
+  void recordRead(long setBits) {
+    readSetBits |= setBits;
+  }
+
+  long getReadSetBits() {
+    return readSetBits;
   }
 
   /** Must precede the first rule. */
@@ -97,14 +101,11 @@ final class EvaluationContext {
   FactList getFacts(ValueSet valueSet) {
     FactList visible = visibleFactsBySet[valueSet.index()];
     if (visible == null) {
-      List<IndexedFact> facts = factsBySet[valueSet.index()];
-      if (facts == null) {
-        facts = List.of();
-      } else {
-        Collections.sort(facts);
-      }
-      while (!facts.isEmpty() && isBefore(facts.getLast().start())) {
-        facts.removeLast();
+      recordRead(SetBits.ofSet(valueSet.index()));
+      SortedFacts set = index.findSet(valueSet.index());
+      List<IndexedFact> facts = set == null ? List.of() : set.listStarted(this);
+      if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
+        facts = new DrugsAndAllergies(facts, this);
       }
       // Only a marker's membership in the predefined set is uncertain.
       List<Candidate> candidates =
@@ -112,7 +113,7 @@ final class EvaluationContext {
               ? FactList.selectItems(unknownFacts, Candidate::isWildcard)
               : unknownFacts;
       // In format 1, a set without facts passes no units on to a union.
-      boolean hasUnits = factsBySet[valueSet.index()] != null || format.usesTerminology();
+      boolean hasUnits = set != null || format.usesTerminology();
       visible =
           new FactList(
               this,
@@ -199,11 +200,11 @@ final class EvaluationContext {
   }
 
   boolean hasFill() {
-    return hasFill;
+    return index.hasFill();
   }
 
   boolean hasImpreciseDate() {
-    return hasImpreciseDate;
+    return index.hasImpreciseDate() || DateBound.isImprecise(input.demographics().getBirthDate());
   }
 
   long getNextChangeAt() {
@@ -222,14 +223,5 @@ final class EvaluationContext {
     long nextChangeDay = years < 0 ? today.toEpochDay() + 1 : nextBirthday;
     nextChangeAt = Math.min(nextChangeAt, nextChangeDay * TimeFilters.DAY_MICROS);
     return years;
-  }
-
-  private void addFact(int setIndex, IndexedFact fact) {
-    List<IndexedFact> facts = factsBySet[setIndex];
-    if (facts == null) {
-      facts = new ArrayList<>();
-      factsBySet[setIndex] = facts;
-    }
-    facts.add(fact);
   }
 }

@@ -11,22 +11,22 @@ import java.util.List;
  * first within each. One variant of a supporting record supports, and the others contradict.
  */
 final class Evidence {
-  private final List<Fact> inputFacts;
+  private final FactIndex inputFacts;
   private final List<Fact> supporting = new ArrayList<>();
   private final List<Fact> contradicting = new ArrayList<>();
   private final BitSet supportingRecordIndexes = new BitSet();
   private final BitSet contradictingIndexes = new BitSet();
 
   /** The variants of a record must be adjacent in {@code inputFacts}. */
-  Evidence(List<Fact> inputFacts) {
+  Evidence(FactIndex inputFacts) {
     this.inputFacts = inputFacts;
   }
 
   void addSupporting(List<IndexedFact> facts) {
     for (IndexedFact fact : facts.reversed()) {
-      if (!supportingRecordIndexes.get(fact.inputIndex())) {
+      if (!supportingRecordIndexes.get(inputFacts.findPosition(fact.arrivalOrder()))) {
         supporting.add(fact.fact());
-        supportingRecordIndexes.set(fact.inputIndex());
+        supportingRecordIndexes.set(inputFacts.findPosition(fact.arrivalOrder()));
         addVariants(fact, -1);
         addVariants(fact, 1);
       }
@@ -35,7 +35,7 @@ final class Evidence {
 
   void addContradicting(List<IndexedFact> facts) {
     for (IndexedFact fact : facts.reversed()) {
-      addContradicting(fact.inputIndex());
+      addContradicting(inputFacts.findPosition(fact.arrivalOrder()));
     }
   }
 
@@ -48,7 +48,7 @@ final class Evidence {
   }
 
   private void addVariants(IndexedFact fact, int step) {
-    for (int index = fact.inputIndex() + step;
+    for (int index = inputFacts.findPosition(fact.arrivalOrder()) + step;
         index >= 0 && index < inputFacts.size() && isSameRecord(fact.fact(), inputFacts.get(index));
         index += step) {
       supportingRecordIndexes.set(index);

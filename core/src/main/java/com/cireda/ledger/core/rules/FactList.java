@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * The value of CEL's {@code Codes} and {@code Facts} types.
@@ -98,6 +99,22 @@ record FactList(
 
   FactList filter(Predicate<IndexedFact> predicate) {
     return filterFacts(predicate).filterCandidates(predicate);
+  }
+
+  /**
+   * As {@link #filter}, for a {@code predicate} that depends on nothing but the fact and {@code
+   * key}.
+   */
+  FactList filterMemoized(Supplier<Object> key, Predicate<IndexedFact> predicate) {
+    return (isEmpty() ? this : withFacts(SortedFacts.selectMemoized(facts, key, predicate)))
+        .filterCandidates(predicate);
+  }
+
+  /** Keeps what starts at or after {@code from} and before {@code to}. */
+  FactList filterByStart(long from, long to) {
+    return withFacts(
+            facts.subList(SortedFacts.countBefore(facts, from), SortedFacts.countBefore(facts, to)))
+        .filterCandidates(fact -> fact.start() >= from && fact.start() < to);
   }
 
   FactList filterFacts(Predicate<IndexedFact> predicate) {

@@ -8,14 +8,16 @@ import java.util.function.Predicate;
 /**
  * A fact with its valid time resolved for one evaluation, ordered by start and then by arrival.
  *
- * @param inputIndex the index in {@link RuleInput#facts}
+ * @param arrivalOrder rises along {@link RuleInput#facts}
  * @param end exclusive, or {@code Long.MAX_VALUE} while open
  */
-record IndexedFact(Fact fact, int inputIndex, long start, long end, Classification classification)
+record IndexedFact(
+    Fact fact, long arrivalOrder, long start, long end, Classification classification)
     implements Comparable<IndexedFact> {
   private static final long DEFAULT_SUPPLY_DAYS = 30;
 
-  static IndexedFact of(Fact fact, int inputIndex, DateBound bound, Classification classification) {
+  static IndexedFact of(
+      Fact fact, long arrivalOrder, DateBound bound, Classification classification) {
     long start = fact.getValidFrom();
     long end = fact.hasValidTo() ? fact.getValidTo() : Long.MAX_VALUE;
     if (bound == DateBound.NARROWEST && DateBound.isImprecise(fact.getValidFromDate())) {
@@ -26,13 +28,13 @@ record IndexedFact(Fact fact, int inputIndex, long start, long end, Classificati
     if (bound == DateBound.NARROWEST && DateBound.isImprecise(fact.getValidToDate())) {
       end -= DateBound.getLengthMicros(fact.getValidToDate()) - TimeFilters.DAY_MICROS;
     }
-    return new IndexedFact(fact, inputIndex, start, end, classification);
+    return new IndexedFact(fact, arrivalOrder, start, end, classification);
   }
 
   @Override
   public int compareTo(IndexedFact other) {
     int order = Long.compare(start, other.start);
-    return order != 0 ? order : Integer.compare(inputIndex, other.inputIndex);
+    return order != 0 ? order : Long.compare(arrivalOrder, other.arrivalOrder);
   }
 
   long getLastInstantOfStart() {

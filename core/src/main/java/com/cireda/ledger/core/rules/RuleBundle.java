@@ -11,6 +11,15 @@ public interface RuleBundle {
   /** Returns whether any rule can read the active {@code fact}. Called for every ingested row. */
   boolean isRelevant(Fact fact);
 
+  /** Returns the {@link SetBits} of a relevant fact. */
+  long computeSetBits(Fact fact);
+
+  /**
+   * Returns the relevant {@code facts} as a list that this bundle evaluates without classifying
+   * them again.
+   */
+  FactIndex indexFacts(List<Fact> facts);
+
   /** Returns whether no coding of the active {@code fact} has a known meaning. */
   boolean isUnclassified(Fact fact);
 

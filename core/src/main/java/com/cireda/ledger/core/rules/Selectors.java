@@ -22,6 +22,16 @@ final class Selectors {
 
   private record SourceCode(String sourceId, Code code) {}
 
+  private record StatementKey(int typeBits, boolean negated) {
+    static StatementKey of(Predicate<Fact.Type> typeFilter, boolean negated) {
+      int typeBits = 0;
+      for (Fact.Type type : TYPES_BY_NAME.values()) {
+        typeBits |= typeFilter.test(type) ? 1 << type.getNumber() : 0;
+      }
+      return new StatementKey(typeBits, negated);
+    }
+  }
+
   private Selectors() {}
 
   static boolean isTypeName(String name) {
@@ -125,7 +135,8 @@ final class Selectors {
 
   static FactList selectResults(FactList codes) {
     return ValueFilters.selectUsableResults(
-        selectAffirmed(codes, IndexedFact::isResult).filter(fact -> !fact.hasQualifier("pending")));
+        selectAffirmed(codes, IndexedFact::isResult)
+            .filterMemoized(() -> "notPending", fact -> !fact.hasQualifier("pending")));
   }
 
   static FactList selectEvents(FactList codes) {
@@ -152,8 +163,16 @@ final class Selectors {
 
   private static FactList selectStatements(
       FactList codes, Predicate<Fact.Type> typeFilter, boolean negated) {
+    boolean readsDrugs =
+        typeFilter.test(Fact.Type.MEDICATION_ORDER)
+            || typeFilter.test(Fact.Type.MEDICATION_DISPENSE)
+            || typeFilter.test(Fact.Type.MEDICATION_STATEMENT);
     FactList selected =
-        codes.filter(fact -> fact.fact().getNegated() == negated && fact.mayHaveType(typeFilter));
+        codes
+            .withFacts(DrugsAndAllergies.unwrapFacts(codes.facts(), readsDrugs))
+            .filterMemoized(
+                () -> StatementKey.of(typeFilter, negated),
+                fact -> fact.fact().getNegated() == negated && fact.mayHaveType(typeFilter));
     // The type is the one filter that also applies to a wildcard.
     return selected.candidates().isEmpty()
         ? selected

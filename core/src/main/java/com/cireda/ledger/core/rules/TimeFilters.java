@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.rules;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /** Filters by valid time. Each one that reads the clock schedules the next change of its result. */
 final class TimeFilters {
@@ -24,7 +25,15 @@ final class TimeFilters {
 
   static FactList selectWithin(FactList list, long days) {
     long window = convertDaysToMicros(days);
-    return list.filter(fact -> list.context().isBefore(fact.start() + window));
+    Predicate<IndexedFact> isRecent = fact -> list.context().isBefore(fact.start() + window);
+    FactList recent =
+        list.filterCandidates(isRecent)
+            .filterByStart(list.context().getNow() - window + 1, Long.MAX_VALUE);
+    if (!recent.isEmpty()) {
+      // The oldest fact is the first to leave the window.
+      var _ = isRecent.test(recent.facts().getFirst());
+    }
+    return recent;
   }
 
   static FactList selectActive(FactList list) {
@@ -50,15 +59,14 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
-    return list.filter(fact -> fact.start() < time && fact.start() >= time - window)
-        .addDependencyOn(reference);
+    return list.filterByStart(time - window, time).addDependencyOn(reference);
   }
 
   static FactList selectSince(FactList list, FactList reference) {
     if (reference.isEmpty()) {
       return reference.addDependencyOn(reference);
     }
-    return list.filter(fact -> fact.start() >= reference.facts().getFirst().start())
+    return list.filterByStart(reference.facts().getFirst().start(), Long.MAX_VALUE)
         .addDependencyOn(reference);
   }
 

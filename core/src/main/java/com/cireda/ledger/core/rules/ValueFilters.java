@@ -19,14 +19,13 @@ final class ValueFilters {
     if (tests.isCertainlyEmpty() || !tests.context().getFormat().usesTerminology()) {
       return tests;
     }
-    var results = new ArrayList<IndexedFact>(tests.facts().size());
+    List<IndexedFact> results =
+        SortedFacts.selectMemoized(tests.facts(), () -> "hasNumber", Interval::hasNumber);
     var candidates = new ArrayList<Candidate>();
-    for (IndexedFact test : tests.facts()) {
-      if (Interval.hasNumber(test)) {
-        results.add(test);
-      } else {
-        candidates.add(new Candidate(test, Reason.NO_USABLE_RESULT, Mode.NO_VALUE));
-      }
+    for (IndexedFact test :
+        SortedFacts.selectMemoized(
+            tests.facts(), () -> "lacksNumber", fact -> !Interval.hasNumber(fact))) {
+      candidates.add(new Candidate(test, Reason.NO_USABLE_RESULT, Mode.NO_VALUE));
     }
     for (Candidate test : tests.filterCandidates(fact -> mayBelongTo(fact, tests)).candidates()) {
       candidates.add(

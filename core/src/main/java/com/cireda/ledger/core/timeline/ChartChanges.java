@@ -23,10 +23,14 @@ public final class ChartChanges {
 
   /**
    * Returns false only if {@code chart} has the same effective facts that pass {@code isRelevant}
-   * as of both times.
+   * as of both times, apart from added ones that fail {@code isRead}.
    */
   public static boolean mayDiffer(
-      StoredChart chart, long earlierTime, long laterTime, Predicate<Fact> isRelevant) {
+      StoredChart chart,
+      long earlierTime,
+      long laterTime,
+      Predicate<Fact> isRelevant,
+      Predicate<Fact> isRead) {
     var blocks = new ArrayList<ChartOutline.Block>();
     chart.segments().forEach(segment -> blocks.addAll(StoredChart.listBlocks(segment)));
     var addedRecordIds = new HashSet<ByteString>();
@@ -37,7 +41,7 @@ public final class ChartChanges {
         }
         for (ByteString encoded : block.getFactsList()) {
           Fact fact = Messages.parse(Fact.parser(), encoded);
-          if (fact.getPrefix() || isRelevant.test(fact)) {
+          if (fact.getPrefix() || (isRelevant.test(fact) && isRead.test(fact))) {
             return true;
           }
           addedRecordIds.add(fact.getRecordIdBytes());

@@ -1,8 +1,11 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.model.BlockTime;
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartIndex;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.ChartTail;
+import com.cireda.ledger.core.model.EncodedChart;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -25,6 +28,8 @@ public record ChartHandle(
     KeyValueReader reader, String holder, ChartIndex index, List<byte[]> unsealedSegments) {
   private static final Parser<ChartTail> TAIL_PARSER =
       DiscardUnknownFieldsParser.wrap(ChartTail.parser());
+  private static final Parser<BlockTime> BLOCK_TIME_PARSER =
+      DiscardUnknownFieldsParser.wrap(BlockTime.parser());
   private static final byte[] NO_BYTES = new byte[0];
 
   /** A larger legacy chart is compacted in memory while it is read. */
@@ -43,6 +48,30 @@ public record ChartHandle(
             : reader.decodeValue(
                 Table.LEGACY_CHARTS, key, legacy -> joinLegacyChart(reader, holder, legacy, tail));
     return new ChartHandle(reader, holder, parsed.getIndex(), unsealed);
+  }
+
+  /**
+   * Reads the blocks after {@code systemTime}, at which the legacy chart must have been complete,
+   * and no segment that precedes them.
+   */
+  public static List<ChartBlock> readBlocksAfter(
+      KeyValueReader reader, String holder, long systemTime) {
+    byte[] segment = readTail(reader, Keys.encode(holder));
+    var newestFirst = new ArrayList<ChartBlock>();
+    for (int number = parseTail(segment).getIndex().getSegmentFactCountsCount();
+        ;
+        segment = readSegment(reader, holder, --number)) {
+      for (ByteString encoded :
+          Messages.parseAliased(EncodedChart.parser(), segment).getBlocksList().reversed()) {
+        if (Messages.parse(BLOCK_TIME_PARSER, encoded).getSystemTime() <= systemTime) {
+          return newestFirst.reversed();
+        }
+        newestFirst.add(Messages.parse(ChartBlock.parser(), encoded));
+      }
+      if (number == 0) {
+        return newestFirst.reversed();
+      }
+    }
   }
 
   /** Estimates the heap that the chart and its {@link Timeline} take; zero if it is empty. */

@@ -24,7 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class ChartWriter {
   /** The mean of the bytes appended between two reads of a tail. */
-  private static final int SAMPLE_PERIOD_BYTES = 16 << 10;
+  private static final int SAMPLE_PERIOD_BYTES = 64 << 10;
 
   private static final int COMPACTED_TAIL_BYTES = 32 << 10;
   private static final int MIN_SEALED_BYTES = COMPACTED_TAIL_BYTES / 2;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The distinct revisions of one source record, in arrival order. */
 public final class RecordHistory {
   private final List<Fact> revisions = new ArrayList<>(1);
+  private final int number;
   private long highestRevision = -1;
   private long highestPrefixRevision = -1;
 
@@ -35,6 +36,15 @@ public final class RecordHistory {
   private @Nullable PrefixRevision lastPrefixRevision;
 
   private record PrefixRevision(long asOf, long revision) {}
+
+  RecordHistory(int number) {
+    this.number = number;
+  }
+
+  /** Returns the rank of the record's first arrival in its timeline. */
+  public int getNumber() {
+    return number;
+  }
 
   /** Adds a revision unless it is a redelivery. */
   void add(Fact fact) {

@@ -1,17 +1,20 @@
 package com.cireda.ledger.core.timeline;
 
-import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.storage.Messages;
+import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -25,21 +28,24 @@ public final class Timeline {
 
   private final Map<String, String> internedTexts = new HashMap<>();
   private final Map<RecordKey, RecordHistory> records = new LinkedHashMap<>();
-  private boolean hasPrefixRetraction;
+  private final PrefixRetractions prefixRetractions = new PrefixRetractions(records);
+  private long lastRevisedAt;
   private int factCount;
 
   private Timeline() {}
 
   public static Timeline of(StoredChart chart, long asOf) {
+    return ofBlocks(chart.parseBlocks(asOf), _ -> true);
+  }
+
+  /**
+   * {@code includesRecord} must give one answer for all facts of a record, and include prefix
+   * retractions.
+   */
+  public static Timeline ofBlocks(Iterable<ChartBlock> blocks, Predicate<Fact> includesRecord) {
     var timeline = new Timeline();
-    for (byte[] segment : chart.segments()) {
-      for (ChartBlock block : Messages.parse(Chart.parser(), segment).getBlocksList()) {
-        if (block.getSystemTime() <= asOf) {
-          timeline.addRevisions(block);
-        }
-      }
-    }
-    timeline.applyPrefixRetractions();
+    blocks.forEach(block -> timeline.addRevisions(block, includesRecord, _ -> {}));
+    timeline.prefixRetractions.linkRecords(timeline.records.values());
     return timeline;
   }
 
@@ -61,27 +67,46 @@ public final class Timeline {
         && (!fact.hasValidTo() || validTime < fact.getValidTo());
   }
 
-  /** Extends the timeline by a later block. */
-  public void add(ChartBlock block) {
-    addRevisions(block);
-    applyPrefixRetractions();
+  /** Extends the timeline by a later block, and returns the remaining records that it concerns. */
+  public Set<RecordHistory> addBlock(ChartBlock block, Predicate<Fact> includesRecord) {
+    var changed = new LinkedHashSet<RecordHistory>();
+    addRevisions(block, includesRecord, changed::add);
+    block.getFactsList().stream()
+        .filter(Fact::getPrefix)
+        .map(Fact::getRecordId)
+        .reduce(Strings::commonPrefix)
+        .ifPresent(prefix ->
+            changed.addAll(
+                Maps.filterKeys(records, key -> key.recordId().startsWith(prefix)).values()));
+    prefixRetractions.linkRecords(changed);
+    return changed;
   }
 
-  private void applyPrefixRetractions() {
-    if (hasPrefixRetraction) {
-      PrefixRetractions.applyAll(records);
-    }
+  /** Returns false only if no record has been replaced after {@code systemTime}. */
+  public boolean mayHaveReplacedSince(long systemTime) {
+    return lastRevisedAt > systemTime;
   }
 
-  private void addRevisions(ChartBlock block) {
+  private void addRevisions(
+      ChartBlock block, Predicate<Fact> includesRecord, Consumer<RecordHistory> onChanged) {
     if (block.getUnlinkedCount() > 0) {
       var unlinked = new HashSet<>(block.getUnlinkedList());
       records.values().removeIf(history -> isFrom(history.getRevisions().getFirst(), unlinked));
     }
     for (Fact stored : block.getFactsList()) {
-      Fact fact = stampFact(stored, block.getSystemTime());
-      records.computeIfAbsent(RecordKey.of(fact), _ -> new RecordHistory()).add(fact);
-      hasPrefixRetraction |= fact.getPrefix();
+      if (includesRecord.test(stored)) {
+        Fact fact = stampFact(stored, block.getSystemTime());
+        RecordHistory history =
+            records.computeIfAbsent(RecordKey.of(fact), _ -> new RecordHistory(factCount));
+        if (fact.getPrefix() || !history.getRevisions().isEmpty()) {
+          lastRevisedAt = block.getSystemTime();
+        }
+        if (fact.getPrefix()) {
+          prefixRetractions.addPrefix(fact.getRecordId());
+        }
+        history.add(fact);
+        onChanged.accept(history);
+      }
     }
   }
 

@@ -73,7 +73,7 @@ class ChartStorageTest {
                       .addFacts(createFact("p", "r").setDisplay("d".repeat(500)))))
           .isEmpty();
       assertThat(loadChart().segments().stream().mapToInt(segment -> segment.length).sum())
-          .isLessThan(512 << 10);
+          .isLessThan(1 << 20);
     }
   }
 

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** One member in the reference model. It keeps whole histories and searches them linearly. */
 final class MemberModel {
@@ -55,6 +57,8 @@ final class MemberModel {
   Set<Fact> evaluatedFacts = Set.of();
 
   private final FactModel facts;
+  private long evaluatedAt;
+  private Set<Source.Kind> evaluatedBehindKinds = Set.of();
 
   MemberModel(String memberId, FactModel facts) {
     this.memberId = memberId;
@@ -65,10 +69,14 @@ final class MemberModel {
     standing = computeStanding(bundle, time);
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
     evaluatedFacts = Set.copyOf(listRelevantFacts(bundle));
+    evaluatedAt = time;
+    evaluatedBehindKinds = facts.listBehindKinds(identifiers, time);
   }
 
   boolean isOutdated(RuleBundle bundle, long time) {
-    return !evaluatedFacts.equals(Set.copyOf(listRelevantFacts(bundle)))
+    return !listRelevantFacts(bundle).containsAll(evaluatedFacts)
+        || !assessAsLastTime(bundle, _ -> true)
+            .equals(assessAsLastTime(bundle, evaluatedFacts::contains))
         || !standing.equals(computeStanding(bundle, time));
   }
 
@@ -151,6 +159,16 @@ final class MemberModel {
         1 + (int) versions.stream().filter(version -> version.ruleId.equals(rule.id())).count();
     return new Version(
         rule.id(), number, time, content, facts.listWatermarks(rule.neededKinds(), identifiers));
+  }
+
+  /**
+   * Evaluates the current facts that pass {@code filter} under the conditions of the last
+   * evaluation.
+   */
+  private Assessment assessAsLastTime(RuleBundle bundle, Predicate<Fact> filter) {
+    List<Fact> selected = listRelevantFacts(bundle).stream().filter(filter).toList();
+    return bundle.evaluate(
+        new RuleInput(demographics, selected, evaluatedAt, evaluatedBehindKinds, _ -> List.of()));
   }
 
   private RuleInput createInput(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {

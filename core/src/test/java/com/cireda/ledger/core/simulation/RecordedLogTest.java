@@ -7,6 +7,7 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.storage.Row;
 import java.io.DataInputStream;
@@ -93,7 +94,8 @@ class RecordedLogTest {
     var stores = IntStream.range(0, partitionCount).mapToObj(_ -> new InMemoryStore()).toList();
     var partitions =
         IntStream.range(0, partitionCount)
-            .mapToObj(number -> new Partition(number, 16 << 10, stores.get(number)))
+            .mapToObj(number ->
+                new Partition(number, 16 << 10, new ChartCache(1 << 20, 0), stores.get(number)))
             .toList();
     for (SimulatedLog.Entry entry : entries.subList(1, entries.size())) {
       long time = entry.position().systemTime();

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.apply.SliceQueue;
 import com.cireda.ledger.core.apply.SliceTask;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.DueMemberScanner;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.storage.Read;
@@ -83,7 +84,10 @@ final class SimulatedReplica implements ReplicaHost {
     store = flushed.store().copyCommitted();
     routedIndex = flushed.index();
     node.advanceCatalog(routedIndex);
-    partition = new Partition(number, 16 << 10, store);
+    // Comparing the nodes also proves that an updated chart equals a loaded one.
+    partition =
+        new Partition(
+            number, 16 << 10, new ChartCache(1 << 20, ignoresMemos ? 0 : Long.MAX_VALUE), store);
     queue = new SliceQueue(partition, node.getCatalog(), this);
   }
 

@@ -20,7 +20,8 @@ class ChartChangesTest {
       StoredChart chart = generateChart(random);
       int earlierTime = random.nextInt(BLOCK_COUNT);
       int laterTime = earlierTime + 1 + random.nextInt(2);
-      if (!ChartChanges.mayDiffer(chart, earlierTime, laterTime, ChartChangesTest::isRelevant)) {
+      if (!ChartChanges.mayDiffer(
+          chart, earlierTime, laterTime, ChartChangesTest::isRelevant, _ -> true)) {
         ruledOutCount++;
         assertThat(Timeline.of(chart, laterTime).listEffective(ChartChangesTest::isRelevant))
             .isEqualTo(Timeline.of(chart, earlierTime).listEffective(ChartChangesTest::isRelevant));

@@ -5,10 +5,12 @@ import com.cireda.ledger.core.apply.ReplicaHost;
 import com.cireda.ledger.core.apply.SliceQueue;
 import com.cireda.ledger.core.apply.SliceTask;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
@@ -37,6 +39,9 @@ public final class PartitionReplica extends Replica {
 
   private final Partition partition;
 
+  private static final ChartCache CHART_CACHE =
+      new ChartCache(Runtime.getRuntime().maxMemory() / 8);
+
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
@@ -52,7 +57,8 @@ public final class PartitionReplica extends Replica {
 
     this.context = context;
     router = new SliceRouter(0, store.getState().position());
-    partition = new Partition(number, EVENT_CACHE_BYTES / context.partitionCount(), store);
+    partition =
+        new Partition(number, EVENT_CACHE_BYTES / context.partitionCount(), CHART_CACHE, store);
     queue = new SliceQueue(partition, catalog, new Host());
     initialIndex = store.getState().position().index();
   }

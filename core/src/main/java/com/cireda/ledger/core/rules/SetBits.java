@@ -1,0 +1,44 @@
+package com.cireda.ledger.core.rules;
+
+import com.cireda.ledger.core.model.Fact;
+import java.util.BitSet;
+
+/**
+ * Value sets as the bits of a {@code long}, which several may share. A new fact can change an
+ * assessment only if the two have a bit in common. Evaluations store their bits, so the mapping is
+ * part of the storage format.
+ */
+public final class SetBits {
+  public static final long ALL = -1;
+
+  /** Of a fact that may belong to any set, and of every assessment. */
+  static final long UNKNOWN_CODE = 1L << 63;
+
+  /** The drugs among all drugs and allergies, which matter only to a member with an allergy. */
+  static final long ANY_DRUG = 1L << 62;
+
+  private SetBits() {}
+
+  static long ofSet(int setIndex) {
+    return 1L << (setIndex % 62);
+  }
+
+  /** Returns the bits of a relevant fact. */
+  static long ofFact(Fact fact, Classification classification) {
+    if (IndexedFact.of(fact, 0, DateBound.WIDEST, classification).hasUnknownCode()) {
+      return UNKNOWN_CODE;
+    }
+    long bits = 0;
+    if (ValueSet.isDrugOrAllergy(fact)) {
+      bits =
+          IndexedFact.isMedication(fact.getType())
+              ? ANY_DRUG
+              : ofSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX);
+    }
+    BitSet sets = classification.sets();
+    for (int index = sets.nextSetBit(0); index >= 0; index = sets.nextSetBit(index + 1)) {
+      bits |= ofSet(index);
+    }
+    return bits;
+  }
+}
