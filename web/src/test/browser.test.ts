@@ -205,7 +205,10 @@ test("a steward resolves a review and a quarantined row", async (context) => {
   await waitForText(page.getByRole("row", { name: "riverside-pharmacy" }), "Behind");
   await saveScreenshot(page, "overview");
   await page.goto(new URL("#/members/demo-2", page.url()).href);
-  await waitForText(page.getByRole("region", { name: "Timeline" }).getByRole("table"), "6.3 mmol/L");
+  await waitForText(
+    page.getByRole("region", { name: "Timeline" }).getByRole("table"),
+    "6.3 mmol/L",
+  );
 
   for (const [route, rowText, listPath] of [
     ["reviews/demo-2", "Mild elevation", "/v1/reviews?memberId=demo-2"],

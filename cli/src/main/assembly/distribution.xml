@@ -27,7 +27,7 @@
         <!-- What those link to, which DistributionTest checks. -->
         <include>journal/**</include>
         <include>benchmarks/README.md</include>
-        <include>simulator/planted-bugs/*.yaml</include>
+        <include>simulator/planted-bugs/**</include>
         <include>*/src/main/resources/*.yaml</include>
         <include>*/src/main/resources/**/*.yaml</include>
       </includes>

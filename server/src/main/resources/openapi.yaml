@@ -37,7 +37,7 @@ paths:
       - $ref: "#/components/parameters/deviceId"
     post:
       operationId: grantUnscheduledAccess
-      summary: Record an audited unscheduled visit, so that the next sync carries the member's package
+      summary: Record an audited unscheduled visit, so that the next sync carries the member's package; at most 40 members in 24 hours
       security: [token: [device]]
       requestBody:
         required: true

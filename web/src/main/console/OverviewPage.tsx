@@ -13,6 +13,11 @@ function NodeTable({ status }: { status: Schemas["Status"] }) {
         {status.nodeId}: {status.pendingRecomputeCount.toLocaleString()}
       </p>
       {!status.ready && <Notice tone="warning">Waiting for: {status.waitingFor.join("; ")}</Notice>}
+      {status.warnings.map((warning) => (
+        <Notice key={warning} tone="warning">
+          {warning}
+        </Notice>
+      ))}
       <Table
         rows={status.nodes}
         columns={{

@@ -64,8 +64,8 @@ export function QuarantinePage({ sourceId }: { sourceId: string }) {
     <>
       <h1>Quarantine</h1>
       <p class="muted">
-        Unreadable rows hold their source's watermark until they are resolved here or loaded with{" "}
-        <code>cireda quarantine replay</code>.
+        An item flags the patient that it names, or else holds its source's watermark, until it is
+        resolved here or loaded with <code>cireda quarantine replay</code>.
       </p>
       <IdFilter page="quarantine" label="Source" id={sourceId} />
       {sourceId ? <SourceQuarantine sourceId={sourceId} /> : <AllQuarantines />}

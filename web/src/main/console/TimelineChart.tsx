@@ -3,7 +3,7 @@ import type { Schemas } from "../shared/schemas";
 
 const WIDTH = 640;
 const HEIGHT = 230;
-const PLOT = { left: 160, right: WIDTH - 45, top: 30, bottom: HEIGHT - 50 };
+const PLOT = { left: 175, right: WIDTH - 45, top: 30, bottom: HEIGHT - 50 };
 const MAX_POINT_COUNT = 2000;
 const MAX_ROW_LABEL_COUNT = 6;
 const TICK_FRACTIONS = [0, 1 / 3, 2 / 3, 1];

@@ -99,13 +99,11 @@ export async function* iteratePages<Page extends Schemas["Page"]>(
 
 interface PagesProps<Page> {
   first: Page;
-  /** Posted to each `next`, for a list that a POST returned. */
-  body?: string;
   children(pages: Page[]): ComponentChildren;
 }
 
 /** Renders `first` and the further pages that the user requests. */
-export function Pages<Page extends Schemas["Page"]>({ first, body, children }: PagesProps<Page>) {
+export function Pages<Page extends Schemas["Page"]>({ first, children }: PagesProps<Page>) {
   const [loaded, setLoaded] = useState([first]);
   const pages = loaded[0] === first ? loaded : [first];
   const next = pages.at(-1)?.next;
@@ -113,7 +111,7 @@ export function Pages<Page extends Schemas["Page"]>({ first, body, children }: P
     <>
       {children(pages)}
       {next && (
-        <Form onSubmit={async () => setLoaded([...pages, await callApi<Page>(next, body)])}>
+        <Form onSubmit={async () => setLoaded([...pages, await callApi<Page>(next)])}>
           <button type="submit">Load the next page</button>
         </Form>
       )}

@@ -70,6 +70,7 @@ final class FixtureWorkload {
     admin.post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "called the clinician"));
     quarantineRows();
     changeCredentials();
+    misuseDevice();
     sendFactsDuringLinkChanges();
     syncPendingMember();
     recordCatalog();
@@ -97,6 +98,8 @@ final class FixtureWorkload {
             "/v1/identity/changes/split-2/trace?",
             "/v1/reviews?status=all&",
             "/v1/rules?",
+            "/v1/devices?",
+            "/v1/members/corrected/packages?",
             "/v1/audit?")
         .forEach(path -> client.recordRead(path + "asOf=" + end));
     client.recordRead("/.well-known/jwks.json");
@@ -250,6 +253,25 @@ final class FixtureWorkload {
     int generation = admin.get("/.well-known/jwks.json").required("generation").asInt() + 1;
     admin.post(
         "/v1/admin/signing-keys", Map.of("generation", generation, "revokeBefore", generation));
+  }
+
+  /** Opens more members than is usual, and misspells a field of an action. */
+  private void misuseDevice() {
+    client.registerDevice("misused", "locum");
+    Stream.concat(VISITED_IDS.stream(), UNVISITED_IDS.stream())
+        .forEach(id ->
+            client.postAs(
+                "misused",
+                "/v1/devices/misused/access",
+                Map.of("memberId", id, "reason", "covering")));
+    client.postAs(
+        "misused",
+        "/v1/devices/misused/sync",
+        Map.of(
+            "packages",
+            "none",
+            "actions",
+            List.of(Map.of("sequence", 1, "memberId", "unchanged", "notes", "text"))));
   }
 
   /** Only a batch that link changes have voided twice is routed by the catalog. */
