@@ -296,11 +296,12 @@ final class Database implements AutoCloseable {
   }
 
   double getCompactionDebt() {
-    int fileCount =
-        Math.max(countLevel0Files(families.other()), countLevel0Files(families.facts()));
-    int tolerated = 2 * StorageEngine.COMPACTION_RUN_COUNT;
-    return Math.clamp(
-        (fileCount - tolerated) / (StorageEngine.SLOWDOWN_RUN_COUNT / 2.0 - tolerated), 0, 1);
+    int excessCount =
+        Math.max(
+            countLevel0Files(families.other()) - StorageEngine.HISTORY_COMPACTION_RUN_COUNT,
+            countLevel0Files(families.facts()) - StorageEngine.COMPACTION_RUN_COUNT);
+    int tolerated = StorageEngine.COMPACTION_RUN_COUNT;
+    return Math.clamp((excessCount - tolerated) / (2.0 * tolerated), 0, 1);
   }
 
   private int countLevel0Files(ColumnFamilyHandle family) {

@@ -37,6 +37,8 @@ public final class StorageEngine implements AutoCloseable {
   /** Sorted runs at which a compaction starts, and at which RocksDB starts to delay writes. */
   static final int COMPACTION_RUN_COUNT = 4;
 
+  static final int HISTORY_COMPACTION_RUN_COUNT = 10;
+
   static final int SLOWDOWN_RUN_COUNT = 32;
 
   /**
@@ -68,6 +70,7 @@ public final class StorageEngine implements AutoCloseable {
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter bloomFilter;
   private final CompactionOptionsUniversal compactionOptions;
+  private final CompactionOptionsUniversal historyCompactionOptions;
   private final CompressionOptions compressionOptions;
 
   /**
@@ -95,6 +98,11 @@ public final class StorageEngine implements AutoCloseable {
     writeBufferManager = new WriteBufferManager(memoryBudgetBytes / 2, bufferCharges);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
     compactionOptions = new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(100);
+    historyCompactionOptions =
+        new CompactionOptionsUniversal()
+            .setMaxSizeAmplificationPercent(100_000)
+            .setMinMergeWidth(4)
+            .setSizeRatio(20);
     // Small blocks repeat the same code systems, which a dictionary per file stores once.
     compressionOptions =
         new CompressionOptions()
@@ -127,12 +135,12 @@ public final class StorageEngine implements AutoCloseable {
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setErrorIfExists(true),
-        WRITE_BUFFERS_PER_BUDGET);
+        false);
   }
 
   /** Opens an existing store or checkpoint. */
   public Store openStore(Path directory) {
-    return openStore(directory, createDatabaseOptions(), WRITE_BUFFERS_PER_BUDGET);
+    return openStore(directory, createDatabaseOptions(), false);
   }
 
   /**
@@ -141,20 +149,32 @@ public final class StorageEngine implements AutoCloseable {
    */
   public Store openCatalogStore(Path directory) {
     DBOptions options = createDatabaseOptions().setMaxBackgroundJobs(CATALOG_JOB_COUNT);
-    return openStore(directory, options, CATALOG_BUFFERS_PER_BUDGET);
+    return openStore(directory, options, true);
   }
 
-  private Store openStore(Path directory, DBOptions options, int buffersPerBudget) {
+  private Store openStore(Path directory, DBOptions options, boolean isCatalog) {
+    int buffersPerBudget = isCatalog ? CATALOG_BUFFERS_PER_BUDGET : WRITE_BUFFERS_PER_BUDGET;
     long maxBufferBytes = Math.max(MIN_WRITE_BUFFER_BYTES, memoryBudgetBytes / buffersPerBudget);
     // Partitions fill at the same rate, so equal buffers would all flush at the same moment.
     long bufferBytes = ThreadLocalRandom.current().nextLong(maxBufferBytes / 2, maxBufferBytes);
-    ColumnFamilyOptions familyOptions = createFamilyOptions(bufferBytes);
-    List<AbstractNativeReference> resources = List.of(familyOptions, options);
+    ColumnFamilyOptions familyOptions =
+        createFamilyOptions(bufferBytes, BLOCK_BYTES)
+            .setCompactionOptionsUniversal(compactionOptions)
+            .setLevel0FileNumCompactionTrigger(COMPACTION_RUN_COUNT)
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setBottommostCompressionOptions(compressionOptions);
+    // Events are never overwritten, so compacting them frees nothing (journal/history-layout.md).
+    ColumnFamilyOptions historyOptions =
+        createFamilyOptions(bufferBytes, 2 * BLOCK_BYTES)
+            .setCompactionOptionsUniversal(historyCompactionOptions)
+            .setLevel0FileNumCompactionTrigger(HISTORY_COMPACTION_RUN_COUNT);
+    List<AbstractNativeReference> resources = List.of(familyOptions, historyOptions, options);
     var handles = new ArrayList<ColumnFamilyHandle>();
     try {
       var descriptors =
           List.of(
-              new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, familyOptions),
+              new ColumnFamilyDescriptor(
+                  RocksDB.DEFAULT_COLUMN_FAMILY, isCatalog ? familyOptions : historyOptions),
               new ColumnFamilyDescriptor(ColumnFamilies.FACTS_NAME.getBytes(UTF_8), familyOptions));
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
       var families = new ColumnFamilies(handles.get(0), handles.get(1));
@@ -166,13 +186,13 @@ public final class StorageEngine implements AutoCloseable {
     }
   }
 
-  private ColumnFamilyOptions createFamilyOptions(long bufferBytes) {
+  private ColumnFamilyOptions createFamilyOptions(long bufferBytes, int blockBytes) {
     return new ColumnFamilyOptions()
         .setMergeOperatorName(APPEND_OPERATOR)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(blockCache)
-                .setBlockSize(BLOCK_BYTES)
+                .setBlockSize(blockBytes)
                 .setFilterPolicy(bloomFilter)
                 // Whole filters and indexes stay with their open files, outside the budget, for
                 // lookups that never search or load a partition (journal/ingestion.md).
@@ -182,13 +202,9 @@ public final class StorageEngine implements AutoCloseable {
         .setWriteBufferSize(bufferBytes)
         .setMaxWriteBufferNumber(4)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setCompactionOptionsUniversal(compactionOptions)
-        .setLevel0FileNumCompactionTrigger(COMPACTION_RUN_COUNT)
         .setLevel0SlowdownWritesTrigger(SLOWDOWN_RUN_COUNT)
         .setLevel0StopWritesTrigger(2 * SLOWDOWN_RUN_COUNT)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-        .setBottommostCompressionOptions(compressionOptions);
+        .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
   private DBOptions createDatabaseOptions() {
@@ -214,6 +230,7 @@ public final class StorageEngine implements AutoCloseable {
     drainThreads.close();
     compressionOptions.close();
     compactionOptions.close();
+    historyCompactionOptions.close();
     bloomFilter.close();
     writeBufferManager.close();
     bufferCharges.close();

@@ -177,7 +177,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return database.estimateBytes(table);
   }
 
-  /** Returns 0 while compaction keeps up, rising to 1 at half the backlog that delays writes. */
+  /** Returns 0 while compaction keeps up, rising to 1 before the backlog delays writes. */
   public double getCompactionDebt() {
     return database.getCompactionDebt();
   }
