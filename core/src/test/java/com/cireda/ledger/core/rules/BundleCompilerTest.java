@@ -51,7 +51,10 @@ class BundleCompilerTest {
   void compilesTheManualsExample() throws IOException {
     String example =
         Files.readString(Path.of("../docs/rule-bundles.md")).split("```(yaml)?", -1)[1];
-    assertThat(evaluateChart(RuleBundles.compile(example), CHART + "; b order rx:310798 9"))
+    assertThat(
+            evaluateChart(
+                RuleBundles.compile(example).withVocabulary(FactNotation.BUNDLED.getVocabulary()),
+                CHART + "; b order rx:310798 9"))
         .isEqualTo("warning +a +b");
   }
 
