@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
-import java.util.stream.Stream;
+import java.util.function.DoublePredicate;
 
 /** The rules that fire on the presence of facts. */
 final class SafetyRules {
@@ -155,8 +155,9 @@ final class SafetyRules {
             : filterFacts(earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst()));
     boolean mayHaveGained =
         !recent.unknownTests().isEmpty()
-            || !Stream.concat(latest.stream(), earlier.stream()).allMatch(SafetyRules::isExact)
-            || (!highest.isEmpty() && hasUnknownBaseline(terms, highest.getFirst()));
+            || (highest.isEmpty()
+                ? !latest.isEmpty()
+                : mayHideGain(terms, latest, earlier, highest.getFirst()));
     Truth gain =
         (earlier.isEmpty() ? terms.containsAny(earlier) : Truth.of(!baselines.isEmpty()))
             .or(terms.markUnknown(mayHaveGained));
@@ -216,9 +217,23 @@ final class SafetyRules {
                     terms.getFacts(entry.getValue()), entry.getKey() == ValueSet.OPIOID));
   }
 
-  private static boolean hasUnknownBaseline(Terms terms, Fact highest) {
-    return selectPreceding(terms.selectUnknownTests(ValueSet.WEIGHT), highest, 180 * HOUR).stream()
-        .anyMatch(test -> !isExact(test) || isGain(test, highest));
+  /** Whether a weight that is inexact or unknown could be the highest, or a baseline. */
+  private static boolean mayHideGain(
+      Terms terms, List<Fact> latest, List<Fact> earlier, Fact highest) {
+    double peak = Quantity.convertUnit(highest, ValueSet.WEIGHT);
+    BiPredicate<Fact, DoublePredicate> mayMeet =
+        (fact, threshold) ->
+            Quantity.compareToThreshold(fact, ValueSet.WEIGHT, threshold) != Truth.FALSE;
+    List<Fact> baselines =
+        selectPreceding(terms.selectUnknownTests(ValueSet.WEIGHT), highest, 180 * HOUR);
+    baselines.addAll(filterFacts(earlier, fact -> !isExact(fact)));
+    return latest.stream()
+            .anyMatch(fact -> !isExact(fact) && mayMeet.test(fact, value -> value >= peak))
+        || baselines.stream()
+            .anyMatch(fact ->
+                mayMeet.test(
+                    fact,
+                    value -> Quantity.roundValue(peak - value) >= getGainLimit(fact, highest)));
   }
 
   private static boolean isExact(Fact weight) {
@@ -231,6 +246,10 @@ final class SafetyRules {
         Quantity.roundValue(
             Quantity.convertUnit(later, ValueSet.WEIGHT)
                 - Quantity.convertUnit(earlier, ValueSet.WEIGHT));
-    return pounds >= (later.validFrom() - earlier.validFrom() <= 36 * HOUR ? 3 : 5);
+    return pounds >= getGainLimit(earlier, later);
+  }
+
+  private static int getGainLimit(Fact earlier, Fact later) {
+    return later.validFrom() - earlier.validFrom() <= 36 * HOUR ? 3 : 5;
   }
 }
