@@ -8,8 +8,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -109,7 +111,10 @@ public final class Terminology {
       }
     }
     for (int index = 0; index < keys.length; index++) {
-      merged.put(keys[index], getComposition(index));
+      // A partial release lacks relations, and must not take an ingredient out of a product.
+      Composition before = earlier.findByKey(keys[index]);
+      Composition after = getComposition(index);
+      merged.put(keys[index], before != null && isProperPart(after, before) ? before : after);
     }
     return encodeTable(release, merged);
   }
@@ -167,6 +172,19 @@ public final class Terminology {
 
   private Composition getComposition(int keyIndex) {
     return compositions.get(compositionIndexes[keyIndex]);
+  }
+
+  private static boolean isProperPart(Composition part, Composition whole) {
+    Set<Integer> partIngredients = collectIngredients(part);
+    Set<Integer> wholeIngredients = collectIngredients(whole);
+    return wholeIngredients.size() > partIngredients.size()
+        && wholeIngredients.containsAll(partIngredients);
+  }
+
+  private static Set<Integer> collectIngredients(Composition composition) {
+    var ingredients = new HashSet<>(composition.getSystemicIngredientsList());
+    ingredients.addAll(composition.getTopicalIngredientsList());
+    return ingredients;
   }
 
   private static void checkTable(boolean condition, String cause) {

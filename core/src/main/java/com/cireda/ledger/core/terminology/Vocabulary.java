@@ -10,7 +10,7 @@ public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localC
    * Returns what a code that the source sent stands for, which may be {@link LocalCodes#IGNORED}.
    */
   public Code translateCode(String sourceId, String system, String code) {
-    LocalCodes localCodes = localCodesBySource.isEmpty() ? null : localCodesBySource.get(sourceId);
+    LocalCodes localCodes = localCodesBySource.get(sourceId);
     Code target = localCodes == null ? null : localCodes.findTarget(system, code);
     return target != null ? target : Code.normalize(system, code);
   }

@@ -71,6 +71,22 @@ class RxNormImporterTest {
   }
 
   @Test
+  void partialReleaseRemovesNoCodeAndNoIngredient() throws IOException {
+    Terminology complete = Terminology.decode(importFiles());
+    files.put("RXNREL.RRF", files.get("RXNREL.RRF").replaceAll("(?m)^[35]\\|.*\n", ""));
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(complete));
+
+    for (String rxcui : new String[] {"10", "12"}) {
+      var code = new Code(Code.RXNORM, rxcui);
+      assertThat(merged.findComposition(code))
+          .isNotNull()
+          .isEqualTo(complete.findComposition(code));
+    }
+  }
+
+  @Test
   void refusesATruncatedFileOrTable() throws IOException {
     ByteString table = importFiles();
     assertThatThrownBy(() -> Terminology.decode(table.substring(0, table.size() - 9)))
