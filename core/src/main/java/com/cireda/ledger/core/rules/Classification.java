@@ -9,8 +9,10 @@ import java.util.List;
  *
  * @param topicalSets those of {@code sets} that the fact is in only through a topical dose form
  * @param ingredients RxCUIs
+ * @param unit normalized as the units of value sets are
  */
-record Classification(Status status, BitSet sets, BitSet topicalSets, List<Integer> ingredients) {
+record Classification(
+    Status status, BitSet sets, BitSet topicalSets, List<Integer> ingredients, String unit) {
   static final BitSet NO_SETS = new BitSet(0);
 
   /** In ascending precedence among the codings of one fact. */
@@ -20,10 +22,6 @@ record Classification(Status status, BitSet sets, BitSet topicalSets, List<Integ
     /** Known to be no drug and no drug allergy. */
     IGNORED,
     CLASSIFIED
-  }
-
-  static Classification of(Status status, BitSet sets) {
-    return new Classification(status, sets, NO_SETS, List.of());
   }
 
   /** Returns the union, which may be one of the arguments. */

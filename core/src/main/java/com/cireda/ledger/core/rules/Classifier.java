@@ -26,7 +26,8 @@ record Classifier(
     CodeIndex unrelatedIndex,
     List<ValueSet> distinctiveSets,
     CodeNames codeNames,
-    Vocabulary vocabulary) {
+    Vocabulary vocabulary,
+    ClassificationCache cache) {
   /** Set by a source on an allergy to a food or to something in the environment. */
   private static final String NON_DRUG_QUALIFIER = "nonDrug";
 
@@ -43,12 +44,19 @@ record Classifier(
             .filter(set -> set.units().stream().anyMatch(ValueSet.Unit::isDistinctive))
             .toList(),
         codeNames,
-        Vocabulary.EMPTY);
+        Vocabulary.EMPTY,
+        new ClassificationCache());
   }
 
   Classifier withVocabulary(Vocabulary newVocabulary) {
     return new Classifier(
-        format, codeIndex, unrelatedIndex, distinctiveSets, codeNames, newVocabulary);
+        format,
+        codeIndex,
+        unrelatedIndex,
+        distinctiveSets,
+        codeNames,
+        newVocabulary,
+        new ClassificationCache());
   }
 
   Classification classifyFact(Fact fact) {
@@ -58,8 +66,21 @@ record Classifier(
         String code = ValueSet.normalizeCode(other.getCode());
         sets = uniteSets(sets, codeIndex.findSets(other.getSystem(), code));
       }
-      return Classification.of(Status.CLASSIFIED, sets);
+      return new Classification(Status.CLASSIFIED, sets, NO_SETS, List.of(), fact.getUnit());
     }
+    if (!ClassificationCache.isCacheable(fact)) {
+      return resolveCodings(fact);
+    }
+    LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
+    Classification classification = cache.find(fact, localCodes);
+    if (classification == null) {
+      classification = resolveCodings(fact);
+      cache.put(fact, localCodes, classification);
+    }
+    return classification;
+  }
+
+  private Classification resolveCodings(Fact fact) {
     var accumulator = new Accumulator(fact);
     accumulator.addCoding(fact.getSystem(), fact.getCode());
     for (int index = 0; index < fact.getOtherCodingsCount(); index++) {
@@ -72,6 +93,7 @@ record Classifier(
   /** Combines the codings of one fact. */
   private final class Accumulator {
     private final Fact fact;
+    private final String unitName;
     private Status status = Status.UNCLASSIFIED;
     private BitSet sets = NO_SETS;
     private BitSet topicalSets = NO_SETS;
@@ -80,6 +102,7 @@ record Classifier(
 
     Accumulator(Fact fact) {
       this.fact = fact;
+      unitName = Units.normalizeName(fact.getUnit());
     }
 
     void addCoding(String system, String text) {
@@ -102,7 +125,7 @@ record Classifier(
         topicalSets = (BitSet) topicalSets.clone();
         topicalSets.andNot(systemicFormSets);
       }
-      return new Classification(status, sets, topicalSets, ingredients);
+      return new Classification(status, sets, topicalSets, ingredients, unitName);
     }
 
     private void addComposition(Composition composition) {
@@ -137,7 +160,7 @@ record Classifier(
 
     private boolean hasDistinctiveUnit() {
       for (ValueSet set : distinctiveSets) {
-        ValueSet.Unit unit = Units.findUnit(set.units(), fact.getUnit(), format);
+        ValueSet.Unit unit = Units.findUnit(set.units(), unitName);
         if (unit != null && unit.isDistinctive()) {
           return true;
         }

@@ -14,7 +14,7 @@ record Interval(double minimum, double maximum) {
   /** Returns the value in the first unit of the list's value set, or null if that is impossible. */
   static @Nullable Interval readValue(IndexedFact result, FactList list) {
     BundleFormat format = list.context().getFormat();
-    ValueSet.Unit unit = Units.findUnit(list.valueSet().units(), result.fact().getUnit(), format);
+    ValueSet.Unit unit = Units.findUnit(list.valueSet().units(), result.classification().unit());
     return unit == null ? null : convertValue(result.fact(), unit, format.usesTerminology());
   }
 

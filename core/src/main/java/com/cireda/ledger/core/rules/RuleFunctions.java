@@ -26,6 +26,23 @@ final class RuleFunctions {
   /** The functions whose results depend on whether a needed source is behind. */
   static final Set<String> FRESHNESS_DEPENDENT = Set.of("exists", "hasCoverageBelow");
 
+  /** Functions whose result is empty, or false, for a receiver without facts and candidates. */
+  static final Set<String> EMPTINESS_PRESERVING =
+      Set.of(
+          "ofType",
+          "taking",
+          "takingByAnyRoute",
+          "diagnoses",
+          "allergies",
+          "results",
+          "events",
+          "within",
+          "active",
+          "latest",
+          "lastEndedWithin",
+          "exists",
+          "hasCoverageBelow");
+
   private record Definition(CelFunctionDecl declaration, CelFunctionBinding binding) {}
 
   /** The CEL type and Java class of an argument. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the expressions of one clause against the value sets and the clause's bindings. */
 final class Scope {
@@ -123,7 +124,27 @@ final class Scope {
               + ", found "
               + type.name());
     }
-    return new Expression(CelEngine.createProgram(checked, source), type, Map.copyOf(variables));
+    return new Expression(
+        CelEngine.createProgram(checked, source),
+        type,
+        Map.copyOf(variables),
+        findRequiredSet(parsed.getExpr(), variables));
+  }
+
+  /** Follows the first operand of conjunctions, and the receivers of filters, to a value set. */
+  private static @Nullable ValueSet findRequiredSet(CelExpr node, Map<String, Variable> variables) {
+    CelExpr.CelCall call = node.callOrDefault();
+    if (call.function().equals("_&&_")) {
+      return findRequiredSet(call.args().getFirst(), variables);
+    }
+    if (RuleFunctions.EMPTINESS_PRESERVING.contains(call.function())) {
+      return findRequiredSet(call.target().orElseThrow(), variables);
+    }
+    return switch (variables.get(node.identOrDefault().name())) {
+      case Variable.Codes codes -> codes.valueSet();
+      case Variable.Binding binding -> binding.expression().requiredSet();
+      case null, default -> null;
+    };
   }
 
   private Variable resolveName(String name, YamlNode source) {

@@ -35,18 +35,16 @@ final class Units {
     return normalized.toString();
   }
 
-  static ValueSet.@Nullable Unit findUnit(
-      List<ValueSet.Unit> units, String name, BundleFormat format) {
-    String key = format.usesTerminology() ? normalizeName(name) : name;
+  static ValueSet.@Nullable Unit findUnit(List<ValueSet.Unit> units, String name) {
     for (ValueSet.Unit unit : units) {
-      if (unit.name().equalsIgnoreCase(key)) {
+      if (unit.name().equalsIgnoreCase(name)) {
         return unit;
       }
     }
     return null;
   }
 
-  static boolean isCommon(String name) {
-    return COMMON_UNIT.matcher(normalizeName(name)).matches();
+  static boolean isCommon(String normalizedName) {
+    return COMMON_UNIT.matcher(normalizedName).matches();
   }
 }

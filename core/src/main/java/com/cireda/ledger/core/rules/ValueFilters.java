@@ -88,8 +88,8 @@ final class ValueFilters {
   /** Returns false if the unit or the magnitude of {@code test} rules out the list's value set. */
   private static boolean mayBelongTo(IndexedFact test, FactList list) {
     ValueSet valueSet = list.valueSet();
-    String unit = test.fact().getUnit();
-    if (Units.findUnit(valueSet.units(), unit, list.context().getFormat()) == null) {
+    String unit = test.classification().unit();
+    if (Units.findUnit(valueSet.units(), unit) == null) {
       return valueSet.units().isEmpty() || !Units.isCommon(unit);
     }
     Interval value = Interval.readValue(test, list);

@@ -1,0 +1,57 @@
+package com.cireda.ledger.core.rules;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.terminology.LocalCodes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A direct-mapped cache of classifications, since a few thousand codes make up most rows. Entries
+ * are immutable, so threads share it without locks, and a race costs only a miss.
+ */
+final class ClassificationCache {
+  private static final int SLOT_COUNT = 1 << 14;
+
+  private record Entry(
+      String code,
+      String system,
+      String unit,
+      int type,
+      @Nullable LocalCodes localCodes,
+      Classification classification) {}
+
+  private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
+
+  /** Returns whether an entry holds everything that the classification of {@code fact} reads. */
+  static boolean isCacheable(Fact fact) {
+    return fact.getOtherCodingsCount() == 0 && fact.getQualifiersCount() == 0;
+  }
+
+  @Nullable Classification find(Fact fact, @Nullable LocalCodes localCodes) {
+    Entry entry = entries[getSlot(fact)];
+    return entry != null
+            && entry.type == fact.getTypeValue()
+            && entry.localCodes == localCodes
+            && entry.code.equals(fact.getCode())
+            && entry.system.equals(fact.getSystem())
+            && entry.unit.equals(fact.getUnit())
+        ? entry.classification
+        : null;
+  }
+
+  void put(Fact fact, @Nullable LocalCodes localCodes, Classification classification) {
+    entries[getSlot(fact)] =
+        new Entry(
+            fact.getCode(),
+            fact.getSystem(),
+            fact.getUnit(),
+            fact.getTypeValue(),
+            localCodes,
+            classification);
+  }
+
+  private static int getSlot(Fact fact) {
+    int variant = (fact.getSystem().length() + fact.getUnit().length()) * 16 + fact.getTypeValue();
+    return Keys.getSlot(fact.getCode().hashCode() ^ (variant << 20), SLOT_COUNT);
+  }
+}
