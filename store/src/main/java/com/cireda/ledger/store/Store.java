@@ -29,6 +29,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   private final AtomicLong flushedIndex = new AtomicLong();
   private final PriorityQueue<ContentScan> uncapturedScans =
       new PriorityQueue<>(Comparator.comparingLong(ContentScan::getSystemTime));
+  private volatile long nextCaptureTime = Long.MAX_VALUE;
 
   Store(Database database, int bufferBytes, Executor drainExecutor, BackgroundRunner background) {
     this.database = database;
@@ -84,9 +85,9 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return database.getFailure();
   }
 
-  /** Returns whether the next commit, if it is of {@code writes}, only copies them in memory. */
-  public boolean hasBufferSpace(WriteSet writes) {
-    return buffer.hasSpace(writes.getWrites());
+  /** Returns whether {@link #commit}, if called next, would only copy {@code writes} in memory. */
+  public boolean canCommitWithoutWaiting(Position position, WriteSet writes) {
+    return position.systemTime() <= nextCaptureTime && buffer.hasSpace(writes.getWrites());
   }
 
   /** Atomically applies {@code writes} as the effect of the entry at {@code position}. */
@@ -97,7 +98,9 @@ public final class Store implements KeyValueReader, AutoCloseable {
       throw new IllegalArgumentException(
           "index " + position.index() + " is not after stored index " + state.position().index());
     }
-    captureDueScans(position.systemTime() - 1);
+    if (position.systemTime() > nextCaptureTime) {
+      captureDueScans(position.systemTime() - 1);
+    }
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
     buffer.commit(writes.getWrites(), new StoreState(position, position.index(), digest));
@@ -123,6 +126,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     }
     var scan = new ContentScan(this, database, systemTime);
     uncapturedScans.add(scan);
+    nextCaptureTime = uncapturedScans.element().getSystemTime();
     return scan;
   }
 
@@ -137,6 +141,8 @@ public final class Store implements KeyValueReader, AutoCloseable {
       buffer.drainToDatabase();
       uncapturedScans.remove().captureContent(getState().commitIndex());
     }
+    nextCaptureTime =
+        uncapturedScans.isEmpty() ? Long.MAX_VALUE : uncapturedScans.element().getSystemTime();
   }
 
   synchronized void cancelScan(ContentScan scan) {

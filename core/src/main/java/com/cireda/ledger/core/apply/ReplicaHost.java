@@ -11,7 +11,7 @@ import java.util.concurrent.CompletionStage;
 public interface ReplicaHost {
   /** The writes of one slice. Dropping it discards them. */
   interface Transaction extends KeyValueWriter {
-    boolean canCommitWithoutWaiting();
+    boolean canCommitWithoutWaiting(Position position);
 
     void commit(Position position);
   }

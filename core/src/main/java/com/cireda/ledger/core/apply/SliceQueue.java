@@ -57,7 +57,7 @@ public final class SliceQueue {
       var outline = new SliceOutline(task.data());
       ReplicaHost.Transaction writes =
           outline.isSync() && !isBlocked(outline) ? tryDecideSync(task, outline) : null;
-      if (writes != null && oldest == null && writes.canCommitWithoutWaiting()) {
+      if (writes != null && oldest == null && writes.canCommitWithoutWaiting(task.position())) {
         writes.commit(task.position());
       } else {
         enqueueSlice(new Queued(task, outline, writes));

@@ -53,6 +53,7 @@ public final class Environments {
    */
   private final ConcurrentNavigableMap<Long, Period> olderPeriods = new ConcurrentSkipListMap<>();
 
+  private volatile Period latest;
   private volatile long invalidatedAt;
 
   Environments(
@@ -69,7 +70,8 @@ public final class Environments {
             .maximumSize(8)
             .executor(Runnable::run)
             .build(time -> loadRules(getBundleText(time), codeTables.getTableSet(time)));
-    recent.put(systemTime, loadPeriod(systemTime).environment());
+    latest = new Period(loadPeriod(systemTime).environment(), systemTime, Long.MAX_VALUE);
+    recent.put(systemTime, latest.environment());
     invalidatedAt = systemTime;
   }
 
@@ -86,6 +88,10 @@ public final class Environments {
   }
 
   public Environment get(long asOf) {
+    Period current = latest;
+    if (asOf >= current.startTime()) {
+      return current.environment();
+    }
     var entry = recent.floorEntry(asOf);
     return entry == null ? getOlder(asOf) : entry.getValue();
   }
@@ -174,6 +180,7 @@ public final class Environments {
         invalidatedAt = systemTime;
       }
       recent.put(systemTime, after);
+      latest = new Period(after, systemTime, Long.MAX_VALUE);
       if (recent.size() > RECENT_COUNT) {
         recent.pollFirstEntry();
       }

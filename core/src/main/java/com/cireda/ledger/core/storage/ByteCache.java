@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class ByteCache {
   private static final int FIRST_GENERATION_BYTES = 4096;
   private static final int BYTES_PER_SLOT = 64;
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int LENGTH_OFFSET = Short.BYTES;
+  private static final int CAPACITY_OFFSET = LENGTH_OFFSET + Integer.BYTES;
+  private static final int HEADER_BYTES = CAPACITY_OFFSET + Integer.BYTES;
   private static final int NO_VALUE = -1;
 
   /** A large array takes whole regions of the heap, which typically have at most this size. */
@@ -102,7 +104,10 @@ public final class ByteCache {
     }
   }
 
-  /** Entries (key length, value length, key, value) and an open-addressing index of offsets. */
+  /**
+   * Entries (key length, value length, value capacity, key, value) and an open-addressing index of
+   * offsets.
+   */
   private static final class Generation {
     private final ByteBuffer data;
     private final int[] offsets;
@@ -126,31 +131,41 @@ public final class ByteCache {
     }
 
     byte @Nullable [] readValue(int offset) {
-      int start = offset + HEADER_BYTES + data.getInt(offset);
-      int length = data.getInt(offset + Integer.BYTES);
+      int start = offset + HEADER_BYTES + data.getShort(offset);
+      int length = data.getInt(offset + LENGTH_OFFSET);
       return length == NO_VALUE ? null : Arrays.copyOfRange(data.array(), start, start + length);
     }
 
     /** Returns whether this generation has {@code key}. */
     boolean replaceFirstByte(int hash, byte[] key, byte replacement) {
       int offset = find(hash, key);
-      if (offset != 0 && data.getInt(offset + Integer.BYTES) > 0) {
+      if (offset != 0 && data.getInt(offset + LENGTH_OFFSET) > 0) {
         data.put(offset + HEADER_BYTES + key.length, replacement);
       }
       return offset != 0;
     }
 
+    /** Overwrites in place where it can, so that a busy key evicts no others. */
     boolean add(int hash, byte[] key, byte @Nullable [] value) {
-      long byteCount = HEADER_BYTES + (long) key.length + (value == null ? 0 : value.length);
-      if (byteCount > data.remaining() || 2 * keyCount >= offsets.length) {
-        return false;
-      }
+      int length = value == null ? 0 : value.length;
       int slot = findSlot(hash, key);
-      keyCount += offsets[slot] == 0 ? 1 : 0;
-      offsets[slot] = data.position();
-      data.putInt(key.length).putInt(value == null ? NO_VALUE : value.length).put(key);
+      int offset = offsets[slot];
+      if (offset == 0 || data.getInt(offset + CAPACITY_OFFSET) < length) {
+        // A value that has grown once will probably grow again.
+        int capacity = offset == 0 ? length : length + length / 8;
+        if (HEADER_BYTES + (long) key.length + capacity > data.remaining()
+            || 2 * keyCount >= offsets.length) {
+          return false;
+        }
+        keyCount += offset == 0 ? 1 : 0;
+        offset = data.position();
+        offsets[slot] = offset;
+        data.putShort((short) key.length).putInt(0).putInt(capacity).put(key);
+        data.position(data.position() + capacity);
+      }
+      data.putInt(offset + LENGTH_OFFSET, value == null ? NO_VALUE : length);
       if (value != null) {
-        data.put(value);
+        data.put(offset + HEADER_BYTES + key.length, value);
       }
       return true;
     }
@@ -165,7 +180,7 @@ public final class ByteCache {
 
     private boolean hasKey(int offset, byte[] key) {
       int start = offset + HEADER_BYTES;
-      return Arrays.equals(data.array(), start, start + data.getInt(offset), key, 0, key.length);
+      return Arrays.equals(data.array(), start, start + data.getShort(offset), key, 0, key.length);
     }
   }
 }

@@ -187,7 +187,7 @@ final class SimulatedReplica implements ReplicaHost {
     private final long initialReadCount = store.getReadCount();
 
     @Override
-    public boolean canCommitWithoutWaiting() {
+    public boolean canCommitWithoutWaiting(Position position) {
       return routedIndex % 7 != 0;
     }
 

@@ -229,8 +229,8 @@ public final class PartitionReplica extends Replica {
 
   private final class StoreTransaction extends WriteSet implements ReplicaHost.Transaction {
     @Override
-    public boolean canCommitWithoutWaiting() {
-      return getStore().hasBufferSpace(this);
+    public boolean canCommitWithoutWaiting(Position position) {
+      return getStore().canCommitWithoutWaiting(position, this);
     }
 
     @Override
