@@ -35,6 +35,7 @@ syncs:
   arrival: poisson            # uniform, poisson, peak or burst
   actionCount: 200
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
+  heldVersionShare: 0         # Of the versions that a device has, those that it asks to omit.
   noteShare: 0                # Actions with a note of about 100 characters.
   unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.
   warmupCount: 4000           # Untimed full syncs before the devices download their packages.

@@ -6,7 +6,7 @@ cluster:
     - --jvm-option=-XX:TieredStopAtLevel=1  # In so short a run, C2 costs more CPU time than it saves.
 population: {sourceCount: 10, memberCount: 1000, visitedMemberCount: 200, factCount: 10000, visitedFactMean: 30}
 devices: {count: 30, memberCount: 8, packageCount: 6, hotMemberShare: 0.3}
-syncs: {perSecond: 10, seconds: 8, actionCount: 20, warmupCount: 0, hedgeDelayMillis: 1000, workerCount: 1}
+syncs: {perSecond: 10, seconds: 8, actionCount: 20, heldVersionShare: 0.5, warmupCount: 0, hedgeDelayMillis: 1000, workerCount: 1}
 clientFaults:
   lostReplyShare: 0.1
   resendShare: 0.1

@@ -90,7 +90,7 @@ public final class CompactCodec {
     return parseMessage(Wire.SyncReply.parser(), UnsafeByteOperations.unsafeWrap(body));
   }
 
-  static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
+  public static <T> T parseMessage(Parser<T> parser, ByteString bytes) {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {

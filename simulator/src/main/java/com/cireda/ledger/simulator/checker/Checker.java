@@ -185,12 +185,7 @@ public final class Checker {
 
   private void checkDevice(
       String deviceId, List<Operation> syncs, SigningKeys keys, Shuffle<GroupEvents> events) {
-    // The body of a 400 need not be parsable, and such a request has no effect.
-    List<SyncAttempt> attempts =
-        syncs.stream()
-            .filter(operation -> operation.getAttempt().status() != 400)
-            .map(SyncAttempt::parse)
-            .toList();
+    List<SyncAttempt> attempts = SyncAttempt.parseAll(syncs);
     syncsByDevice.put(deviceId, DeviceSyncs.of(attempts, catalog.members()));
     SequenceCheck.checkSequences(deviceId, attempts, findings).stream()
         .collect(

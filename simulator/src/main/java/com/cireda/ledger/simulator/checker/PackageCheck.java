@@ -1,7 +1,10 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.client.tablet.PackageVerifier;
+import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.Schedule;
+import com.cireda.ledger.simulator.checker.wire.CompactPackage;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.MemberView;
 import com.cireda.ledger.simulator.checker.wire.Micros;
@@ -13,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +31,8 @@ final class PackageCheck {
   private final SigningKeys keys;
   private final Findings findings;
   private final Map<String, ShownState> packagesById = new HashMap<>();
+  private final IdentityHashMap<Wire.PackageBundle, Boolean> signatureResults =
+      new IdentityHashMap<>();
 
   PackageCheck(String deviceId, Catalog catalog, SigningKeys keys, Findings findings) {
     this.deviceId = deviceId;
@@ -53,6 +59,11 @@ final class PackageCheck {
                     Json.parse(
                         envelope.payload().getBytes(StandardCharsets.UTF_8), MemberView.class),
                     keys.verifyEnvelope(envelope));
+            case CompactPackage compact ->
+                checkSigned(
+                    compact.toView(),
+                    signatureResults.computeIfAbsent(compact.bundle(), keys::verifyManifest)
+                        && PackageVerifier.isListed(compact.entry(), compact.manifest()));
             case PackageSummary summary -> ShownState.ofSummary(summary, deviceId);
           };
       expectEqual(shown, "systemTime", shown.time(), reply.systemTime());

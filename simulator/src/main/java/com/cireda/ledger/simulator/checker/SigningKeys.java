@@ -1,5 +1,7 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.protocol.CompactFormat;
+import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.simulator.checker.model.Operation;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
@@ -33,12 +35,24 @@ final class SigningKeys {
   /** Verifies a flattened JWS with an unencoded payload (RFC 7797). */
   boolean verifyEnvelope(SyncReply.Envelope envelope) {
     JsonNode header = Json.parse(Base64.getUrlDecoder().decode(envelope.header()), JsonNode.class);
-    Ed25519.PublicPoint key = keysById.get(header.path("kid").asText());
+
     byte[] signature = Base64.getUrlDecoder().decode(envelope.signature());
     byte[] input = (envelope.header() + "." + envelope.payload()).getBytes(StandardCharsets.UTF_8);
-    return key != null
-        && header.path("alg").asText().equals("EdDSA")
+    return header.path("alg").asText().equals("EdDSA")
         && !header.path("b64").asBoolean(true)
+        && verifySignature(header.path("kid").asText(), signature, input);
+  }
+
+  boolean verifyManifest(Wire.PackageBundle bundle) {
+    return verifySignature(
+        bundle.getKeyId(),
+        bundle.getSignature().toByteArray(),
+        CompactFormat.createSigningInput(bundle.getManifest()));
+  }
+
+  private boolean verifySignature(String keyId, byte[] signature, byte[] input) {
+    Ed25519.PublicPoint key = keysById.get(keyId);
+    return key != null
         && signature.length == Ed25519.SIGNATURE_SIZE
         && Ed25519.verify(signature, 0, key, input, 0, input.length);
   }

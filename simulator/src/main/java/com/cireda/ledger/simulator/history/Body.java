@@ -18,6 +18,8 @@ public record Body(Format format, Encoding encoding, byte[] bytes) {
   /** The syntax of the uncompressed content. */
   public enum Format {
     JSON,
+    /** A message of {@code sync.proto}. */
+    COMPACT,
     /** The fields of a sync that the checker needs when it does not verify the packages. */
     CONDENSED
   }

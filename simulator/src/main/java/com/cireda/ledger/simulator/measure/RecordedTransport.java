@@ -8,6 +8,7 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.simulator.history.Body;
 import com.cireda.ledger.simulator.history.Exchange;
 import com.cireda.ledger.simulator.history.HistoryWriter;
@@ -77,7 +78,7 @@ public final class RecordedTransport implements AutoCloseable {
     return reply == null
         ? null
         : new Body(
-            Body.Format.JSON,
+            reply.status() / 100 == 2 ? getFormat(attempt) : Body.Format.JSON,
             reply.compressed() ? Body.Encoding.ZSTD : Body.Encoding.IDENTITY,
             reply.wireBody());
   }
@@ -98,7 +99,13 @@ public final class RecordedTransport implements AutoCloseable {
   }
 
   private static Body getRequestBody(Attempt attempt) {
-    return Body.of(attempt.request().body());
+    return Body.of(getFormat(attempt), attempt.request().body());
+  }
+
+  private static Body.Format getFormat(Attempt attempt) {
+    return attempt.request().contentType().equals(CompactFormat.MEDIA_TYPE)
+        ? Body.Format.COMPACT
+        : Body.Format.JSON;
   }
 
   private String getNodeId(Attempt attempt) {

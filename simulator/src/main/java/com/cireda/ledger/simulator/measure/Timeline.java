@@ -46,9 +46,13 @@ public record Timeline(NavigableMap<Long, Waits> waitsBySecond) {
         waitsBySecond.subMap(fromSecond, true, Math.max(fromSecond, toSecond), false));
   }
 
-  /** Returns the time from {@code startSecond} to the end of the last slow period, or 0. */
-  public long computeSecondsUntilNormal(long startSecond) {
-    List<SlowPeriod> periods = listSlowPeriods();
+  /**
+   * Returns the time from {@code startSecond} to the end of the last slow period that starts by
+   * {@code lastSecond}, or 0.
+   */
+  public long computeSecondsUntilNormal(long startSecond, long lastSecond) {
+    List<SlowPeriod> periods =
+        listSlowPeriods().stream().filter(period -> period.atSeconds <= lastSecond).toList();
     return periods.isEmpty()
         ? 0
         : Math.max(0, periods.getLast().atSeconds + periods.getLast().seconds - startSecond);

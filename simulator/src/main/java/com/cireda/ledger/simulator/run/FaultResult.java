@@ -16,8 +16,8 @@ import java.util.TreeMap;
  *
  * @param recoveredAtSeconds when every node served again
  * @param readySeconds from the end of the fault until then
- * @param normalSeconds from the start of the fault until waits were normal up to {@code
- *     recoveredAtSeconds}
+ * @param normalSeconds from the start of the fault until waits were normal for the rest of its
+ *     duration
  * @param normalAfterReturnSeconds from {@code recoveredAtSeconds} until waits stayed normal
  */
 record FaultResult(
@@ -70,8 +70,13 @@ record FaultResult(
         timeline
             .selectSeconds(startSecond - 1, Math.max(endSecond, startSecond + 1))
             .computeWorstWaitMs(),
-        timeline.selectSeconds(startSecond, returnSecond).computeSecondsUntilNormal(startSecond),
-        timeline.selectSeconds(returnSecond, endSecond).computeSecondsUntilNormal(returnSecond));
+        timeline
+            .selectSeconds(startSecond, endSecond)
+            .computeSecondsUntilNormal(
+                startSecond, startSecond + Math.max(1, durationMicros / 1_000_000 - 1)),
+        timeline
+            .selectSeconds(returnSecond, endSecond)
+            .computeSecondsUntilNormal(returnSecond, endSecond));
   }
 
   private static double toSeconds(long micros) {

@@ -74,6 +74,7 @@ public record Scenario(
       Arrival arrival,
       int actionCount,
       double sharedMemberWeight,
+      double heldVersionShare,
       double noteShare,
       double unscheduledShare,
       int warmupCount,
@@ -91,6 +92,7 @@ public record Scenario(
       Checks.requirePositive("seconds", seconds);
       Checks.requirePositive("workerCount", workerCount);
       Checks.requirePositive("sharedMemberWeight", sharedMemberWeight);
+      Checks.requireShare("heldVersionShare", heldVersionShare);
       Checks.requireShare("noteShare", noteShare);
       Checks.requireShare("unscheduledShare", unscheduledShare);
       Checks.requireShare("checkedShareAbove", checkedShareAbove);
@@ -109,7 +111,7 @@ public record Scenario(
 
   /** How tablets choose gateways, retry and encode. */
   public enum Client {
-    /** The Java client. */
+    /** The Java client: hedging and the compact representation. */
     JAVA,
     /** The Java client's hedging with uncompressed JSON, which every release accepts. */
     JAVA_JSON,

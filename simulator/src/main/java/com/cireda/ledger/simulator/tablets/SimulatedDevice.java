@@ -3,9 +3,11 @@ package com.cireda.ledger.simulator.tablets;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncRequest;
+import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.simulator.checker.wire.KnownContent;
 import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import com.cireda.ledger.simulator.checker.wire.SyncReply;
 import com.cireda.ledger.simulator.history.Body;
@@ -46,6 +48,7 @@ public final class SimulatedDevice {
   private final RandomGenerator random;
   private final ActionGenerator actionGenerator;
   private final Map<String, PackageSummary> packagesByMemberId = new LinkedHashMap<>();
+  private final KnownContent heldContent = new KnownContent();
   private PreparedSync nextSync;
   private @Nullable PreparedSync syncWithGap;
   private @Nullable PreparedSync syncWithReuse;
@@ -76,8 +79,9 @@ public final class SimulatedDevice {
           && reply != null
           && reply.status() == 200
           && finalAttempt.complete(attempt))) {
+        Body body = RecordedTransport.getReplyBody(attempt);
         transport.recordAttempt(
-            attempt, sync.recordedBody(), RecordedTransport.getReplyBody(attempt));
+            attempt, sync.recordedBody(), body == null ? null : expandHeldContent(sync, body));
       }
       return true;
     }
@@ -154,10 +158,11 @@ public final class SimulatedDevice {
     replyProcessor =
         () -> {
           Body body = Objects.requireNonNull(RecordedTransport.getReplyBody(attempt));
-          SyncReply reply = SyncReply.summarize(body);
-          transport.recordAttempt(
-              attempt, sync.recordedBody(), recordsPackages ? body : reply.toCondensedBody());
           meter.addCount("sync.replyBytes", body.bytes().length);
+          SyncReply reply = SyncReply.summarize(body);
+          Body fullBody = expandHeldContent(sync, body);
+          transport.recordAttempt(
+              attempt, sync.recordedBody(), recordsPackages ? fullBody : reply.toCondensedBody());
           applyReply(reply, meter);
         };
     if (random.nextDouble() < faults.resendShare()) {
@@ -169,6 +174,14 @@ public final class SimulatedDevice {
     return attempt.endNanos();
   }
 
+  /** Restores the versions that a reply omits, because the history may lack the earlier reply. */
+  private Body expandHeldContent(PreparedSync sync, Body reply) {
+    return settings.heldVersionShare() > 0 && reply.format() == Body.Format.COMPACT
+        ? Body.of(
+            Body.Format.COMPACT, heldContent.expandReply(sync.request().body(), reply.decode()))
+        : reply;
+  }
+
   private PreparedSync encodeSync(List<Action> actions) {
     List<SyncRequest.Held> held =
         packagesByMemberId.values().stream()
@@ -176,8 +189,10 @@ public final class SimulatedDevice {
             .toList();
     var sync = new SyncRequest(actions, held, null);
     return PreparedSync.of(
-        settings.client() == Scenario.Client.JAVA
-            ? encoder.createSyncRequest(sync)
+        settings.client() == Scenario.Client.JAVA && CompactCodec.canEncode(sync)
+            ? encoder.createCompactSyncRequest(
+                sync,
+                heldContent.listLastDigests(_ -> random.nextDouble() < settings.heldVersionShare()))
             : createJsonRequest("sync", sync),
         sync);
   }

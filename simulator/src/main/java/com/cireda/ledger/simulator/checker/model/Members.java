@@ -18,6 +18,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class Members {
 
   private final Population population;
   private final Map<String, NavigableMap<Long, MemberState>> timelines = new HashMap<>();
+  private final Map<Integer, MemberState> generatedStates = new ConcurrentHashMap<>();
   private final Map<Identifier, String> firstHolders = new HashMap<>();
   private final Map<String, NavigableSet<String>> groups = new HashMap<>();
   private final Map<String, Long> undecidedTimes = new HashMap<>();
@@ -92,7 +94,8 @@ public final class Members {
     NavigableMap<Long, MemberState> timeline = new TreeMap<>();
     population
         .findMemberIndex(memberId)
-        .ifPresent(index -> timeline.put(Micros.MIN, generateState(index)));
+        .ifPresent(index ->
+            timeline.put(Micros.MIN, generatedStates.computeIfAbsent(index, this::generateState)));
     return timeline;
   }
 
@@ -145,7 +148,7 @@ public final class Members {
         1,
         member.identifiers().stream()
             .map(item -> new Identifier(item.sourceId(), item.patientId()))
-            .collect(Collectors.toSet()),
+            .collect(Collectors.toUnmodifiableSet()),
         new Demographics(member.name(), member.birthDate(), member.sex(), null),
         null,
         true);

@@ -57,7 +57,7 @@ public record Operation(History.Entry entry, Route route, long floor, long syste
       return Micros.MIN;
     }
     if (entry.reply().format() != Body.Format.JSON) {
-      return SyncReply.parse(entry.reply().format(), entry.reply().read()).systemTime();
+      return SyncReply.parseSystemTime(entry.reply().format(), entry.reply().read());
     }
     String time =
         Json.findText(entry.reply().read(), attempt.method().equals("GET") ? "asOf" : "systemTime");

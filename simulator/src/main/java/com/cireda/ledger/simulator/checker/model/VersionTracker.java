@@ -38,6 +38,11 @@ public final class VersionTracker {
   private final Set<Truth> possibleTruths = EnumSet.noneOf(Truth.class);
   private long nextChangeTime = Micros.NEVER;
 
+  /** The situation of the last evaluation if it changed no state, and those states. */
+  private @Nullable Situation stableSituation;
+
+  private Map<State, VersionRange> stableStates = Map.of();
+
   /** An active version's conclusion, no active version, or no knowledge of either. */
   private record State(@Nullable Conclusion conclusion, boolean isUnconstrained) {
     @Override
@@ -68,11 +73,28 @@ public final class VersionTracker {
 
   /** Accounts for an evaluation in {@code situation} that certainly or only possibly ran. */
   public void recordEvaluation(Situation situation, boolean isCertain) {
-    advanceVersion(situation, isCertain, false);
+    if (!isStableIn(situation)) {
+      Map<State, VersionRange> previous = states;
+      advanceVersion(situation, isCertain, false);
+      stableSituation = isCertain && states.equals(previous) ? situation : null;
+      stableStates = states;
+    }
+  }
+
+  /**
+   * Whether an evaluation would repeat one that changed nothing, as nearly all of a long run do.
+   */
+  private boolean isStableIn(Situation situation) {
+    return stableSituation != null
+        && situation.time() < nextChangeTime
+        && stableSituation.charts().equals(situation.charts())
+        && stableSituation.behindKindAlternatives().equals(situation.behindKindAlternatives())
+        && states.equals(stableStates);
   }
 
   /** Accounts for the evaluation at an identity change, which never keeps the active version. */
   public void evaluateNewIdentity(Situation situation) {
+    stableSituation = null;
     advanceVersion(situation, true, true);
   }
 
@@ -100,6 +122,9 @@ public final class VersionTracker {
 
   /** Returns whether the recommendation could be inactive, and then assumes that it is. */
   public boolean observeInactive() {
+    if (states.size() == 1 && states.containsKey(INACTIVE)) {
+      return true;
+    }
     Optional<VersionRange> range = findRange(state -> state.conclusion == null);
     states = Map.of(INACTIVE, range.orElse(getRange()));
     return range.isPresent();
@@ -110,6 +135,15 @@ public final class VersionTracker {
    * and then assumes that it is.
    */
   public boolean observeActive(int version, Predicate<Conclusion> matcher) {
+    if (states.size() == 1) {
+      var only = states.entrySet().iterator().next();
+      Conclusion conclusion = only.getKey().conclusion;
+      if (conclusion != null
+          && only.getValue().equals(new VersionRange(version, version))
+          && matcher.test(conclusion)) {
+        return true;
+      }
+    }
     Map<State, VersionRange> matching = new HashMap<>();
     var exact = new VersionRange(version, version);
     states.forEach((state, range) -> {

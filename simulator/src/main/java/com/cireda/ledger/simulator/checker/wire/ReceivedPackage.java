@@ -1,4 +1,5 @@
 package com.cireda.ledger.simulator.checker.wire;
 
 /** A package as the history holds it. */
-public sealed interface ReceivedPackage permits SyncReply.Envelope, PackageSummary {}
+public sealed interface ReceivedPackage
+    permits SyncReply.Envelope, CompactPackage, PackageSummary {}

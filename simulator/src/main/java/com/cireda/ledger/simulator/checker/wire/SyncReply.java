@@ -23,14 +23,22 @@ public record SyncReply(
   public static SyncReply parse(Body.Format format, byte[] content) {
     return switch (format) {
       case JSON -> Json.parse(content, SyncReply.class);
+      case COMPACT -> CompactSync.parseReply(content, received -> received);
       case CONDENSED -> readCondensed(new BinaryReader(content));
     };
+  }
+
+  public static long parseSystemTime(Body.Format format, byte[] content) {
+    return format == Body.Format.CONDENSED
+        ? new BinaryReader(content).readLong()
+        : parse(format, content).systemTime;
   }
 
   /** Like {@link #parse}, but faster: every package is a {@link PackageSummary}. */
   public static SyncReply summarize(Body body) {
     return switch (body.format()) {
       case JSON -> JsonReplyScanner.summarizeReply(body.decode());
+      case COMPACT -> CompactSync.parseReply(body.decode(), CompactPackage::toSummary);
       case CONDENSED -> parse(body.format(), body.decode());
     };
   }

@@ -20,6 +20,7 @@ public record SyncRequest(List<Action> actions, List<HeldPackage> held, @Nullabl
   public static SyncRequest parse(Body.Format format, byte[] content) {
     return switch (format) {
       case JSON -> Json.parse(content, SyncRequest.class);
+      case COMPACT -> CompactSync.parseRequest(content);
       case CONDENSED -> {
         var input = new BinaryReader(content);
         yield new SyncRequest(

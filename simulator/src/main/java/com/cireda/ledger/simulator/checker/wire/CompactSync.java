@@ -1,0 +1,88 @@
+package com.cireda.ledger.simulator.checker.wire;
+
+import com.cireda.ledger.client.compact.CompactCodec;
+import com.cireda.ledger.protocol.Wire;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+
+/** Maps the compact representation to the checker's records. */
+final class CompactSync {
+  private CompactSync() {}
+
+  static SyncRequest parseRequest(byte[] content) {
+    Wire.SyncRequest request =
+        CompactCodec.parseMessage(Wire.SyncRequest.parser(), ByteString.copyFrom(content));
+    List<Action> actions = new ArrayList<>();
+    for (Wire.Action action : request.getActionsList()) {
+      Wire.Citation citation = request.getCitations(action.getCitationIndex());
+      actions.add(
+          new Action(
+              request.getFirstSequence() + actions.size(),
+              citation.getMemberId(),
+              citation.getPackageId(),
+              citation.getRecommendationId(),
+              citation.getRecommendationVersion(),
+              action.getKind().name().toLowerCase(Locale.ROOT),
+              action.hasOccurredAt() ? Micros.toInstant(action.getOccurredAt()).toString() : null,
+              action.hasDeferUntil() ? Micros.toInstant(action.getDeferUntil()).toString() : null,
+              action.getOverrideReason().isEmpty() ? null : action.getOverrideReason(),
+              action.getNote().isEmpty() ? null : action.getNote()));
+    }
+    return new SyncRequest(
+        actions,
+        request.getHeldList().stream()
+            .map(held -> new SyncRequest.HeldPackage(held.getMemberId(), held.getPackageId()))
+            .toList(),
+        request.getOmitPackages() ? "none" : null);
+  }
+
+  static SyncReply parseReply(
+      byte[] content, Function<CompactPackage, ReceivedPackage> packageMapper) {
+    Wire.SyncReply reply = CompactCodec.parseReply(content);
+    Wire.PackageBundle bundle = reply.getBundle();
+    Wire.Manifest manifest =
+        CompactCodec.parseMessage(Wire.Manifest.parser(), bundle.getManifest());
+    return new SyncReply(
+        reply.getSystemTime(),
+        reply.getAcknowledgedThrough(),
+        null,
+        listVerdicts(reply),
+        bundle.getEntriesList().stream()
+            .map(entry -> packageMapper.apply(new CompactPackage(bundle, manifest, entry)))
+            .toList(),
+        reply.getRecallsList().stream()
+            .map(recall -> new SyncRequest.HeldPackage(recall.getMemberId(), recall.getPackageId()))
+            .toList());
+  }
+
+  private static List<Verdict> listVerdicts(Wire.SyncReply reply) {
+    var verdicts = new Verdict[reply.getDecidedCount()];
+    Arrays.setAll(
+        verdicts,
+        index ->
+            new Verdict(reply.getFirstSequence() + index, "applied", null, reply.getSystemTime()));
+    for (Wire.Result result : reply.getResultsList()) {
+      verdicts[Math.toIntExact(result.getSequence() - reply.getFirstSequence())] =
+          new Verdict(
+              result.getSequence(),
+              result.getOutcome().name().toLowerCase(Locale.ROOT),
+              result.hasReason() ? formatReason(result.getReason()) : null,
+              result.getSystemTime());
+    }
+    return Arrays.asList(verdicts);
+  }
+
+  private static String formatReason(Wire.Result.Reason reason) {
+    return switch (reason) {
+      case IDENTITY_CHANGED -> "identityChanged";
+      case ALREADY_DECIDED -> "alreadyDecided";
+      case UNKNOWN_PACKAGE -> "unknownPackage";
+      case UNKNOWN_RECOMMENDATION -> "unknownRecommendation";
+      default -> reason.name().toLowerCase(Locale.ROOT);
+    };
+  }
+}
