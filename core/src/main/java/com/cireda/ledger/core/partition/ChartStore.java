@@ -73,7 +73,8 @@ final class ChartStore {
   /** Appends the block of a link change, and returns it as the chart has stored it. */
   ChartBlock appendMoved(String memberId, ChartBlock block, ApplyContext context) {
     HolderFacts group = RoutedFacts.encodeHolderFacts(memberId, block, context.environment());
-    List<Fact> refused = appendFacts(group, true, context);
+    List<Fact> refused =
+        appendFacts(group.toBuilder().setSetBits(SetBits.ALL).build(), true, context);
     return ChartLimits.replaceRefused(block, refused).setSystemTime(context.systemTime()).build();
   }
 

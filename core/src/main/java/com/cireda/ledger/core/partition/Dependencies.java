@@ -4,9 +4,11 @@ import com.cireda.ledger.core.model.BlockRevisions;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.DiscardUnknownFieldsParser;
@@ -31,6 +33,7 @@ final class Dependencies {
   private static final int RELEVANT_RECORDS = 3;
   private static final int ENTRY_LENGTH = 4;
   private static final int MAX_PROBE_COUNT = 16;
+  private static final int READ_AHEAD_ROW_COUNT = 256;
 
   private final KeyValueReader reader;
   private final long maxBytes;
@@ -41,6 +44,7 @@ final class Dependencies {
   private long[] entries = new long[ENTRY_LENGTH * 15];
 
   private int entryCount;
+  private byte[] unreadKey = Keys.FIRST;
 
   Dependencies(KeyValueReader reader, long maxBytes) {
     this.reader = reader;
@@ -60,8 +64,14 @@ final class Dependencies {
     return (hashRecordId(recordId) & ~recordBits) == 0;
   }
 
-  /** Revisions up to {@code lowestRevision} replace nothing. */
+  /**
+   * Revisions up to {@code lowestRevision} replace nothing. Unless {@code group} has all set bits,
+   * every recorded evaluation must be committed.
+   */
   boolean mayBeChangedBy(HolderFacts group, long lowestRevision) {
+    if (group.getSetBits() == SetBits.ALL) {
+      return true;
+    }
     int entry = loadEntry(group.getHolder());
     long readSetBits = entries[entry + READ_SETS];
     if (readSetBits == 0
@@ -97,12 +107,26 @@ final class Dependencies {
     if (entries[entry] == hash) {
       return entry;
     }
+    readAhead();
     byte[] stored = reader.get(Table.EVALUATIONS, Keys.encode(memberId));
     return putEntry(
         hash,
         stored == null
             ? Evaluation.getDefaultInstance()
             : Messages.parse(Evaluation.parser(), stored));
+  }
+
+  /**
+   * After a start, each miss also loads the next stored rows, at a tenth of a lookup's cost each.
+   */
+  private void readAhead() {
+    List<Row> rows =
+        reader.scan(Table.EVALUATIONS, unreadKey, Keys.LAST, READ_AHEAD_ROW_COUNT, false);
+    rows.forEach(row ->
+        recordEvaluation(
+            Keys.decodeId(row.key()), Messages.parse(Evaluation.parser(), row.value())));
+    unreadKey =
+        rows.size() < READ_AHEAD_ROW_COUNT ? Keys.LAST : Keys.getSuccessor(rows.getLast().key());
   }
 
   private int putEntry(long hash, Evaluation evaluation) {

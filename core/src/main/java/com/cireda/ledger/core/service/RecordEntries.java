@@ -166,7 +166,7 @@ final class RecordEntries {
             .addRecords(
                 RecordUpdate.newBuilder()
                     .setKey(ByteString.copyFrom(Keys.encode(sourceId, recordId)))
-                    .setHolders(entry)));
+                    .setHolders(entry.toByteString())));
   }
 
   /** Consecutive rows usually concern one chart. */

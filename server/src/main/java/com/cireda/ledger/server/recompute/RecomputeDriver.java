@@ -9,7 +9,6 @@ import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -39,8 +40,10 @@ public final class RecomputeDriver {
   private record Step(
       Proposal proposal,
       Set<PartitionReplica> targets,
-      Collection<RecomputeQueue.Candidate> candidates,
-      boolean isFull) {}
+      Map<String, RecomputeQueue.Candidate> candidates,
+      boolean isFull) {
+    static final Step NONE = new Step(new Proposal(), Set.of(), Map.of(), true);
+  }
 
   private final String nodeId;
   private final Cluster cluster;
@@ -62,25 +65,47 @@ public final class RecomputeDriver {
     this.budget = budget;
   }
 
-  /** Runs steps until no member is ready. */
+  /**
+   * Runs steps until no member is ready. Each is prepared while the one before it is being applied.
+   */
   public void drainMembers() throws InterruptedException {
-    while (replicas.isCaughtUp()) {
-      Map<Integer, PartitionReplica> driven = findDrivenReplicas();
+    Step previous = Step.NONE;
+    CompletableFuture<?> previousApplied = CompletableFuture.completedFuture(null);
+    while (previous.isFull() && replicas.isCaughtUp()) {
       long startNanos = System.nanoTime();
-      Step step = prepareStep(driven, cluster.getCatalog());
+      Step step = prepareStep(findDrivenReplicas(), cluster.getCatalog(), previous);
       long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
-      if (!step.candidates().isEmpty()) {
-        long index = cluster.submitProposal(step.proposal()).position().index();
-        // One step at a time: a slow replica slows the steps down instead of queueing them.
-        PartitionReplica.awaitAll(
-            step.targets(), index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
-        step.candidates().forEach(queue::completeCandidate);
-      }
-      if (!step.isFull()) {
+      // One entry in flight: a slow replica slows the steps down instead of queueing them.
+      completeStep(previous, previousApplied);
+      if (step.candidates().isEmpty()) {
         return;
       }
-      TimeUnit.NANOSECONDS.sleep(budget.scaleDuration(stepNanos) - stepNanos);
+      previous = step;
+      previousApplied =
+          CompletableFuture.runAsync(() -> applyStep(step), Thread::startVirtualThread);
+      if (step.isFull()) {
+        TimeUnit.NANOSECONDS.sleep(budget.scaleDuration(stepNanos) - stepNanos);
+      }
     }
+    completeStep(previous, previousApplied);
+  }
+
+  private void applyStep(Step step) {
+    long index = cluster.submitProposal(step.proposal()).position().index();
+    try {
+      PartitionReplica.awaitAll(step.targets(), index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void completeStep(Step step, CompletableFuture<?> applied) {
+    try {
+      applied.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    step.candidates().values().forEach(queue::completeCandidate);
   }
 
   /** Counts the members of this node's replicas that are pending, or known here to be due. */
@@ -112,7 +137,7 @@ public final class RecomputeDriver {
     return driven;
   }
 
-  private Step prepareStep(Map<Integer, PartitionReplica> driven, Catalog catalog) {
+  private Step prepareStep(Map<Integer, PartitionReplica> driven, Catalog catalog, Step previous) {
     queue.updatePartitions(List.copyOf(driven.values()), catalog);
     var proposal = new Proposal();
     var targets = new HashSet<PartitionReplica>();
@@ -123,7 +148,8 @@ public final class RecomputeDriver {
     RecomputeQueue.Candidate candidate;
     while (!isFull && (candidate = queue.pollCandidate()) != null) {
       // A visited member is also part of its partition's sweep.
-      if (step.putIfAbsent(candidate.memberId(), candidate) != null) {
+      if (previous.candidates().containsKey(candidate.memberId())
+          || step.putIfAbsent(candidate.memberId(), candidate) != null) {
         continue;
       }
       PartitionReplica replica = Objects.requireNonNull(driven.get(candidate.partition()));
@@ -139,6 +165,6 @@ public final class RecomputeDriver {
           recomputation.getPreparedAt() == 0 ? UNPREPARED_BYTES : recomputation.getSerializedSize();
       isFull = byteCount >= STEP_BYTES || System.nanoTime() - deadlineNanos >= 0;
     }
-    return new Step(proposal, targets, step.values(), isFull);
+    return new Step(proposal, targets, step, isFull);
   }
 }
