@@ -54,8 +54,8 @@ public final class Controller {
     Topology next =
         topology.version() == 0
             ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
-            : dropRemovedMembers(PlacementPlanner.planNext(topology, plannedIds, reports), voterIds)
-                .raiseEngineVersion(reports::getEngineVersion);
+            : dropRemovedMembers(
+                PlacementPlanner.planNext(topology, plannedIds, reports), voterIds);
     if (!next.equals(topology)) {
       writer.submitTopology(next);
     } else if (mayChangeVoters(topology, voterIds)) {

@@ -82,14 +82,6 @@ public final class Reports implements Liveness {
     return contact == null ? NodeReport.getDefaultInstance() : contact.report();
   }
 
-  /**
-   * Returns the node's highest engine version, or 0 if it is unreachable and may be rolled back.
-   */
-  int getEngineVersion(String nodeId) {
-    NodeReport report = findCurrent(nodeId);
-    return report == null ? 0 : report.getEngineVersion();
-  }
-
   /** Returns the current report of a store; an empty one if it is closed or unreachable. */
   StoreReport getStore(String nodeId, int storeId) {
     NodeReport report = findCurrent(nodeId);

@@ -25,7 +25,6 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
-import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
@@ -202,7 +201,6 @@ final class NodeServices implements NodeRuntime {
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
         NodeReport.newBuilder()
-            .setEngineVersion(EntryControls.ENGINE_VERSION)
             .setReady(health.isReady())
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())

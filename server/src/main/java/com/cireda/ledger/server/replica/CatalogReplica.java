@@ -22,6 +22,7 @@ public final class CatalogReplica extends Replica {
   CatalogReplica(Store store, int partitionCount, Function<String, RuleBundle> compiler) {
     super(CATALOG_ID, store);
     catalog = new Catalog(store, store.getState().position(), partitionCount, compiler);
+    EntryControls.requireSupported(catalog.getEnvironments().get(Long.MAX_VALUE).engineVersion());
     byte[] stored = store.getAttachment();
     if (stored != null) {
       topology = decodeTopology(stored);
@@ -77,7 +78,7 @@ public final class CatalogReplica extends Replica {
 
   private Topology decodeTopology(byte[] encoded) {
     Topology decoded = Topology.decode(encoded);
-    EntryControls.requireSupported(decoded.engineVersion());
+
     if (decoded.placements().size() != catalog.getPartitionCount()) {
       throw new ReplicaException(
           ReplicaException.Reason.INCOMPATIBLE,

@@ -12,7 +12,6 @@ import java.util.Map;
 
 /** The control part of log entries: the engine version, and sometimes a new topology. */
 public final class EntryControls {
-  public static final int ENGINE_VERSION = Environment.ENGINE_VERSION;
 
   private EntryControls() {}
 
@@ -34,7 +33,7 @@ public final class EntryControls {
   }
 
   private static EntryControl.Builder createBuilder() {
-    return EntryControl.newBuilder().setEngineVersion(ENGINE_VERSION);
+    return EntryControl.newBuilder().setEngineVersion(Environment.ENGINE_VERSION);
   }
 
   static EntryControl decode(CommittedEntry entry) throws InvalidProtocolBufferException {
@@ -47,11 +46,11 @@ public final class EntryControls {
 
   /** Refuses the work of a later engine, which this one might decide differently. */
   static void requireSupported(int engineVersion) {
-    if (engineVersion > ENGINE_VERSION) {
+    if (engineVersion > Environment.ENGINE_VERSION) {
       throw new ReplicaException(
           ReplicaException.Reason.INCOMPATIBLE,
           "the cluster has engine version %d and this release has %d; upgrade this node"
-              .formatted(engineVersion, ENGINE_VERSION));
+              .formatted(engineVersion, Environment.ENGINE_VERSION));
     }
   }
 }

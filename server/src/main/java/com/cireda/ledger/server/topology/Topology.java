@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.topology;
 
 import com.cireda.ledger.server.config.NodeAddress;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * The cluster's members and the placement of every partition. Each version is one log entry.
  *
  * @param version 0 until the first topology is committed
- * @param engineVersion the version that new entries name; every member supports it
  * @param placements indexed by partition
  */
-public record Topology(
-    long version, int engineVersion, List<Member> members, List<Placement> placements) {
-  public static final Topology NONE = new Topology(0, 1, List.of(), List.of());
+// Storage format 1 has this property.
+@JsonIgnoreProperties("engineVersion")
+public record Topology(long version, List<Member> members, List<Placement> placements) {
+  public static final Topology NONE = new Topology(0, List.of(), List.of());
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -162,29 +162,19 @@ public record Topology(
     var changed = new ArrayList<>(withoutMember(member.id()).members);
     changed.add(member);
     changed.sort(Comparator.comparing(Member::id));
-    return new Topology(version, engineVersion, changed, placements);
+    return new Topology(version, changed, placements);
   }
 
   public Topology withoutMember(String nodeId) {
     return new Topology(
-        version,
-        engineVersion,
-        members.stream().filter(other -> !other.id().equals(nodeId)).toList(),
-        placements);
+        version, members.stream().filter(other -> !other.id().equals(nodeId)).toList(), placements);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, engineVersion, members, placements);
+    return new Topology(newVersion, members, placements);
   }
 
   Topology withPlacements(List<Placement> newPlacements) {
-    return new Topology(version, engineVersion, members, newPlacements);
-  }
-
-  /** Raises {@code engineVersion} to the highest version that every member supports. */
-  public Topology raiseEngineVersion(ToIntFunction<String> getSupportedVersion) {
-    int commonVersion =
-        members.stream().map(Member::id).mapToInt(getSupportedVersion).min().orElse(0);
-    return new Topology(version, Math.max(engineVersion, commonVersion), members, placements);
+    return new Topology(version, members, newPlacements);
   }
 }

@@ -26,22 +26,6 @@ class ReportDecisionsTest {
   private final Reports reports = new Reports(DEAD_NODE_TIMEOUT, () -> nowNanos);
 
   @Test
-  void engineVersionRisesOnlyWhenEveryMemberIsReachableAndSupportsIt() {
-    reports.recordReport(createReport("n1", 0).setEngineVersion(3).build());
-    reports.recordReport(createReport("n2", 0).setEngineVersion(2).build());
-    reports.recordReport(createReport("n3", 0).setEngineVersion(1).build());
-    assertThat(topology.raiseEngineVersion(reports::getEngineVersion)).isEqualTo(topology);
-
-    reports.recordReport(createReport("n3", 0).setEngineVersion(3).build());
-    Topology raised = topology.raiseEngineVersion(reports::getEngineVersion);
-    assertThat(raised.engineVersion()).isEqualTo(2);
-
-    reports.recordFailure("n1");
-    assertThat(topology.raiseEngineVersion(reports::getEngineVersion)).isEqualTo(topology);
-    assertThat(raised.raiseEngineVersion(reports::getEngineVersion)).isEqualTo(raised);
-  }
-
-  @Test
   void logIsKeptForTheSlowestReplicaUntilItExceedsItsBudget() {
     reports.recordReport(createReport("n1", 300).build());
     reports.recordReport(createReport("n2", 200).build());

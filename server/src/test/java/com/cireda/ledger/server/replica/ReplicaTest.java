@@ -3,6 +3,8 @@ package com.cireda.ledger.server.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
@@ -12,10 +14,10 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.log.CommittedEntry;
-import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.cireda.ledger.store.StorageEngine;
 import com.cireda.ledger.store.Store;
+import com.cireda.ledger.store.WriteSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -105,7 +107,7 @@ class ReplicaTest {
 
   @Test
   void entryOfALaterEngineVersionHaltsTheNodeBeforeItIsApplied() {
-    var control = EntryControl.newBuilder().setEngineVersion(EntryControls.ENGINE_VERSION + 1);
+    var control = EntryControl.newBuilder().setEngineVersion(Environment.ENGINE_VERSION + 1);
     var entry =
         new CommittedEntry(
             1, 1, true, List.of(), null, ByteBuffer.wrap(control.build().toByteArray()));
@@ -121,9 +123,10 @@ class ReplicaTest {
 
   @Test
   void catalogOfALaterEngineVersionHaltsTheNodeWhenItIsOpened() {
-    var topology = new Topology(1, EntryControls.ENGINE_VERSION + 1, List.of(), List.of());
+    var writes = new WriteSet();
+    writes.put(Table.ENGINE_VERSIONS, Keys.encode(1), Keys.encode(Environment.ENGINE_VERSION + 1L));
     Store store = catalog.getStore();
-    store.replaceAttachment(topology.encode());
+    store.commit(new Position(1, 1), writes);
 
     Fault fault =
         Fault.of(catchThrowable(() -> new CatalogReplica(store, 2, RuleBundles::compile)), null);
