@@ -17,6 +17,8 @@ population:
   visitedFactMean: 100
   factSkew: 0.8               # Sigma of the log-normal number of facts per member.
   profilesPerMember: 3        # Roughly the recommendations of a visited member; at most 11.
+  hasVariedCodes: false       # Thousands of drug and lab codes, with display texts and local codes.
+  largeChartCount: 0          # Visited members with 30,000 facts, who also get more rows.
 
 devices:
   count: 8000

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -70,6 +71,9 @@ public final class Sources {
       json.writeStringField("system", row.concept().system());
       json.writeStringField("code", row.concept().code());
       json.writeStringField("validFrom", ITU.formatUtc(row.validFrom().atOffset(ZoneOffset.UTC)));
+      if (row.concept().display() != null) {
+        writeTexts(row, row.concept().display(), json);
+      }
       if (row.validTo() != null) {
         json.writeStringField("validTo", row.validTo().toString());
       }
@@ -82,5 +86,21 @@ public final class Sources {
       }
     }
     json.writeEndObject();
+  }
+
+  /** Real rows have a display text, and the sender's own codes beside the standard one. */
+  private static void writeTexts(Fact row, String display, JsonGenerator json) throws IOException {
+    json.writeStringField("display", display);
+    json.writeArrayFieldStart("otherCodings");
+    for (String catalog : List.of("order", "billing")) {
+      json.writeStartObject();
+      json.writeStringField("system", "urn:cireda:local:" + catalog);
+      json.writeStringField(
+          "code",
+          Integer.toHexString((row.concept().code() + row.sourceId() + catalog).hashCode()));
+      json.writeStringField("display", display.toUpperCase(Locale.ROOT));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 }

@@ -4,7 +4,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a fact states, and the kind of source that reports it. */
 public record Concept(
-    SourceKind kind, String type, String system, String code, @Nullable String unit) {
+    SourceKind kind,
+    String type,
+    String system,
+    String code,
+    @Nullable String unit,
+    @Nullable String display) {
   static final String LOINC = "http://loinc.org";
   static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
   static final String SNOMED = "http://snomed.info/sct";
@@ -17,6 +22,14 @@ public record Concept(
           "http://terminology.hl7.org/CodeSystem/v3-ActCode",
           "IMP",
           null);
+
+  public Concept(SourceKind kind, String type, String system, String code, @Nullable String unit) {
+    this(kind, type, system, code, unit, null);
+  }
+
+  Concept withCoding(String newCode, String newDisplay) {
+    return new Concept(kind, type, system, newCode, unit, newDisplay);
+  }
 
   static Concept ofLab(String code, String unit) {
     return new Concept(SourceKind.LAB, "lab", LOINC, code, unit);

@@ -21,6 +21,10 @@ record Finding(Concept concept, double minValue, double maxValue, int minAgeDays
     return new Finding(concept, 0, 0, minAgeDays, maxAgeDays);
   }
 
+  Finding withConcept(Concept newConcept) {
+    return new Finding(newConcept, minValue, maxValue, minAgeDays, maxAgeDays);
+  }
+
   Finding withAgeDays(int minDays, int maxDays) {
     return new Finding(concept, minValue, maxValue, minDays, maxDays);
   }

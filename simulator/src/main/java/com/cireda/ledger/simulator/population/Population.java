@@ -20,6 +20,7 @@ public final class Population {
   private static final String PATIENT_PREFIX = "P";
   private static final int FACT_INDEX_BITS = 12;
   private static final int MAX_FACTS_PER_MEMBER = 1 << FACT_INDEX_BITS;
+  private static final int LARGE_CHART_FACT_COUNT = 30_000;
   private static final int MIN_AGE_DAYS = 66 * 365;
   private static final int MAX_AGE_DAYS = 74 * 365;
   private static final List<SourceKind> ALL_KINDS = List.of(SourceKind.values());
@@ -94,9 +95,14 @@ public final class Population {
     List<Fact> facts = new ArrayList<>(findings.size());
     for (Finding finding : findings) {
       String recordId =
-          Seeds.formatRecordId("h", (long) memberIndex << FACT_INDEX_BITS | facts.size());
+          facts.size() < MAX_FACTS_PER_MEMBER
+              ? Seeds.formatRecordId("h", (long) memberIndex << FACT_INDEX_BITS | facts.size())
+              : Seeds.formatRecordId(
+                  "l", (long) memberIndex * LARGE_CHART_FACT_COUNT + facts.size());
       Identifier identifier = getIdentifier(memberIndex, finding.concept().kind());
-      facts.add(finding.generateFact(identifier, recordId, epoch, random));
+      facts.add(
+          varyFinding(finding, memberIndex, random)
+              .generateFact(identifier, recordId, epoch, random));
     }
     return facts;
   }
@@ -147,11 +153,27 @@ public final class Population {
     return profiles.subList(0, Math.min(spec.size().profilesPerMember(), profiles.size()));
   }
 
+  Finding varyFinding(Finding finding, int memberIndex, RandomGenerator random) {
+    return spec.size().hasVariedCodes()
+        ? finding.withConcept(
+            VariedCodes.varyConcept(finding.concept(), spec.seed() + memberIndex, random))
+        : finding;
+  }
+
+  /** Members from this index on are on one device each, and among those that it downloads. */
+  int getFirstLargeChartIndex() {
+    return spec.size().visitedMemberCount() / 2;
+  }
+
   private boolean isVisited(int memberIndex) {
     return memberIndex < spec.size().visitedMemberCount();
   }
 
   private int drawFactCount(int memberIndex, RandomGenerator random) {
+    int largeChartOffset = memberIndex - getFirstLargeChartIndex();
+    if (largeChartOffset >= 0 && largeChartOffset < spec.size().largeChartCount()) {
+      return LARGE_CHART_FACT_COUNT;
+    }
     long visitedFactCount = (long) spec.size().visitedMemberCount() * spec.size().visitedFactMean();
     double mean =
         isVisited(memberIndex)

@@ -11,6 +11,7 @@ import java.time.Instant;
  * @param factSkew the sigma of the log-normal distribution of facts per member
  * @param profilesPerMember the number of clinical profiles of a visited member; all but one profile
  *     fire exactly one rule
+ * @param largeChartCount visited members who have 30,000 facts, in addition to {@code factCount}
  */
 public record PopulationSize(
     int sourceCount,
@@ -19,7 +20,28 @@ public record PopulationSize(
     long factCount,
     int visitedFactMean,
     double factSkew,
-    int profilesPerMember) {
+    int profilesPerMember,
+    boolean hasVariedCodes,
+    int largeChartCount) {
+  public PopulationSize(
+      int sourceCount,
+      int memberCount,
+      int visitedMemberCount,
+      long factCount,
+      int visitedFactMean,
+      double factSkew,
+      int profilesPerMember) {
+    this(
+        sourceCount,
+        memberCount,
+        visitedMemberCount,
+        factCount,
+        visitedFactMean,
+        factSkew,
+        profilesPerMember,
+        false,
+        0);
+  }
 
   public PopulationSize {
     if (sourceCount < SourceKind.values().length) {
@@ -31,6 +53,11 @@ public record PopulationSize(
       throw new IllegalArgumentException(
           "visitedMemberCount %d must be at least 1 and below memberCount %d"
               .formatted(visitedMemberCount, memberCount));
+    }
+    if (largeChartCount < 0 || largeChartCount > visitedMemberCount / 2) {
+      throw new IllegalArgumentException(
+          "largeChartCount %d must be from 0 to half of visitedMemberCount %d"
+              .formatted(largeChartCount, visitedMemberCount));
     }
     if (factCount < (long) visitedMemberCount * visitedFactMean) {
       throw new IllegalArgumentException(

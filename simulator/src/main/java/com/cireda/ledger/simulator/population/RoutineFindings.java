@@ -4,7 +4,9 @@ import static com.cireda.ledger.simulator.population.Concept.ofLab;
 import static com.cireda.ledger.simulator.population.Concept.ofVital;
 
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The bulk of a chart: findings that fire no rule. */
@@ -65,6 +67,13 @@ final class RoutineFindings {
       CLAIM_CONCEPTS.stream().map(concept -> Finding.of(concept, 0, MAX_AGE_DAYS)).toList();
 
   private RoutineFindings() {}
+
+  static Set<String> listUnreadTestCodes() {
+    return LABS.stream()
+        .filter(finding -> finding.minAgeDays() == 0)
+        .map(finding -> finding.concept().code())
+        .collect(Collectors.toSet());
+  }
 
   /** Selects a finding up to a year old. */
   static Finding selectHistorical(SourceKind kind, RandomGenerator random) {

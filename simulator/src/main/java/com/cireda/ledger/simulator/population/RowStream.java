@@ -15,6 +15,9 @@ public final class RowStream {
 
   private static final int MAX_MEMBER_DRAWS = 1000;
 
+  /** Each large chart gets two of 20,000 rows, if its source sends them. */
+  private static final double LARGE_CHART_ROW_SHARE = 1e-4;
+
   private final Population population;
   private final String name;
   private final RowMix mix;
@@ -99,11 +102,13 @@ public final class RowStream {
             ? RoutineFindings.selectRecent(kind, random)
             : changes.get(random.nextInt(changes.size()));
     Fact fact =
-        finding.generateFact(
-            population.getIdentifier(memberIndex, kind),
-            Seeds.formatRecordId(name + "-", rowNumber),
-            population.getSpec().toEpoch(),
-            random);
+        population
+            .varyFinding(finding, memberIndex, random)
+            .generateFact(
+                population.getIdentifier(memberIndex, kind),
+                Seeds.formatRecordId(name + "-", rowNumber),
+                population.getSpec().toEpoch(),
+                random);
     return new Row(fact, memberIndex, !changes.isEmpty());
   }
 
@@ -124,11 +129,16 @@ public final class RowStream {
     SourceKind kind = origin.source().kind();
     boolean isVisited =
         random.nextDouble() < mix.visitedShare() || !Population.isReportingOnUnvisited(kind);
+    int largeChartCount = spec.size().largeChartCount();
+    boolean isLarge =
+        largeChartCount > 0 && random.nextDouble() < largeChartCount * LARGE_CHART_ROW_SHARE;
     for (int drawCount = 0; drawCount < MAX_MEMBER_DRAWS; drawCount++) {
       int memberIndex =
-          isVisited
-              ? random.nextInt(spec.size().visitedMemberCount())
-              : random.nextInt(spec.size().visitedMemberCount(), spec.size().memberCount());
+          isLarge
+              ? population.getFirstLargeChartIndex() + random.nextInt(largeChartCount)
+              : isVisited
+                  ? random.nextInt(spec.size().visitedMemberCount())
+                  : random.nextInt(spec.size().visitedMemberCount(), spec.size().memberCount());
       if (population.getKinds(memberIndex).contains(kind)
           && population.getSource(memberIndex, kind).equals(origin.source())) {
         return memberIndex;

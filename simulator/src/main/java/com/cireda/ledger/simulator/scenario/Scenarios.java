@@ -28,6 +28,8 @@ public final class Scenarios {
           "storm",
           "evening",
           "capacity",
+          "storm-varied",
+          "capacity-varied",
           "profile",
           "burst",
           "large-chart",
@@ -48,6 +50,7 @@ public final class Scenarios {
           "/population/memberCount",
           "/population/visitedMemberCount",
           "/population/factCount",
+          "/population/largeChartCount",
           "/devices/count",
           "/syncs/warmupCount",
           "/feeds/backfill/rowCount");

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -70,5 +73,29 @@ class PopulationTest {
 
   private static double computeShare(List<Fact> rows, Predicate<Fact> condition) {
     return (double) rows.stream().filter(condition).count() / rows.size();
+  }
+
+  @Test
+  void variedPopulationHasThousandsOfCodesAndLargeCharts() {
+    var varied =
+        new Population(
+            new PopulationSpec(
+                7,
+                1_800_000_000,
+                new PopulationSize(40, 24_000, 1_800, 300_000, 100, 0.8, 3, true, 1)));
+    List<Fact> facts =
+        IntStream.range(0, 1_800).mapToObj(varied::generateFacts).flatMap(List::stream).toList();
+    Map<String, Set<String>> codesBySystem =
+        facts.stream()
+            .map(Fact::concept)
+            .collect(
+                Collectors.groupingBy(
+                    Concept::system, Collectors.mapping(Concept::code, Collectors.toSet())));
+
+    assertThat(codesBySystem.get(Concept.RXNORM)).hasSizeGreaterThan(1000);
+    assertThat(codesBySystem.get(Concept.LOINC)).hasSizeGreaterThan(2000);
+    assertThat(varied.generateFacts(900)).hasSize(30_000);
+    assertThat(facts.stream().map(Fact::recordId).distinct().count()).isEqualTo(facts.size());
+    assertThat(VariedCodes.formatLoinc(2823)).isEqualTo("2823-3");
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.checker.rules;
 
+import com.cireda.ledger.simulator.population.DrugProducts;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,7 +98,10 @@ enum ValueSet {
   }
 
   private boolean contains(Coding coding) {
-    String code = coding.code().replace(".", "");
+    String code =
+        "RxNorm".equals(SYSTEM_NAMES.get(coding.system()))
+            ? DrugProducts.findStandardCode(coding.code())
+            : coding.code().replace(".", "");
     return Stream.of(definition.replace(".", "").split("; "))
         .map(group -> List.of(group.split(" ")))
         .filter(words -> words.getFirst().equals(SYSTEM_NAMES.get(coding.system())))
