@@ -123,14 +123,20 @@ public final class Hl7Reader implements FeedReader {
       return FeedRecord.of(
           line, message, translation -> translator.translateMessage(message, translation));
     } catch (CharacterCodingException e) {
-      return FeedRecord.ofInvalid(line, text, TextFiles.describeFailure(e, charset));
+      return FeedRecord.of(
+          line,
+          text,
+          translation ->
+              translator.refuseMessage(text, TextFiles.describeFailure(e, charset), translation));
     }
   }
 
   /** Reads MSH-18, whose default, ASCII, is a subset of UTF-8. */
   private static Charset findCharset(String header) {
-    String[] fields =
-        header.split(header.length() > 3 ? Pattern.quote(header.substring(3, 4)) : "\\|", -1);
+    if (!header.contains("8859/")) {
+      return StandardCharsets.UTF_8;
+    }
+    String[] fields = header.split(Pattern.quote(header.substring(3, 4)), -1);
     String name =
         fields.length > 17 && fields[17].matches("8859/([1-9]|15)")
             ? "ISO-" + fields[17].replace('/', '-')

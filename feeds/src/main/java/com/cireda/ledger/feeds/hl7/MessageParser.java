@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class MessageParser {
   private static final Pattern HEADER = Pattern.compile("MSH([^\\w\\s]|\\t)([^\\w\\s]{4})#?\\1");
 
+  private static final Pattern SEGMENT_NAME = Pattern.compile("[A-Z][A-Z0-9]{2}");
   private static final Pattern OFFSET = Pattern.compile("\\d{10}[\\d.]*([+-]\\d{4})");
 
   private final PipeParser parser;
@@ -56,7 +57,8 @@ final class MessageParser {
             "segment " + segments.size() + " continues in another message; join the fragments");
       }
       String name = line.substring(0, Math.min(3, line.length()));
-      if (!name.matches("[A-Z][A-Z0-9]{2}") || (line.length() > 3 && line.charAt(3) != separator)) {
+      if (!SEGMENT_NAME.matcher(name).matches()
+          || (line.length() > 3 && line.charAt(3) != separator)) {
         throw new InvalidRecordException(
             "segment "
                 + (segments.size() + 1)

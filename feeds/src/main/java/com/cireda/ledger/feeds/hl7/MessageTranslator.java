@@ -19,6 +19,8 @@ final class MessageTranslator {
   private static final Map<String, String> REQUIRED_SEGMENTS =
       Map.of("ADT", "PID", "ORU", "OBR", "OUL", "OBR", "RDS", "RXD", "RDE", "ORC");
 
+  private static final Pattern MESSAGE_TYPE = Pattern.compile("[A-Z]\\w\\w");
+
   /** Acknowledgements, queries, schedules, master files and application management. */
   private static final Pattern ADMINISTRATIVE_TYPES =
       Pattern.compile("(ACK|QRY|QBP|SIU|MFN|PMU|NMD)\\^.*|ADT\\^A20");
@@ -76,12 +78,19 @@ final class MessageTranslator {
     }
   }
 
+  /** Reports {@code cause}, with the patients that the message names. */
+  void refuseMessage(String message, String cause, Translation translation) {
+    translation.addError(cause);
+    IdentitySegments.addLookups(parser.parseSegments(message), translation);
+  }
+
   private static void translateContent(
       List<Hl7Segment> segments, MessageContext context, boolean isClinical) {
     Hl7Segment header = segments.getFirst();
     String type = header.requireText(9, "message type").toUpperCase(Locale.ROOT);
     String event = context.getEvent();
-    if (!type.matches("[A-Z]\\w\\w") || (type.equals("ADT") && !event.matches("A\\d\\d"))) {
+    if (!MESSAGE_TYPE.matcher(type).matches()
+        || (type.equals("ADT") && !event.matches("A\\d\\d"))) {
       throw new InvalidRecordException("MSH-9 '" + type + "' is not a message type with an event");
     }
     if (Set.of("D", "N", "T", "V").contains(header.getCode(11))) {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Translates the OBR and OBX segments of one message. */
 final class ResultSegments {
   private static final Set<String> FINAL_STATUSES = Set.of("F", "U", "V", "B");
+
+  private static final Pattern EXPONENT = Pattern.compile("\\d(/.*)?");
 
   private record OrderNumber(String value, Observation.@Nullable Namespace namespace) {}
 
@@ -163,7 +166,7 @@ final class ResultSegments {
   private static String readUnit(Hl7Segment result) {
     String code = result.getText(6);
     String text = result.getText(6, 2);
-    return !code.isEmpty() && text.matches("\\d(/.*)?") && result.getText(6, 3).isEmpty()
+    return !code.isEmpty() && EXPONENT.matcher(text).matches() && result.getText(6, 3).isEmpty()
         ? code + "^" + text
         : MessageContext.getFirstNonEmpty(code, text);
   }
