@@ -57,6 +57,20 @@ describe("the console", { concurrency: 3 }, () => {
     await saveScreenshot(second, "review-conflict");
   });
 
+  test("lists duplicate members and unlinked patients for a steward", async (context) => {
+    const { id, callApi, sendFacts } = await openCaseload(context, browser);
+    await sendFacts("lab", { patientId: "stranger", type: "lab", system: "urn:x", code: "x" });
+    await callApi(`/v1/sources/lab-${id}/patients`, {
+      enroll: true,
+      patients: [id, `${id}-twin`].map((patientId) => ({ patientId, medicareNumber: `1EG${id}` })),
+    });
+    const page = await openConsole(context, browser, "steward", "patients");
+    await waitForText(page.getByRole("row", { name: `${id}-twin` }), "Ruth Berger");
+    await page.getByRole("link", { name: `lab-${id}` }).click();
+    await waitForText(page.getByRole("row", { name: "stranger" }), "1");
+    await saveScreenshot(page, "patients");
+  });
+
   test("shows an auditor who saw and decided what, and when", async (context) => {
     const { id, tablet, card, registerDevice, sendEgfr, callApi } = await openCaseload(
       context,

@@ -206,7 +206,7 @@ paths:
     get:
       operationId: listUnlinkedPatients
       summary: Patients that have facts but no member; a page may be short
-      security: [token: [admin, steward, source]]
+      security: [token: [admin, auditor, steward, source]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
@@ -232,7 +232,7 @@ paths:
     get:
       operationId: listDuplicates
       summary: Members that share a Medicare or Social Security number
-      security: [token: [admin, steward]]
+      security: [token: [admin, auditor, steward]]
       parameters:
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"

@@ -9,6 +9,7 @@ import { MemberPage } from "./MemberPage";
 import { MemberSearchPage } from "./MemberSearchPage";
 import { OverviewPage } from "./OverviewPage";
 import { PackagePage } from "./PackagePage";
+import { PatientsPage } from "./PatientsPage";
 import { QuarantinePage } from "./QuarantinePage";
 import { ReviewsPage } from "./ReviewsPage";
 import { RulesPage } from "./RulesPage";
@@ -22,6 +23,7 @@ const MENU_PAGES = [
   "overview",
   "members",
   "identity",
+  "patients",
   "reviews",
   "quarantine",
   "rules",
@@ -43,6 +45,8 @@ function RoutedPage({ page, id, getParameter }: Route) {
       return id ? <TracePage changeId={id} /> : <IdentityPage />;
     case "reviews":
       return <ReviewsPage memberId={id} status={getParameter("status")} />;
+    case "patients":
+      return <PatientsPage sourceId={id} />;
     case "quarantine":
       return <QuarantinePage sourceId={id} />;
     case "package":

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits records in bounded batches, several at a time. Revisions make the order of facts
@@ -35,6 +36,8 @@ final class Loader {
       boolean hasTie,
       CompletableFuture<Void> task) {}
 
+  private record Registration(List<LoadItem> items, CompletableFuture<Void> task) {}
+
   private final SourceSession session;
   private final LoadCounts counts;
   private final Consumer<QuarantineItem> onQuarantined;
@@ -43,6 +46,10 @@ final class Loader {
   private final List<LoadItem> previewedItems = new ArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
   private List<LoadItem> openItems = new ArrayList<>();
+
+  /** The batch whose patients are being registered while the next is read. */
+  private @Nullable Registration registration;
+
   private int openRowCount;
   private long openSizeBytes;
   private long completedCount;
@@ -76,6 +83,7 @@ final class Loader {
     List<IdentityEvent> events = item.listInstructions(IdentityEvent.class);
     if (!events.isEmpty()) {
       sendOpenBatch();
+      finishRegistration();
       var items = new ArrayList<>(List.of(item));
       // A changed id joins the member of the old one.
       registrar.registerPatients(
@@ -95,6 +103,7 @@ final class Loader {
   /** Returns once every added record is committed or quarantined. */
   void flush() {
     sendOpenBatch();
+    finishRegistration();
     while (!inFlight.isEmpty()) {
       finishOldestBatch();
     }
@@ -155,7 +164,19 @@ final class Loader {
     openItems = new ArrayList<>();
     openRowCount = 0;
     openSizeBytes = 0;
-    registrar.registerPatients(items, options.enroll());
+    finishRegistration();
+    registration =
+        new Registration(
+            items, Tasks.startTask(() -> registrar.registerPatients(items, options.enroll())));
+  }
+
+  private void finishRegistration() {
+    if (registration == null) {
+      return;
+    }
+    Tasks.joinTask(registration.task());
+    List<LoadItem> items = registration.items();
+    registration = null;
     for (LoadItem item : items) {
       for (MergedIdRetraction retraction : item.listInstructions(MergedIdRetraction.class)) {
         addRetractions(item, retraction);

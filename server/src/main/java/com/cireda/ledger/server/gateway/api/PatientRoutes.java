@@ -37,9 +37,12 @@ public final class PatientRoutes {
         Route.post(source + "/identity-events", access, this::applyEvent)
             .withPriority(Priority.IDENTITY),
         Route.get(source + "/patients/{patientId}/merged-ids", access, this::listMergedIds),
-        Route.get(source + "/unlinked-patients", access, this::listUnlinkedPatients),
+        Route.get(
+            source + "/unlinked-patients",
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
+            this::listUnlinkedPatients),
         Route.get(source + "/token", Access.ADMIN, this::getToken),
-        Route.get("/v1/identity/duplicates", Access.ADMIN_OR_STEWARD, this::listDuplicates));
+        Route.get("/v1/identity/duplicates", Access.ANY_USER, this::listDuplicates));
   }
 
   private Reply registerPatients(Request request) {
