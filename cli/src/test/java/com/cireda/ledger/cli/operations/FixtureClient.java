@@ -57,6 +57,10 @@ final class FixtureClient {
     tokensById.put(deviceId, admin.registerDevice(deviceId, clinicianId));
   }
 
+  void sendAsAdmin(String method, String path, Object body) {
+    transport.execute(Request.of(method, path, cluster.adminToken(), body));
+  }
+
   /** Posts {@code body} with the token of a source or device. */
   void postAs(String id, String path, Object body) {
     transport.execute(Request.of("POST", path, tokensById.get(id), body));

@@ -78,7 +78,7 @@ final class FixtureCoverage {
 
   /** These fields exist only in a request or a reply. */
   private static final Set<String> UNSTORED_FIELDS =
-      Set.of("cireda.Fact.group_prefix", "cireda.Fact.code_name");
+      Set.of("cireda.Fact.group_prefix", "cireda.Fact.filing", "cireda.Fact.code_name");
 
   /** A fixture's cluster is never restored from a backup. */
   private static final Set<String> RESTORE_ONLY_NAMES =

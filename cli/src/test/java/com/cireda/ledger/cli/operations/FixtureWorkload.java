@@ -10,6 +10,7 @@ import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.Source;
@@ -69,6 +70,7 @@ final class FixtureWorkload {
     String reviewId = admin.get("/v1/reviews").requiredAt("/items/0/reviewId").asText();
     admin.post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "called the clinician"));
     quarantineRows();
+    describePatients();
     changeCredentials();
     misuseDevice();
     sendFactsDuringLinkChanges();
@@ -132,6 +134,41 @@ final class FixtureWorkload {
         .forEach(id -> client.recordRead("/v1/members/" + id + "/facts?history=true"));
     client.recordRead("/v1/members/revised/facts");
     client.recordRead("/v1/members/split/actions");
+  }
+
+  private void describePatients() {
+    client.sendAsAdmin("PUT", "/v1/sources/rural", Map.of("kind", "clinic", "mayEnroll", true));
+    for (String patientId : List.of("described", "duplicate")) {
+      var statement =
+          new PatientStatement(
+              patientId,
+              "A",
+              List.of(new PatientStatement.PatientNumber(patientId + "-2", "B")),
+              "update",
+              "Jo Doe",
+              "1950-01-02",
+              "female",
+              null,
+              null,
+              start.toString(),
+              "1EG4TE5MK73",
+              null);
+      client.postAs(
+          "rural",
+          "/v1/sources/rural/patients",
+          Map.of("patients", List.of(statement), "enroll", true));
+    }
+    for (int revision : List.of(2, 3)) {
+      client.sendFacts(
+          "rural",
+          facts
+              .createEgfrBuilder("described", "filed", 1, 70)
+              .namespace(new Observation.Namespace("A", "exact"))
+              .reissueRevision(revision)
+              .restatementRevision(revision)
+              .build());
+    }
+    client.recordRead("/v1/identity/duplicates?asOf=" + client.readSystemTime());
   }
 
   private void registerAll() {
