@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused or partitioned gateway is indistinguishable from a slow one, so an unanswered attempt
  * is hedged on the next gateway, not abandoned. Each gateway has at most one attempt in flight.
+ * <p>If the first gateway is slow even to complete its handshake, the second is tried much sooner. Only the one that connects first gets the request.
  *
  * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
  * hide how far an upload has come. So a hedge first opens a new connection. The duration of that
@@ -78,7 +79,8 @@ final class Call {
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
   private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
 
-  private int attemptCount;
+  private boolean hasConnected;
+private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
   private long hedgeAtMillis;
@@ -145,7 +147,8 @@ final class Call {
         && (inFlightCount == 0 || request.idempotent())) {
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
-        hedgeAtMillis = nowMillis + (hedgeDelayMillis << inFlightCount);
+        long delayMillis = hedgeDelayMillis << inFlightCount;
+        hedgeAtMillis = nowMillis + (attemptCount == 0 ? Math.min(delayMillis, getConnectDelayMillis()) : delayMillis);
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
@@ -153,6 +156,11 @@ final class Call {
       wakeMillis = Math.min(wakeMillis, dueMillis);
     }
     timerId = vertx.setTimer(wakeMillis - nowMillis, _ -> scheduleAttempts());
+  }
+
+  /** Returns how long a handshake may take on this link before a second gateway is tried. */
+  private long getConnectDelayMillis() {
+    return hedgeDelayMillis / 10 + 2 * gateways.getPeakHandshakeMillis();
   }
 
   /** Returns when the attempts that have sent can no longer be filling the link. */
@@ -200,8 +208,12 @@ final class Call {
 
   private Future<Boolean> requestPermit(
       Target target, ProgressMonitor progress, long handshakeMillis) {
-    Promise<Boolean> permit = Promise.promise();
-    target.progress = progress;
+    if (!hasConnected) {
+      hasConnected = true;
+      gateways.recordHandshake(handshakeMillis);
+      hedgeAtMillis = getElapsedMillis() - handshakeMillis + hedgeDelayMillis;
+    }
+    Promise<Boolean> permit = Promise.promise(); target.progress = progress;
     target.handshakeMillis = handshakeMillis;
     target.permit = permit;
     scheduleAttempts();
