@@ -79,7 +79,7 @@ public final class Gateway implements AutoCloseable {
     @Override
     public boolean isNodeImpaired() {
       // While the log stands still, as in an election, the other nodes are no faster.
-      return runtime.isImpaired() && runtime.isLogAdvancing();
+      return runtime.isDegraded();
     }
 
     @Override

@@ -59,10 +59,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Wires and schedules everything between the log and the gateway. */
 final class NodeServices implements NodeRuntime {
-  /** Several idle ticks, and less than the time that a sync may be queued. */
-  private static final Duration MAX_TICK_GAP = Duration.ofMillis(400);
-
-  private static final Duration USUAL_TICK_GAP = Duration.ofMillis(150);
 
   private static final int CACHED_BUNDLE_COUNT = 8;
 
@@ -284,15 +280,9 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
-  public boolean isImpaired() {
-    return !replicas.hasReceivedEntryWithin(MAX_TICK_GAP)
-        || log.getMonitor().getHealth(config.node().id()).isDegraded()
+  public boolean isDegraded() {
+    return log.getMonitor().getHealth(config.node().id()).isDegraded()
         || budget.isStraggler(reports.getLast(config.node().id()));
-  }
-
-  @Override
-  public boolean isLogAdvancing() {
-    return replicas.hasReceivedEntryWithin(USUAL_TICK_GAP);
   }
 
   @Override

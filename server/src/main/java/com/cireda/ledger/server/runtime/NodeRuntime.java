@@ -23,13 +23,8 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
-  /**
-   * Whether the node gets no entries, or applies them far later than the others. Does not block.
-   */
-  boolean isImpaired();
-
-  /** Whether an entry has arrived within little more than one idle tick. Does not block. */
-  boolean isLogAdvancing();
+  /** Whether its link, disk or replicas are far slower than the others'. Does not block. */
+  boolean isDegraded();
 
   /** Rises after a replica on any node has stopped over its digest. Does not block. */
   long getDivergenceCount();

@@ -40,7 +40,7 @@ public final class NodeRoutes {
   }
 
   private Reply getReadiness() {
-    if (admission.isSlowerThanPeers()) {
+    if (runtime.isDegraded() || admission.isSlowerThanPeers()) {
       throw Problem.OVERLOADED.toException(
           "Syncs wait much longer on this node than on the others");
     }
