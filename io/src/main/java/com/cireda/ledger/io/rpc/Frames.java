@@ -13,6 +13,9 @@ final class Frames {
   /** The first frame of a connection, naming the protocol, cluster and node. It has no reply. */
   static final int HELLO = 0;
 
+  /** The call id of a request that gets no reply. */
+  static final int ONE_WAY_ID = -1;
+
   static final int SUCCESS = 0;
   static final int FAILURE = 1;
 

@@ -81,6 +81,15 @@ public final class RpcConnection implements AutoCloseable {
         });
   }
 
+  /** Sends a request that gets no reply. It is dropped unless the connection is established. */
+  public void sendOneWay(RpcMethod method, FrameBody body) {
+    runInEventLoop(() -> {
+      if (established && !isClosed()) {
+        writeFrame(method.getCode(), Frames.ONE_WAY_ID, body);
+      }
+    });
+  }
+
   public boolean isClosed() {
     return closeReason.isDone();
   }
@@ -150,8 +159,9 @@ public final class RpcConnection implements AutoCloseable {
       if (sentCalls.isEmpty()) {
         lastProgressNanos = System.nanoTime();
       }
-      sentCalls.put(++lastCallId, call);
-      writeFrame(call.method().getCode(), call.body());
+      lastCallId = (lastCallId + 1) & Integer.MAX_VALUE;
+      sentCalls.put(lastCallId, call);
+      writeFrame(call.method().getCode(), lastCallId, call.body());
     }
   }
 
@@ -161,9 +171,9 @@ public final class RpcConnection implements AutoCloseable {
     }
   }
 
-  private void writeFrame(int code, FrameBody body) {
+  private void writeFrame(int code, int callId, FrameBody body) {
     Channel target = Objects.requireNonNull(channel);
-    var _ = target.writeAndFlush(Frames.encodeFrame(target, code, lastCallId, body));
+    var _ = target.writeAndFlush(Frames.encodeFrame(target, code, callId, body));
   }
 
   private void checkTimeout() {
@@ -196,7 +206,10 @@ public final class RpcConnection implements AutoCloseable {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
         if (handshake.isSuccess()) {
           established = true;
-          writeFrame(Frames.HELLO, FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
+          writeFrame(
+              Frames.HELLO,
+              Frames.ONE_WAY_ID,
+              FrameBody.of(hello.getBytes(StandardCharsets.UTF_8)));
           sendQueuedCalls();
         } else {
           failConnection("TLS handshake failed: " + Futures.describeFailure(handshake.cause()));

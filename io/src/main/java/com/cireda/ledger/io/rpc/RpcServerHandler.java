@@ -41,7 +41,7 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     var _ =
         dispatchCall(methodCode, body)
             .whenComplete((reply, failure) -> {
-              if (channel.isActive()) {
+              if (callId != Frames.ONE_WAY_ID && channel.isActive()) {
                 var _ =
                     channel.writeAndFlush(
                         Frames.encodeFrame(

@@ -6,7 +6,6 @@ import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.Update;
 import com.cireda.ledger.log.format.proto.Admission;
-import com.github.luben.zstd.Zstd;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -37,7 +36,6 @@ public final class EntryFormat {
   private static final int CONTROL_TAG = -2;
   private static final int COMPRESSED_TAG = -3;
   private static final int MIN_COMPRESSED_BYTES = 2 << 10;
-  private static final int COMPRESSION_LEVEL = 1;
 
   private EntryFormat() {}
 
@@ -72,17 +70,13 @@ public final class EntryFormat {
     if (partsBytes < MIN_COMPRESSED_BYTES) {
       return entry;
     }
-    byte[] frame = new byte[(int) Zstd.compressBound(partsBytes)];
-    int frameBytes =
-        (int)
-            Zstd.compressByteArray(
-                frame, 0, frame.length, entry, partsOffset, partsBytes, COMPRESSION_LEVEL);
+    ByteBuffer frame = PartsCodec.compressBytes(entry, partsOffset);
+    int frameBytes = frame.remaining();
     if (frameBytes > partsBytes - partsBytes / 4) {
       return entry;
     }
     ByteBuffer output = ByteBuffer.allocate(partsOffset + PART_HEADER_BYTES + frameBytes);
-    putPart(
-        output.put(entry, 0, partsOffset), COMPRESSED_TAG, ByteBuffer.wrap(frame, 0, frameBytes));
+    putPart(output.put(entry, 0, partsOffset), COMPRESSED_TAG, frame);
     return output.array();
   }
 
@@ -94,8 +88,7 @@ public final class EntryFormat {
     }
     byte[] frame = new byte[entry.getInt(offset + Integer.BYTES)];
     entry.get(offset + PART_HEADER_BYTES, frame);
-    return ByteBuffer.wrap(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame)))
-        .asReadOnlyBuffer();
+    return ByteBuffer.wrap(PartsCodec.decompressFrame(frame)).asReadOnlyBuffer();
   }
 
   public static void checkVersion(ByteBuffer entry) {

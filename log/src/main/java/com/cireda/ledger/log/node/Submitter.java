@@ -20,20 +20,26 @@ import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each submission to the leader, and again after any failure or change of leader. Only a
  * window of them is active; the rest wait here, where expiry has a definite outcome and an
  * overloaded leader is not sent the same bytes again and again.
+ *
+ * <p>While a group of submissions is in flight, new ones wait without waking any thread, and then
+ * form the next group. A group shares one write, and usually one sync and one reply.
  *
  * <p>All state belongs to one thread. Callers take no lock, because a virtual thread that queues
  * for one of Ratis's locks would stall the log until a busy scheduler gets to it.
@@ -46,6 +52,10 @@ final class Submitter {
   private static final int OVERHEAD_BYTES = 4 << 10;
 
   private static final long RETRY_INTERVAL_MILLIS = 20;
+
+  /** Beyond this, as over a long link, a group does not wait for the previous one. */
+  private static final long MAX_GROUP_DELAY_MICROS = 4_000;
+
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
   private final LogConfig config;
@@ -59,9 +69,21 @@ final class Submitter {
 
   private final AtomicLong pendingBytes = new AtomicLong();
   private final Set<Submission> active = new LinkedHashSet<>();
-  private final Queue<Submission> waiting = new ArrayDeque<>();
+  private final Queue<Submission> waiting = new ConcurrentLinkedQueue<>();
+
+  /** Whether the event loop will look at {@link #waiting} without being woken. */
+  private final AtomicBoolean groupScheduled = new AtomicBoolean();
+
+  private @Nullable Future<?> groupTimer;
   private long activeBytes;
-  private boolean closed;
+
+  /**
+   * Whether the last group had several submissions. The next then waits for the full delay, because
+   * the voters pay mostly per group.
+   */
+  private boolean isBusy;
+
+  private volatile boolean closed;
 
   Submitter(LogConfig config, ClusterView view, Voter voter, RpcTransport transport) {
     this.config = config;
@@ -91,18 +113,24 @@ final class Submitter {
           submission, "more than " + MAX_PENDING_BYTES + " bytes are waiting for the log");
       return submission.getResult();
     }
+    waiting.add(submission);
     try {
-      eventLoop.execute(() -> enqueueSubmission(submission));
-    } catch (RejectedExecutionException e) {
+      if (groupScheduled.compareAndSet(false, true)) {
+        eventLoop.execute(this::sendGroup);
+      }
+    } catch (RejectedExecutionException _) {
+      // The event loop stops only after closed is set.
+    }
+    if (closed && waiting.remove(submission)) {
       abandonSubmission(submission, "the log is closed");
     }
     return submission.getResult();
   }
 
   void close() {
+    closed = true;
     if (!eventLoop.isShuttingDown()) {
       eventLoop.execute(() -> {
-        closed = true;
         connections.closeConnections();
         abandonWhile(submission -> true, "the log is closed");
       });
@@ -110,12 +138,18 @@ final class Submitter {
     }
   }
 
-  private void enqueueSubmission(Submission submission) {
-    if (closed) {
-      abandonSubmission(submission, "the log is closed");
-    } else {
-      waiting.add(submission);
-      activateWaiting();
+  private void sendGroup() {
+    if (groupTimer != null) {
+      groupTimer.cancel(false);
+    }
+    // Cleared first, so that a submission which the loop below misses schedules the next call.
+    groupScheduled.set(false);
+    int groupSize = activateWaiting();
+    isBusy = groupSize > 1;
+    if (groupSize > 0 && MAX_GROUP_DELAY_MICROS > 0) {
+      groupScheduled.set(true);
+      groupTimer =
+          eventLoop.schedule(this::sendGroup, MAX_GROUP_DELAY_MICROS, TimeUnit.MICROSECONDS);
     }
   }
 
@@ -125,7 +159,7 @@ final class Submitter {
         submission -> submission.isExpired(nowNanos),
         "no commit within " + config.submitTimeout().toMillis() + " ms");
     active.forEach(this::attemptSubmission);
-    activateWaiting();
+    sendGroupIfDue();
   }
 
   /** Visits the oldest first. */
@@ -134,8 +168,10 @@ final class Submitter {
       deactivateSubmission(submission);
       abandonSubmission(submission, reason);
     }
-    while (!waiting.isEmpty() && condition.test(waiting.element())) {
-      abandonSubmission(waiting.remove(), reason);
+    for (Submission submission : waiting.stream().takeWhile(condition).toList()) {
+      if (waiting.remove(submission)) {
+        abandonSubmission(submission, reason);
+      }
     }
   }
 
@@ -144,13 +180,22 @@ final class Submitter {
     submission.abandon(reason);
   }
 
-  private void activateWaiting() {
-    while (!waiting.isEmpty() && activeBytes < MAX_ACTIVE_BYTES) {
-      Submission submission = waiting.remove();
+  /** The second case is that of submissions which found the window full. */
+  private void sendGroupIfDue() {
+    if ((active.isEmpty() && !isBusy) || !groupScheduled.get()) {
+      sendGroup();
+    }
+  }
+
+  private int activateWaiting() {
+    int activeCount = active.size();
+    for (Submission submission;
+        activeBytes < MAX_ACTIVE_BYTES && (submission = waiting.poll()) != null; ) {
       active.add(submission);
       activeBytes += countBytes(submission);
       attemptSubmission(submission);
     }
+    return active.size() - activeCount;
   }
 
   private boolean deactivateSubmission(Submission submission) {
@@ -186,7 +231,7 @@ final class Submitter {
           .getResult()
           .complete(
               new Receipt(reply.getIndex(), reply.getSystemTimeMicros(), reply.getAdmitted()));
-      activateWaiting();
+      sendGroupIfDue();
     }
   }
 

@@ -35,6 +35,7 @@ final class AppendStream {
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final long MAX_HOLD_MILLIS = 2;
   private static final int MIN_UNCOMMITTED_TO_HOLD = 8;
+
   private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
   private static final int MAX_UNACKNOWLEDGED_BATCHES = 64;
 
@@ -145,7 +146,7 @@ final class AppendStream {
         // Held entries carry the commit index within the hold, which halves the requests.
         && (holdTimer == null || nextIndex == endIndex)
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {
-      sendEntries(List.of(), 0);
+      sendCommitNotice();
     }
   }
 
@@ -182,7 +183,17 @@ final class AppendStream {
     sendEntries(entries, byteCount);
   }
 
-  private void sendEntries(List<LogEntryProto> entries, int byteCount) throws IOException {
+  /** Asks for no reply, which would only wake this thread. */
+  private void sendCommitNotice() throws IOException {
+
+    FrameBody request = prepareRequest(List.of());
+    if (request != null) {
+      connection.sendOneWay(LogMethod.APPEND_ENTRIES, request);
+    }
+  }
+
+  /** Counts {@code entries} as sent. Returns null if the follower needs the snapshot instead. */
+  private @Nullable FrameBody prepareRequest(List<LogEntryProto> entries) throws IOException {
     TermIndex previous = appender.getPrevious(nextIndex);
     long lastIndex = nextIndex - 1 + entries.size();
     long commitIndex = Math.min(log.getLastCommittedIndex(), lastIndex);
@@ -192,7 +203,7 @@ final class AppendStream {
     }
     if (previous == null) {
       snapshotNeeded.complete(null);
-      return;
+      return null;
     }
     AppendEntriesRequestProto request =
         appender
@@ -204,14 +215,19 @@ final class AppendStream {
     nextIndex = lastIndex + 1;
     follower.updateNextIndex(nextIndex);
     sentCommitIndex = commitIndex;
+    return new FrameBody(request.getSerializedSize(), buffer -> writeTo(request, buffer));
+  }
+
+  private void sendEntries(List<LogEntryProto> entries, int byteCount) throws IOException {
+    FrameBody request = prepareRequest(entries);
+    if (request == null) {
+      return;
+    }
     sentSinceHeartbeatCheck = true;
     countUnacknowledged(byteCount, 1);
     var _ =
         connection
-            .call(
-                LogMethod.APPEND_ENTRIES,
-                AppendEntriesReplyProto::parseFrom,
-                new FrameBody(request.getSerializedSize(), buffer -> writeTo(request, buffer)))
+            .call(LogMethod.APPEND_ENTRIES, AppendEntriesReplyProto::parseFrom, request)
             .whenComplete((reply, failure) -> {
               countUnacknowledged(byteCount, -1);
               if (failure != null) {

@@ -113,6 +113,7 @@ public final class RaftSession implements AutoCloseable {
     }
     committedLog = stateMachine.createCommittedLog(division.getRaftLog());
     inbox = new RaftInbox(division, gate, failureListener);
+    RatisInternals.completeAppendsInline(division, inbox);
     leadership = new Leadership(division, view, config);
     succession = new Succession(division, inbox, view, config);
     sequencer =

@@ -3,6 +3,10 @@ package com.cireda.ledger.log.raft;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
@@ -25,6 +29,40 @@ final class RatisInternals {
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot start an election", e);
+    }
+  }
+
+  /**
+   * Makes a follower complete each append on the thread that synced it, and each heartbeat on the
+   * one that received it, instead of waking a third thread. Ratis's other tasks block, and stay on
+   * its executor.
+   */
+  static void completeAppendsInline(RaftServer.Division division, RaftInbox inbox) {
+
+    try {
+      Field field = getField(division, "serverExecutor");
+      ((ExecutorService) field.get(division)).shutdown();
+      field.set(
+          division,
+          new ThreadPoolExecutor(
+              1,
+              1,
+              0,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              Thread.ofPlatform().name("log-server").daemon().factory()) {
+            @Override
+            public void execute(Runnable task) {
+              if (Thread.holdsLock(inbox)
+                  || Thread.currentThread().getName().contains("SegmentedRaftLogWorker")) {
+                task.run();
+              } else {
+                super.execute(task);
+              }
+            }
+          });
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis lacks an expected field", e);
     }
   }
 

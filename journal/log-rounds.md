@@ -1,0 +1,36 @@
+# The cost of a replication round
+
+## Problem
+
+A sync's budget gives the log 0.5 ms of CPU for three voters, and it took 0.78 ms in the prototype. Thread statistics showed 17 wake-ups per
+entry at 3,600 entries/s. The profile was otherwise flat: `fdatasync` 15%, `epoll` 9%, `sendto` 6%, and nothing in Ratis's own code above 4%.
+
+## Options
+
+`LogBenchmark` with 3,600 incompressible entries/s of 4.4 KB, three voters on 2 cores each of one 8-core AMD EPYC VM, 25 s of warm-up and 8 s of
+measurement. The variants ran in turn. CPU is process time, which includes 60 to 105 µs of the load generator, 25 µs of the tails and 45 to 165 µs
+of the compiler. The disk's speed varied several times between runs, so the waits only show a direction.
+
+| Variant | µs per entry | p50, ms |
+|---|---|---|
+| Before | 858, 853 | 1.5, 6.1 |
+| Only: one group in flight per node, with no wake-up for a submission that joins it | 811, 794 | 1.9, 1.8 |
+| Only: a follower completes an append on the thread that synced it | 831, 786 | 6.1, 1.4 |
+| Only: commit notices get no reply | 803, 772 | 1.3, 1.3 |
+| All three | 708, 806 | 1.4, 2.7 |
+| All three, and the leader holds each batch until the last has committed | 789 | 9.5 |
+| All three, and groups 2 ms apart under load | 717 | 2.2 |
+| **All three, and groups 4 ms apart under load** | **547** | 3.6 |
+
+A node spaces its groups only after one that had several submissions, so a storm of 300 syncs/s rarely waits.
+
+## Wrong guesses
+
+- That one group in flight would batch enough. With a commit of 1.4 ms and 1,200 entries/s per node, groups stay small, and every hand-off
+  that is removed only buys more rounds. Wake-ups per entry rose from 17 to 20.
+- That the first runs, all near 1,000 µs, showed no gain. They had 18 s of warm-up, and the compiler took up to a third of the time.
+
+Submissions stay separate Raft entries. Packing a group into one entry would save Ratis's work per entry, but
+indexes would no longer be Raft's, which snapshots and truncation rely on. It was not built.
+
+Entries now reuse their zstd contexts. A profile of whole nodes had put the one-shot calls at 110 to 200 µs per sync; the gain was not measured separately.
