@@ -33,8 +33,8 @@ test("a request encodes to the published vector", () => {
 
 test("the published replies verify and decode to their JSON", async () => {
   const full = decodeReply("full", []);
-  const held = [...(full.bundle.entries[0]?.versions ?? []), full.bundle.header.dictionary];
-  for (const { json, bundle } of [full, decodeReply("holdingFirstEntryAndDictionary", held)]) {
+  const held = full.bundle.entries[0]?.versions ?? [];
+  for (const { json, bundle } of [full, decodeReply("holdingFirstEntry", held)]) {
     const text = JSON.stringify({ ...json, packages: await verifyBundle(bundle) }, (_, value) =>
       Array.isArray(value) && value.length === 0 ? undefined : value,
     );

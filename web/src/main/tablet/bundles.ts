@@ -1,5 +1,4 @@
 import { fromBinary } from "@bufbuild/protobuf";
-import { inflateSync } from "fflate";
 import type { Schemas } from "../shared/schemas";
 import { checkSignature } from "../shared/signatures";
 import { checkDevice, type MemberPackage } from "./packages";
@@ -12,7 +11,6 @@ export interface BundleHeader {
   manifest: Uint8Array;
   keyId: string;
   signature: Uint8Array;
-  dictionary: Uint8Array;
 }
 
 export interface BundleEntry {
@@ -43,29 +41,17 @@ export async function computeHeldDigests(held: Uint8Array[]): Promise<bigint[]> 
  * part is a copy, because storing a view would store the whole reply.
  */
 export function expandBundle(wire: Wire.PackageBundle, held: Uint8Array[]): Bundle {
-  function expandContent(content?: Wire.Content, dictionary?: Uint8Array): Uint8Array {
-    switch (content?.form.case) {
-      case "deflated":
-        return inflateSync(content.form.value, {
-          dictionary: dictionary?.subarray(0, content.dictionaryLength),
-        }).slice();
-      case "heldIndex":
-        return held[content.form.value] ?? new Uint8Array();
-      default:
-        return content?.form.value?.slice() ?? new Uint8Array();
-    }
-  }
-  const dictionary = expandContent(wire.dictionary);
+  const expandContent = ({ form }: Wire.Content) =>
+    (form.case === "heldIndex" ? held[form.value] : form.value?.slice()) ?? new Uint8Array();
   return {
     header: {
       manifest: wire.manifest.slice(),
       keyId: wire.keyId,
       signature: wire.signature.slice(),
-      dictionary,
     },
     entries: wire.entries.map(({ payload, versions }) => ({
       payload: payload.slice(),
-      versions: versions.map((version) => expandContent(version, dictionary)),
+      versions: versions.map(expandContent),
     })),
   };
 }

@@ -81,9 +81,8 @@ function listHeld(state: TabletState): Schemas["HeldPackage"][] {
   return state.packages.map(({ memberId, packageId }) => ({ memberId, packageId }));
 }
 
-function listHeldContent({ packages, bundleHeader }: TabletState): Uint8Array[] {
-  const versions = packages.flatMap(({ signed }) => ("versions" in signed ? signed.versions : []));
-  return bundleHeader ? [...versions, bundleHeader.dictionary] : versions;
+function listHeldContent({ packages }: TabletState): Uint8Array[] {
+  return packages.flatMap(({ signed }) => ("versions" in signed ? signed.versions : []));
 }
 
 /** Returns whether the sync is complete. */
@@ -173,9 +172,7 @@ async function verifyBundle(state: TabletState, { bundle }: SyncReply, keys: Sch
     const { memberId, packageId, member } = await verifyEntry(signed, manifest);
     return { memberId, packageId, memberName: member.name || memberId, signed };
   });
-  // A reply without new versions has no dictionary, and the next one may need the held one.
-  const { dictionary } = header.dictionary.length > 0 ? header : (state.bundleHeader ?? header);
-  return { packages: await Promise.all(packages), bundleHeader: { ...header, dictionary } };
+  return { packages: await Promise.all(packages), bundleHeader: header };
 }
 
 /** Fetches the keys if they are old enough to hide a revocation, or may have been rotated. */

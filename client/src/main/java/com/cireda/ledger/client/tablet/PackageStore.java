@@ -65,13 +65,9 @@ final class PackageStore {
   /**
    * Returns a store of every package of {@code reply}, or throws {@link InvalidPackageException}.
    */
-  PackageStore verifyDownload(
+  static PackageStore verifyDownload(
       String deviceId, DecodedReply reply, KeySet newKeys, Instant fetchedAt) {
     Wire.PackageBundle bundle = reply.bundle();
-    // A reply without new versions has no dictionary, and the next one may need the held one.
-    if (!bundle.hasDictionary()) {
-      bundle = bundle.toBuilder().setDictionary(header.getDictionary()).build();
-    }
     var store = new PackageStore(bundle, newKeys, fetchedAt);
     if (bundle.getEntriesCount() > 0
         && store.addListed(bundle, deviceId).entriesByMember.size() < bundle.getEntriesCount()) {

@@ -306,12 +306,13 @@ public final class Tablet {
     Instant fetchedAt = packages.getKeysFetchedAt();
     if (!systemTime.isAfter(fetchedAt.plus(KEY_MAX_AGE))) {
       try {
-        return packages.verifyDownload(client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
+        return PackageStore.verifyDownload(
+            client.getDeviceId(), reply, packages.getKeys(), fetchedAt);
       } catch (InvalidPackageException _) {
         // Verified again below, with the current keys.
       }
     }
-    return packages.verifyDownload(client.getDeviceId(), reply, client.fetchKeys(), systemTime);
+    return PackageStore.verifyDownload(client.getDeviceId(), reply, client.fetchKeys(), systemTime);
   }
 
   private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {

@@ -4,9 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +16,15 @@ import org.jspecify.annotations.Nullable;
  * four bytes and any text.
  */
 public final class FragmentPacker {
-  private static final int MAX_SEPARATOR_COUNT = 8192;
-  private static final int MAX_SEPARATOR_BYTES = 512;
   private static final byte REPEATED = -1;
   private static final byte GENERAL = -2;
 
   private final Set<String> internedFields;
-  private final TextFragment[] separators = new TextFragment[MAX_SEPARATOR_COUNT];
-  private final Map<String, Integer> separatorIndexes = new ConcurrentHashMap<>();
+  private final InternTable<TextFragment> separators = new InternTable<>(TextFragment::new);
 
   /** The values of {@code internedFields} are few, and count as separators. */
   public FragmentPacker(Set<String> internedFields) {
     this.internedFields = internedFields;
-    addSeparator("");
   }
 
   /** {@code json} is a result of {@link JsonFragment#renderBytes}. */
@@ -54,16 +48,19 @@ public final class FragmentPacker {
       } else {
         continue;
       }
-      int separatorIndex = findSeparator(text.substring(packedThrough, valueStart));
-      String value = text.substring(separatorIndex == 0 ? packedThrough : valueStart, end);
-      putValue(packed.putShort((short) separatorIndex), value, previousValue);
+      short separatorIndex = separators.internRange(json, packedThrough, valueStart);
+      String value =
+          text.substring(separatorIndex == InternTable.NONE ? packedThrough : valueStart, end);
+      putValue(packed.putShort(separatorIndex), value, previousValue);
       previousValue = value;
       packedThrough = end;
     }
     String tail = text.substring(packedThrough);
-    int separatorIndex = findSeparator(tail);
+    short separatorIndex = separators.internRange(json, packedThrough, json.length);
     putValue(
-        packed.putShort((short) separatorIndex), separatorIndex == 0 ? tail : "", previousValue);
+        packed.putShort(separatorIndex),
+        separatorIndex == InternTable.NONE ? tail : "",
+        previousValue);
     return Arrays.copyOf(packed.array(), packed.position());
   }
 
@@ -76,7 +73,9 @@ public final class FragmentPacker {
     int valueStart = 0;
     int valueLength = 0;
     for (int offset = 0; offset < packed.length; ) {
-      separators[(packed[offset] << 8) | (packed[offset + 1] & 0xff)].writeTo(plain, escaped);
+      separators
+          .getValue((packed[offset] << 8) | (packed[offset + 1] & 0xff))
+          .writeTo(plain, escaped);
       byte header = packed[offset + 2];
       offset += 3;
       if (header != REPEATED) {
@@ -101,21 +100,6 @@ public final class FragmentPacker {
     } else {
       packed.put((byte) value.length()).put(value.getBytes(ISO_8859_1));
     }
-  }
-
-  /** Returns 0, the index of empty text, for a separator that cannot be interned. */
-  private int findSeparator(String text) {
-    Integer index = separatorIndexes.get(text);
-    return index != null ? index : addSeparator(text);
-  }
-
-  private synchronized int addSeparator(String text) {
-    int index = separatorIndexes.size();
-    if (index < MAX_SEPARATOR_COUNT && text.length() <= MAX_SEPARATOR_BYTES) {
-      separators[index] = new TextFragment(text.getBytes(ISO_8859_1));
-      separatorIndexes.putIfAbsent(text, index);
-    }
-    return separatorIndexes.getOrDefault(text, 0);
   }
 
   private static int findStringEnd(byte[] json, int start) {

@@ -56,8 +56,14 @@ public final class Texts {
   }
 
   private static String checkText(String value, int maxBytes, boolean allowsControlCharacters) {
-    int byteCount = 0;
-    for (int index = 0; index < value.length(); ) {
+    int asciiCount = 0;
+    while (asciiCount < value.length()
+        && value.charAt(asciiCount) >= ' '
+        && value.charAt(asciiCount) <= '~') {
+      asciiCount++;
+    }
+    int byteCount = Math.min(asciiCount, maxBytes);
+    for (int index = byteCount; index < value.length(); ) {
       int codePoint = value.codePointAt(index);
       if (!allowsControlCharacters && Character.isISOControl(codePoint)) {
         throw new InvalidValueException("must not contain control characters");

@@ -25,7 +25,7 @@ import java.util.Map;
 /** Encodes, digests and signs the packages of one reply. */
 final class BundleWriter {
   private final CompactVersions versions;
-  private final Map<VersionId, CompactVersions.Entry> foundVersions = HashMap.newHashMap(96);
+  private final Map<VersionId, byte[]> foundVersions = HashMap.newHashMap(96);
   private final Map<Long, Integer> heldIndexes;
   private final MessageDigest partDigest = CompactFormat.createDigest();
   private final MessageDigest packageDigest = CompactFormat.createDigest();
@@ -36,7 +36,6 @@ final class BundleWriter {
   private final IdentityHashMap<Freshness, ByteString> watermarkMasks = new IdentityHashMap<>();
 
   private final Map<String, Integer> watermarkIndexes = HashMap.newHashMap(48);
-  private boolean needsDictionary;
 
   BundleWriter(CompactVersions versions, List<Long> heldDigests) {
     this.versions = versions;
@@ -61,11 +60,6 @@ final class BundleWriter {
     for (PackageView view : packages) {
       bundle.addEntries(encodeEntry(view));
     }
-    if (needsDictionary) {
-      // Read last: the dictionary only grows, so it then has the prefix of every version.
-      CompactVersions.Entry dictionary = versions.getDictionary();
-      bundle.setDictionary(omitIfHeld(dictionary));
-    }
     ByteString manifestBytes = manifest.build().toByteString();
     return bundle
         .setManifest(manifestBytes)
@@ -78,27 +72,22 @@ final class BundleWriter {
     var entry = Wire.PackageBundle.Entry.newBuilder().setPayload(unsafeWrap(payload));
     packageDigest.update(partDigest.digest(payload));
     for (RecommendationView recommendation : view.advice().recommendations()) {
-      CompactVersions.Entry version = foundVersions.get(recommendation.id());
+      byte[] version = foundVersions.get(recommendation.id());
       if (version == null) {
-        version = versions.addVersion(recommendation.version());
+        version = versions.addEntry(recommendation.version());
       }
-      packageDigest.update(version.digest());
-      Wire.Content content = omitIfHeld(version);
-      needsDictionary |= content.getDictionaryLength() > 0;
-      entry.addVersions(content);
+      packageDigest.update(version, 0, CompactFormat.DIGEST_BYTES);
+      entry.addVersions(encodeContent(version));
     }
     manifest.addPackageDigests(unsafeWrap(packageDigest.digest()));
     return entry;
   }
 
-  private Wire.Content omitIfHeld(CompactVersions.Entry entry) {
-    Integer heldIndex =
-        heldIndexes.isEmpty()
-            ? null
-            : heldIndexes.get(CompactFormat.truncateDigest(entry.digest()));
+  private Wire.Content.Builder encodeContent(byte[] version) {
+    Integer heldIndex = heldIndexes.get(CompactFormat.truncateDigest(version));
     return heldIndex == null
-        ? entry.content()
-        : Wire.Content.newBuilder().setHeldIndex(heldIndex).build();
+        ? Wire.Content.newBuilder().setPlain(unsafeWrap(versions.expandEntry(version)))
+        : Wire.Content.newBuilder().setHeldIndex(heldIndex);
   }
 
   private Wire.Package encodePackage(PackageView view) {

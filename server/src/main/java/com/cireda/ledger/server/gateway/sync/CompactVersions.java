@@ -1,68 +1,81 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
+import static com.cireda.ledger.protocol.CompactFormat.DIGEST_BYTES;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
-import com.google.protobuf.ByteString;
+import com.cireda.ledger.server.gateway.json.InternTable;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Versions in the form in which they are sent, with their digests. Thread-safe. */
+/**
+ * Serialized versions with their digests. Half of a version is its conclusion and its list of
+ * sources, which are interned. Compressing each version instead made replies larger and a cold
+ * gateway slower (journal/compact-sync.md). Thread-safe.
+ */
 final class CompactVersions {
-  /** A cached value is the digest, the dictionary length (0 for plain content) and the content. */
-  private static final int HEADER_BYTES = CompactFormat.DIGEST_BYTES + Short.BYTES;
-
-  @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  record Entry(byte[] digest, Wire.Content content) {}
+  /** The digest, the indexes of the two interned parts, and the number of bytes between them. */
+  private static final int HEADER_BYTES = DIGEST_BYTES + 2 * Short.BYTES + Integer.BYTES;
 
   private final ByteCache cache;
-  private final VersionDictionary dictionary = new VersionDictionary();
+  private final InternTable<byte[]> parts = new InternTable<>(Function.identity());
 
   CompactVersions(ByteCache cache) {
     this.cache = cache;
   }
 
-  Entry getDictionary() {
-    VersionDictionary.Snapshot snapshot = dictionary.getSnapshot();
-    return new Entry(snapshot.digest(), snapshot.content());
+  /** Returns an entry, which starts with the version's digest. */
+  byte @Nullable [] findEntry(VersionId id) {
+    return cache.get(id.encodeKey(), true);
   }
 
-  @Nullable Entry findEntry(VersionId id) {
-    byte[] value = cache.get(id.encodeKey(), true);
-    if (value == null) {
-      return null;
-    }
-    int dictionaryLength = ByteBuffer.wrap(value).getShort(CompactFormat.DIGEST_BYTES);
-    ByteString bytes = unsafeWrap(value, HEADER_BYTES, value.length - HEADER_BYTES);
-    Wire.Content.Builder content = Wire.Content.newBuilder().setDictionaryLength(dictionaryLength);
-    return new Entry(
-        Arrays.copyOf(value, CompactFormat.DIGEST_BYTES),
-        (dictionaryLength == 0 ? content.setPlain(bytes) : content.setDeflated(bytes)).build());
-  }
-
-  Entry addVersion(RecommendationVersion version) {
+  byte[] addEntry(RecommendationVersion version) {
     Wire.Version wire = WireMessages.encodeVersion(version);
     byte[] plain = wire.toByteArray();
-    var entry =
-        new Entry(
-            CompactFormat.createDigest().digest(plain),
-            Boolean.getBoolean("plain")
-                ? Wire.Content.newBuilder().setPlain(unsafeWrap(plain)).build()
-                : dictionary.compressVersion(wire, plain));
-    putEntry(VersionId.of(version), entry);
+    // Fields are serialized in order. Any other offsets would only intern less.
+    int conclusionEnd =
+        Wire.Version.newBuilder()
+            .setRuleVersion(wire.getRuleVersion())
+            .setSeverity(wire.getSeverity())
+            .setSummary(wire.getSummary())
+            .build()
+            .getSerializedSize();
+    int sourcesStart = plain.length - wire.getWatermarks().getSerializedSize();
+    int sourcesEnd =
+        plain.length
+            - wire.getWatermarks().toBuilder().clearSourceIds().build().getSerializedSize();
+    short conclusionIndex = parts.internRange(plain, 0, conclusionEnd);
+    short sourcesIndex = parts.internRange(plain, sourcesStart, sourcesEnd);
+    int middleStart = parts.getValue(conclusionIndex).length;
+    int tailStart = sourcesStart + parts.getValue(sourcesIndex).length;
+    byte[] entry =
+        ByteBuffer.allocate(HEADER_BYTES + sourcesStart - middleStart + plain.length - tailStart)
+            .put(CompactFormat.createDigest().digest(plain))
+            .putShort(conclusionIndex)
+            .putShort(sourcesIndex)
+            .putInt(sourcesStart - middleStart)
+            .put(plain, middleStart, sourcesStart - middleStart)
+            .put(plain, tailStart, plain.length - tailStart)
+            .array();
+    cache.put(VersionId.of(version).encodeKey(), entry);
     return entry;
   }
 
-  private void putEntry(VersionId id, Entry entry) {
-    Wire.Content content = entry.content();
-    ByteString bytes = content.hasPlain() ? content.getPlain() : content.getDeflated();
-    ByteBuffer value = ByteBuffer.allocate(HEADER_BYTES + bytes.size());
-    bytes.copyTo(value.put(entry.digest()).putShort((short) content.getDictionaryLength()));
-    cache.put(id.encodeKey(), value.array());
+  /** Returns the serialized version. */
+  byte[] expandEntry(byte[] entry) {
+    ByteBuffer header = ByteBuffer.wrap(entry).position(DIGEST_BYTES);
+    byte[] conclusion = parts.getValue(header.getShort());
+    byte[] sources = parts.getValue(header.getShort());
+    int tailStart = HEADER_BYTES + header.getInt();
+    return ByteBuffer.allocate(conclusion.length + sources.length + entry.length - HEADER_BYTES)
+        .put(conclusion)
+        .put(entry, HEADER_BYTES, tailStart - HEADER_BYTES)
+        .put(sources)
+        .put(entry, tailStart, entry.length - tailStart)
+        .array();
   }
 }

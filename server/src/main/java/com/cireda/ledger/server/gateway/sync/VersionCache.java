@@ -12,16 +12,18 @@ import java.util.function.LongSupplier;
  * that replica may have supplied some of its content.
  */
 public final class VersionCache {
-  private static final int STRIPE_COUNT = 64;
+  /** Two generations of one heap region each. */
+  private static final long STRIPE_BYTES = 8 << 20;
 
   /** A representation that no client uses takes almost no memory. */
   private record Generation(long divergenceCount, JsonVersions json, CompactVersions compact) {
     Generation(long divergenceCount) {
-      this(divergenceCount, new JsonVersions(createCache(4)), new CompactVersions(createCache(8)));
+      this(divergenceCount, new JsonVersions(createCache(4)), new CompactVersions(createCache(5)));
     }
 
     static ByteCache createCache(int heapDivisor) {
-      return new ByteCache(Runtime.getRuntime().maxMemory() / heapDivisor, STRIPE_COUNT);
+      long maxBytes = Runtime.getRuntime().maxMemory() / heapDivisor;
+      return new ByteCache(maxBytes, Math.clamp(maxBytes / STRIPE_BYTES, 1, 256));
     }
   }
 

@@ -72,7 +72,6 @@ class CompactReplyTest {
     assertThat(partial.getBundle().getEntriesList())
         .map(entry -> entry.getVersions(0).hasHeldIndex())
         .containsExactly(true, false);
-    assertThat(partial.getBundle().getDictionary().hasHeldIndex()).isTrue();
     assertThat(convertCompact(partial, held)).isEqualTo(renderJson(reply, cache));
 
     Wire.SyncReply otherGateway = renderCompact(reply, new VersionCache(() -> 0), held);
@@ -89,8 +88,7 @@ class CompactReplyTest {
       ObjectNode vectors = Json.MAPPER.valueToTree(KEYS);
       vectors.put("full", current.toByteArray());
       vectors.put(
-          "holdingFirstEntryAndDictionary",
-          renderCompact(reply, cache, holdFirstEntry(current)).toByteArray());
+          "holdingFirstEntry", renderCompact(reply, cache, holdFirstEntry(current)).toByteArray());
       Json.MAPPER
           .writerWithDefaultPrettyPrinter()
           .writeValue(file, vectors.set("json", renderJson(reply, cache)));
@@ -98,7 +96,7 @@ class CompactReplyTest {
     JsonNode vectors = Json.MAPPER.readTree(file);
     Wire.SyncReply full = CompactCodec.parseReply(vectors.get("full").binaryValue());
     Wire.SyncReply partial =
-        CompactCodec.parseReply(vectors.get("holdingFirstEntryAndDictionary").binaryValue());
+        CompactCodec.parseReply(vectors.get("holdingFirstEntry").binaryValue());
     assertThat(current.getBundle().getSignature()).isEqualTo(full.getBundle().getSignature());
     assertThat(convertCompact(full, HeldContent.NONE)).isEqualTo(vectors.get("json"));
     assertThat(convertCompact(partial, holdFirstEntry(full))).isEqualTo(vectors.get("json"));

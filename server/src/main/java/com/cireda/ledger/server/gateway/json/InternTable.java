@@ -1,0 +1,46 @@
+package com.cireda.ledger.server.gateway.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Function;
+
+/** Numbers the texts that many cached versions share, up to a fixed capacity. Thread-safe. */
+public final class InternTable<T> {
+  /** The index of empty text, which also stands for any text that was not admitted. */
+  public static final short NONE = 0;
+
+  private static final int MAX_COUNT = 8192;
+  private static final int MAX_TEXT_BYTES = 1024;
+
+  private final Function<byte[], T> decoder;
+  private final Map<String, Short> indexes = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<T> values = new AtomicReferenceArray<>(MAX_COUNT);
+
+  public InternTable(Function<byte[], T> decoder) {
+    this.decoder = decoder;
+    addText("");
+  }
+
+  public short internRange(byte[] bytes, int start, int end) {
+    // Latin-1 maps each byte to one character.
+    String text = new String(bytes, start, end - start, ISO_8859_1);
+    Short index = indexes.get(text);
+    return index != null ? index : addText(text);
+  }
+
+  public T getValue(int index) {
+    return values.get(index);
+  }
+
+  private synchronized short addText(String text) {
+    int index = indexes.size();
+    if (index < MAX_COUNT && text.length() <= MAX_TEXT_BYTES) {
+      values.set(index, decoder.apply(text.getBytes(ISO_8859_1)));
+      indexes.putIfAbsent(text, (short) index);
+    }
+    return indexes.getOrDefault(text, NONE);
+  }
+}
