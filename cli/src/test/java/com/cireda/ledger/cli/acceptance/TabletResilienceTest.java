@@ -18,6 +18,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.testing.LossyProxy;
+import com.cireda.ledger.testing.Throttle;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
@@ -25,6 +26,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -38,6 +40,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The client SDK's tablet against real gateways that are cut off, refusing or busy. */
 class TabletResilienceTest {
@@ -63,10 +67,7 @@ class TabletResilienceTest {
     List<MemberPackage> packages = online.getPackages().stream().map(PackageView::payload).toList();
 
     URI gateway = ledger.getClusterFile().nodes().getFirst().url();
-    try (var proxy =
-            new LossyProxy(
-                new InetSocketAddress(gateway.getHost(), 0),
-                new InetSocketAddress(gateway.getHost(), gateway.getPort()));
+    try (var proxy = startProxy(gateway);
         var transport =
             new Transport(
                 createOptions(URI.create("https://127.0.0.1:" + proxy.getPort()))
@@ -91,6 +92,40 @@ class TabletResilienceTest {
         .hasSize(200)
         .allMatch(result -> result.outcome().equals("applied"));
     assertThat(ledger.readList(memberIds[0], "actions", null)).hasSize(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 100, 50000", "600, 15000, 100000000"})
+  void drainsWithDefaultOptions(int actionCount, int noteLength, long bitsPerSecond)
+      throws IOException {
+    ledger.skipChecker(); // The history has no node ids for the proxies.
+    TestDevice device = ledger.createDevice("tablet", ledger.enrollMemberWithAlert("a"));
+    var uplink = new Throttle(bitsPerSecond);
+    var downlink = new Throttle(bitsPerSecond);
+    TransportOptions defaults = ledger.getClusterFile().toTransportOptions();
+    List<LossyProxy> proxies = new ArrayList<>();
+    for (URI gateway : defaults.gateways()) {
+      proxies.add(startProxy(gateway));
+      proxies.getLast().setThrottles(uplink, downlink);
+    }
+    List<URI> urls =
+        proxies.stream().map(proxy -> URI.create("https://127.0.0.1:" + proxy.getPort())).toList();
+    try (var transport = new Transport(defaults.withGateways(urls))) {
+      Tablet tablet = createTablet(device, transport, new MemoryTabletStorage());
+      tablet.sync();
+      var random = new Random(1);
+      for (int index = 0; index < actionCount; index++) {
+        String note = new String(random.ints(noteLength, 'A', 'z').toArray(), 0, noteLength);
+        queueDecisions(tablet, 1, new Decision("accept", null, note, null));
+      }
+      assertThat(tablet.sync().results())
+          .hasSize(actionCount)
+          .allMatch(result -> result.outcome().equals("applied"));
+    } finally {
+      for (LossyProxy proxy : proxies) {
+        proxy.close();
+      }
+    }
   }
 
   @Test
@@ -204,6 +239,12 @@ class TabletResilienceTest {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  private static LossyProxy startProxy(URI gateway) throws IOException {
+    return new LossyProxy(
+        new InetSocketAddress(gateway.getHost(), 0),
+        new InetSocketAddress(gateway.getHost(), gateway.getPort()));
   }
 
   private TransportOptions createOptions(URI gateway) {
