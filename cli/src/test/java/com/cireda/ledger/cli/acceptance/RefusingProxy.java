@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -76,9 +77,19 @@ final class RefusingProxy implements AutoCloseable {
       }
       token = request.getHeader("Authorization").substring("Bearer ".length());
     }
+    String contentType = Objects.requireNonNullElse(request.getHeader("Content-Type"), "");
     var _ =
         upstream
-            .send(Request.of(request.method().name(), request.uri(), token, body.getBytes()))
+            .send(
+                new Request(
+                    request.method().name(),
+                    request.uri(),
+                    token,
+                    contentType,
+                    body.getBytes(),
+                    true,
+                    null,
+                    null))
             .thenAccept(reply ->
                 request
                     .response()

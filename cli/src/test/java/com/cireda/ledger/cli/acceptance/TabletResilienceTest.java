@@ -52,7 +52,7 @@ class TabletResilienceTest {
   void cutConnectionKeepsOutboxAndPackages() throws IOException {
     ledger.skipChecker(); // The history has no node id for the proxy.
     String[] memberIds =
-        IntStream.range(0, 20)
+        IntStream.range(0, 60)
             .mapToObj(index -> ledger.enrollMemberWithAlert("p" + index))
             .toArray(String[]::new);
     TestDevice device = ledger.createDevice("tablet", memberIds);

@@ -1,7 +1,6 @@
 package com.cireda.ledger.simulator.checker.wire;
 
 import com.cireda.ledger.client.compact.CompactCodec;
-import com.cireda.ledger.client.compact.HeldContent;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.google.protobuf.ByteString;
@@ -9,16 +8,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
-/**
- * The versions and dictionaries that one device has received, which later replies may omit.
- * Thread-safe.
- */
+/** The versions that one device has received, which later replies may omit. Thread-safe. */
 public final class KnownContent {
   private final Map<Long, ByteString> contentByDigest = new HashMap<>();
   private List<Long> lastVersionDigests = List.of();
-  private List<Long> lastDictionaryDigests = List.of();
 
   /**
    * Returns the compact {@code reply} with all content in plain form. Content that was never
@@ -30,31 +24,21 @@ public final class KnownContent {
         CompactCodec.parseMessage(Wire.SyncRequest.parser(), ByteString.copyFrom(request))
             .getHeldDigestsList();
     Wire.PackageBundle.Builder bundle = builder.getBundleBuilder();
-    if (bundle.hasDictionary()) {
-      resolveContent(bundle.getDictionaryBuilder(), held);
-    }
     bundle
         .getEntriesBuilderList()
         .forEach(entry ->
             entry.getVersionsBuilderList().forEach(version -> resolveContent(version, held)));
-    Wire.PackageBundle expanded = HeldContent.NONE.expandBundle(bundle.build());
     lastVersionDigests =
-        expanded.getEntriesList().stream()
+        bundle.getEntriesList().stream()
             .flatMap(entry -> entry.getVersionsList().stream())
             .map(this::addContent)
             .toList();
-    lastDictionaryDigests =
-        expanded.hasDictionary() ? List.of(addContent(expanded.getDictionary())) : List.of();
-    return builder.setBundle(expanded).build().toByteArray();
+    return builder.build().toByteArray();
   }
 
-  /**
-   * Lists the digests of the last reply's dictionary, and of its versions that {@code filter}
-   * accepts.
-   */
+  /** Lists the digests of the last reply's versions that {@code filter} accepts. */
   public synchronized List<Long> listLastDigests(Predicate<Long> filter) {
-    return Stream.concat(lastDictionaryDigests.stream(), lastVersionDigests.stream().filter(filter))
-        .toList();
+    return lastVersionDigests.stream().filter(filter).toList();
   }
 
   private void resolveContent(Wire.Content.Builder content, List<Long> held) {
