@@ -22,7 +22,7 @@ record ReissueWorkload(Feed lab) implements Workload {
     retractGroupOfAnotherPatient(round);
   }
 
-  /** After a retraction, a new report takes effect and a resent one does not. */
+  /** After a retraction, a new report takes effect and a repeated one is quarantined. */
   private void sendReportsConcurrently(Round round) {
     String memberId = round.enrollMember("m", lab);
     Facts facts = lab.createFacts(memberId);
@@ -42,6 +42,10 @@ record ReissueWorkload(Feed lab) implements Workload {
             .as("effective values after a retraction")
             .extracting(fact -> fact.required("value").asInt())
             .isEqualTo(hasNewReport ? List.of(NEW_VALUE) : List.of()));
+    round.checkNowAndFinally(() ->
+        assertThat(readItems(round, memberId))
+            .as("items of a repeated report")
+            .hasSize(hasNewReport ? 0 : 1));
     String historyPath = "/v1/members/" + memberId + "/facts?history=true";
     List<JsonNode> history = round.client().readList(historyPath, "facts");
     round.client().sendConcurrently(requests).forEach(Outcome::requireBody);
@@ -51,22 +55,28 @@ record ReissueWorkload(Feed lab) implements Workload {
             .isEqualTo(history));
   }
 
-  /** Until the original arrives, the resend is ambiguous and has a quarantine item. */
+  /** The repeat has one quarantine item, with or without the original, until a later revision. */
   private void sendOriginalLast(Round round) {
     RecordingClient client = round.client();
     String memberId = round.enrollMember("late", lab);
     Facts facts = lab.createFacts(memberId);
     Request resend = createReport(facts, RETRACTED_VALUE, 40);
     Request retraction = lab.createRequest(facts.createRetraction("egfr", 20));
-    String path = lab.getPath() + "/quarantine";
 
     client.sendConcurrently(List.of(resend, retraction, resend)).forEach(Outcome::requireBody);
-    assertThat(client.readList(path, "items")).as("items of an ambiguous report").hasSize(1);
+    assertThat(readItems(round, memberId)).as("items of an ambiguous report").hasSize(1);
 
     client
         .sendConcurrently(List.of(createReport(facts, RETRACTED_VALUE, 10), resend))
         .forEach(Outcome::requireBody);
-    assertThat(client.readList(path, "items")).as("items after the original").isEmpty();
+    assertThat(readItems(round, memberId)).as("items after the original").hasSize(1);
+    assertThat(round.readFacts(memberId)).as("facts after the original").isEmpty();
+
+    client
+        .sendConcurrently(List.of(lab.createRequest(facts.createRetraction("egfr", 60)), resend))
+        .forEach(Outcome::requireBody);
+    round.checkNowAndFinally(() ->
+        assertThat(readItems(round, memberId)).as("items after a later retraction").isEmpty());
     round.checkNowAndFinally(() -> assertThat(round.readFacts(memberId)).isEmpty());
   }
 
@@ -87,6 +97,12 @@ record ReissueWorkload(Feed lab) implements Workload {
 
     round.checkNowAndFinally(
         () -> assertThat(round.readFacts(memberId)).as("facts of a retracted group").isEmpty());
+  }
+
+  private List<JsonNode> readItems(Round round, String memberId) {
+    return round.client().readList(lab.getPath() + "/quarantine", "items").stream()
+        .filter(item -> item.requiredAt("/patientIds/0").asText().equals(memberId))
+        .toList();
   }
 
   private Request createReport(Facts facts, int value, long reissueRevision) {
