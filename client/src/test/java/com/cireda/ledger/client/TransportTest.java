@@ -130,8 +130,13 @@ class TransportTest {
   @Test
   void stalledHandshakeIsBypassedLongBeforeTheHedgeDelay() throws Exception {
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        var transport = new Transport(createOptions(URI.create("https://127.0.0.1:" + paused.getLocalPort()), startHealthyGateway())
-            .withFailover(Duration.ofSeconds(10), Duration.ZERO).withTimeouts(Duration.ofHours(1), Duration.ofSeconds(9)))) {
+        var transport =
+            new Transport(
+                createOptions(
+                        URI.create("https://127.0.0.1:" + paused.getLocalPort()),
+                        startHealthyGateway())
+                    .withFailover(Duration.ofSeconds(10), Duration.ZERO)
+                    .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(9)))) {
       // Each gateway is the first choice of one request.
       assertThat(transport.execute(WRITE).status()).isEqualTo(200);
       assertThat(transport.execute(WRITE).status()).isEqualTo(200);

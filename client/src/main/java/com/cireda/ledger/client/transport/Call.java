@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused or partitioned gateway is indistinguishable from a slow one, so an unanswered attempt
  * is hedged on the next gateway, not abandoned. Each gateway has at most one attempt in flight.
- * <p>If the first gateway is slow even to complete its handshake, the second is tried much sooner. Only the one that connects first gets the request.
+ *
+ * <p>If the first gateway is slow even to complete its handshake, the second is tried much sooner.
+ * Only the one that connects first gets the request.
  *
  * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
  * hide how far an upload has come. So a hedge first opens a new connection. The duration of that
@@ -80,7 +82,7 @@ final class Call {
   private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
 
   private boolean hasConnected;
-private int attemptCount;
+  private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
   private long hedgeAtMillis;
@@ -148,7 +150,11 @@ private int attemptCount;
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
         long delayMillis = hedgeDelayMillis << inFlightCount;
-        hedgeAtMillis = nowMillis + (attemptCount == 0 ? Math.min(delayMillis, getConnectDelayMillis()) : delayMillis);
+        hedgeAtMillis =
+            nowMillis
+                + (attemptCount == 0
+                    ? Math.min(delayMillis, getConnectDelayMillis())
+                    : delayMillis);
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
@@ -213,7 +219,8 @@ private int attemptCount;
       gateways.recordHandshake(handshakeMillis);
       hedgeAtMillis = getElapsedMillis() - handshakeMillis + hedgeDelayMillis;
     }
-    Promise<Boolean> permit = Promise.promise(); target.progress = progress;
+    Promise<Boolean> permit = Promise.promise();
+    target.progress = progress;
     target.handshakeMillis = handshakeMillis;
     target.permit = permit;
     scheduleAttempts();

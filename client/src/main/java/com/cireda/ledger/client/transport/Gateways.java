@@ -10,14 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Spreads requests over the gateways and records which of them failed recently. */
 final class Gateways {
-  
 
-private static final double PEAK_DECAY = 0.95;
+  private static final double PEAK_DECAY = 0.95;
 
-private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+  private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLongArray suspectUntilNanos;
   private final long suspectNanos;
-private volatile double peakHandshakeMillis;
+  private volatile double peakHandshakeMillis;
 
   Gateways(TransportOptions options) {
     suspectNanos = options.failover().suspectDuration().toNanos();
@@ -54,8 +53,12 @@ private volatile double peakHandshakeMillis;
     suspectUntilNanos.set(index, System.nanoTime() + suspectNanos);
   }
 
-/** Returns a decaying maximum, so that a slow link or a busy cluster causes few extra handshakes. */
-long getPeakHandshakeMillis() { return (long) peakHandshakeMillis; }
+  /**
+   * Returns a decaying maximum, so that a slow link or a busy cluster causes few extra handshakes.
+   */
+  long getPeakHandshakeMillis() {
+    return (long) peakHandshakeMillis;
+  }
 
   synchronized void recordHandshake(long durationMillis) {
     peakHandshakeMillis = Math.max((double) durationMillis, PEAK_DECAY * peakHandshakeMillis);

@@ -3,10 +3,10 @@ package com.cireda.ledger.server.cluster;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.scrub.Scrubber;
-import com.cireda.ledger.server.sync.SyncRowCollector;
 import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
+import com.cireda.ledger.server.transport.wire.SyncRowBatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /** Answers the requests of other nodes, off the I/O thread where they can block. */
 public final class PeerService implements AutoCloseable {
@@ -24,7 +25,7 @@ public final class PeerService implements AutoCloseable {
   private static final int FILE_THREAD_COUNT = 4;
 
   private final LocalReader reader;
-  private final SyncRowCollector syncRows;
+  private final Consumer<SyncRowBatch> syncRows;
   private final CheckpointServer checkpoints;
   private final Scrubber scrubber;
 
@@ -35,7 +36,7 @@ public final class PeerService implements AutoCloseable {
 
   public PeerService(
       LocalReader reader,
-      SyncRowCollector syncRows,
+      Consumer<SyncRowBatch> syncRows,
       CheckpointServer checkpoints,
       Scrubber scrubber) {
 
@@ -64,7 +65,7 @@ public final class PeerService implements AutoCloseable {
           CompletableFuture.completedFuture(
               scrubber.handleRequest(request.getScrub()).toByteArray());
       case SYNC_ROWS -> {
-        syncRows.addBatch(request.getSyncRows());
+        syncRows.accept(request.getSyncRows());
         yield CompletableFuture.completedFuture(new byte[0]);
       }
       case KIND_NOT_SET -> CompletableFuture.failedFuture(new IOException("unknown request kind"));

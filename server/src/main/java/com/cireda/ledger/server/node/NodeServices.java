@@ -136,7 +136,8 @@ final class NodeServices implements NodeRuntime {
     health = new NodeHealth(nodeId, log, replicas, reports);
     var checkpoints = new CheckpointServer(replicas, directory);
     var peers =
-        resources.add(new PeerService(new LocalReader(replicas), syncRows, checkpoints, scrubber));
+        resources.add(
+            new PeerService(new LocalReader(replicas), syncRows::addBatch, checkpoints, scrubber));
     transport.listen(peers::handleRequest);
 
     var exchange = resources.add(new ReportExchange(nodeId, log, replicas, reports));
