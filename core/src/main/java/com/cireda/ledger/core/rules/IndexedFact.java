@@ -55,10 +55,13 @@ record IndexedFact(
       long days = Integer.toUnsignedLong(fact.getDaysSupply());
       return Math.min(days, TimeFilters.MAX_DAYS) * TimeFilters.DAY_MICROS;
     }
-    return fact.hasValidTo()
-            && (fact.getValidTo() > fact.getValidFrom() || !format.usesTerminology())
-        ? Math.clamp(end - start, 0, TimeFilters.MAX_DAYS * TimeFilters.DAY_MICROS)
-        : DEFAULT_SUPPLY_DAYS * TimeFilters.DAY_MICROS;
+    if (!fact.hasValidTo()
+        || (fact.getValidTo() <= fact.getValidFrom() && format.usesTerminology())) {
+      return DEFAULT_SUPPLY_DAYS * TimeFilters.DAY_MICROS;
+    }
+    // The latest reading of a partial start can follow the end, and must not postpone it.
+    long minimum = format.usesTerminology() ? Long.MIN_VALUE : 0;
+    return Math.clamp(end - start, minimum, TimeFilters.MAX_DAYS * TimeFilters.DAY_MICROS);
   }
 
   /** Returns the first coding as sent, without dots. */

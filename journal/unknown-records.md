@@ -1,0 +1,50 @@
+# Records that rules do not understand
+
+## Problem
+
+A local drug code, a text allergy or a quarantined potassium left a member "all clear". A quarantined row flagged nobody for a day and then,
+through the held watermark, everybody. A cancelled INR counted as a result. While a pharmacy was behind, a recommendation kept citing
+an INR that the lab had corrected.
+
+## Which rules are flagged
+
+| Option | Verdict |
+|---|---|
+| Every rule that reads the record's type | Not built. One public hospital feed has local codes on 3,262 of 3,323 results, so it would flag all its patients. |
+| Evaluate again for each value set that a record might be in | Not built. The cost is records × sets, and it misses two unknown records that matter only together. |
+| **Carry candidates beside the facts of each list** | Chosen. Filters apply to both, and `exists()` is unknown if only candidates remain. CEL merges the ids of unknowns and drops them in `false && x`, which yields the records to show. Rule authors write nothing. |
+
+Unit and magnitude narrow a result: a local sodium of 140 mmol/L is no potassium. One unknown drug alone still flags the two drug-drug
+rules, since free text can name two drugs. A property test hides a cited fact of each finding and expects that no rule becomes clear.
+
+After importing all sample files, 1 of 24 members in a tablet's sync has `cannotAssess`, for a warfarin order of 2016.
+
+## Old orders
+
+Sample orders stay active from 1957 on. Ending them silently would read missing knowledge as "no medication", so an old one is unknown.
+
+| Expiry | Recommendations in the samples | Flagged members |
+|---|---|---|
+| None | 5 | 0 |
+| 10, 3 or 1 years | 4 | 1 |
+
+The samples do not separate the thresholds. Ten years is the default, because turning a true critical alert into a flag costs more than
+an alert that shows an old date. It is a bundle setting.
+
+## Quarantine
+
+An index from identifier to open items would have to be read by every sync, and follow merges and splits. Instead the item's entry appends
+a marker to the patient's chart, and its resolution retracts it. Routing, pending marks, as-of reads and unlinked patients then need no new code.
+An item that names nobody still holds the watermark, since it could be anybody's.
+
+## A late source and a correction
+
+The old test asked whether the rule would still fire and, if so, kept the old version. Issuing a version only when a cited fact changed
+was considered, but a new variant or a late result is as material. So an unknown rule with a standing recommendation is evaluated on the facts
+in hand, and any change of evidence makes a version. The checker had copied the old rule, and so had not objected.
+
+## What the checker found
+
+Random histories now include local codes. Five disagreements appeared in 30 seeds. Four were the checker's: variants that no rule can read, a
+missing unit, a claim sharing an allergy's local code, and `<150` beside a weight of 155. One was traced, from the history's facts, to the
+product and predates this work: the latest reading of a fill dated only by year could follow its `validTo`, and extended its supply.
