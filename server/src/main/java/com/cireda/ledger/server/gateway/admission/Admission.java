@@ -101,8 +101,7 @@ public final class Admission {
     long now = nanoClock.getAsLong();
     Level level = getLevel(priority);
     var ticket = new Ticket(priority, client, declaredBytes, task, now);
-    if (level.queue.hasWaitedLongerThan(TOLERATED_DELAY, now)
-        && level.queue.estimateDelayNanos(client, now) > MAX_QUEUE_DELAY.toNanos()) {
+    if (level.queue.estimateDelayNanos(client, now) > MAX_QUEUE_DELAY.toNanos()) {
       throw refuseForLoad(ticket, "The request would wait longer than " + MAX_QUEUE_DELAY, now);
     }
 
@@ -206,16 +205,23 @@ public final class Admission {
 
   /** Whether a request would be answered much sooner by another node. */
   public boolean isBehindPeers() {
-    return backpressure.isNodeImpaired() || isSlowerThanPeers();
+    if (!backpressure.isNodeImpaired()) {
+      return isSlowerThanPeers();
+    }
+    // In an overload some node always looks impaired, and the others have no room for its clients.
+    Duration peerWait = backpressure.findPeerSyncWait();
+    return peerWait == null || peerWait.multipliedBy(4).compareTo(MAX_QUEUE_DELAY) < 0;
   }
 
   /** Whether syncs wait much longer here than on other nodes, as just after a restart. */
-  public boolean isSlowerThanPeers() {
+  private boolean isSlowerThanPeers() {
     if (syncWait.compareTo(TOLERATED_DELAY) <= 0) {
       return false;
     }
     Duration peerWait = backpressure.findPeerSyncWait();
+    // Passing syncs among nodes that are all busy would only add handshakes.
     return peerWait != null
+        && peerWait.compareTo(TOLERATED_DELAY) < 0
         && syncWait.compareTo(TOLERATED_DELAY.plus(peerWait.multipliedBy(4))) > 0;
   }
 

@@ -30,6 +30,9 @@ final class TurnQueue {
   private final Cache<Object, Long> refusedTurns;
   private long lastSequence;
 
+  /** The latest turn that has been served, or would have been at once. */
+  private long reachedTurnNanos;
+
   TurnQueue(LongSupplier nanoClock) {
     refusedTurns =
         Caffeine.newBuilder()
@@ -40,6 +43,9 @@ final class TurnQueue {
   }
 
   void addTicket(Ticket ticket, long nowNanos) {
+    if (ticketsByAge.isEmpty()) {
+      reachedTurnNanos = nowNanos;
+    }
     Waiter waiter = waitersByClient.get(ticket.client);
     if (waiter == null) {
       waiter = addWaiter(ticket.client, getTurn(ticket.client, nowNanos), new LinkedHashSet<>());
@@ -53,6 +59,7 @@ final class TurnQueue {
    */
   Ticket takeNext(long nowNanos) {
     Waiter waiter = waitersByTurn.removeFirst();
+    reachedTurnNanos = Math.max(reachedTurnNanos, waiter.turnNanos());
     Ticket ticket = waiter.tickets().removeFirst();
     ticketsByAge.remove(ticket);
     waitersByClient.remove(ticket.client);
@@ -80,12 +87,11 @@ final class TurnQueue {
   }
 
   /**
-   * Estimates the remaining wait of {@code client} as the distance from the turn that is being
+   * Estimates the remaining wait of {@code client} as the distance from the latest turn that was
    * served to its own, which needs no estimate of the service rate.
    */
   long estimateDelayNanos(Object client, long nowNanos) {
-    Ticket oldest = getOldest();
-    return oldest == null ? 0 : getTurn(client, nowNanos) - getTurn(oldest.client, nowNanos);
+    return ticketsByAge.isEmpty() ? 0 : getTurn(client, nowNanos) - reachedTurnNanos;
   }
 
   @Nullable Ticket getOldest() {

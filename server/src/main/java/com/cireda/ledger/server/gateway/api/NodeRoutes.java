@@ -40,7 +40,7 @@ public final class NodeRoutes {
   }
 
   private Reply getReadiness() {
-    if (runtime.isDegraded() || admission.isSlowerThanPeers()) {
+    if (admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
           "Syncs wait much longer on this node than on the others");
     }

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -37,6 +38,10 @@ public final class HttpsServer implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 16_384;
   private static final int MAX_EVENT_LOOP_COUNT = 16;
   private static final int DEFER_ACCEPT_SECONDS = 10;
+
+  /** With Netty's 16, an overload queued in the kernel, where admission cannot see it. */
+  private static final int ACCEPTS_PER_ITERATION = 64;
+
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
 
@@ -119,6 +124,9 @@ public final class HttpsServer implements AutoCloseable {
         bootstrap
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_BACKLOG, MAX_CONNECTION_COUNT)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_PER_ITERATION))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
@@ -144,6 +152,7 @@ public final class HttpsServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
+            new AbandonedHandshakeFilter(),
             tlsHandler,
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
             new Connection(channel, services));

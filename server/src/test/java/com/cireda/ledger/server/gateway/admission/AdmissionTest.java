@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
@@ -135,10 +136,25 @@ class AdmissionTest {
     assertThat(newcomer.startCount).isZero();
   }
 
+  @Test
+  void returningClientsOldTurnDoesNotLengthenTheWaitOfNewcomers() {
+    sendRequests(Priority.SYNC, SLOT_COUNT + 1);
+    advanceClock(Duration.ofSeconds(2));
+    assertThat(sendRequest(Priority.SYNC, "refused").problem).isNotNull();
+    finishNext();
+    advanceClock(Duration.ofSeconds(30));
+
+    sendRequest(Priority.SYNC, "refused");
+    advanceClock(Duration.ofMillis(200));
+
+    assertThat(sendRequest(Priority.SYNC, "newcomer").problem).isNull();
+  }
+
   /** Every device syncs again at once, so first come, first served takes the same time for each. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 400, 1000})
-  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(int syncsPerSecond) {
+  @CsvSource({"100, 3.5", "400, 1.2", "1000, 1.2"})
+  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(
+      int syncsPerSecond, double maxRefusalsPerSync) {
     int deviceCount = 2700;
     long seconds = 120;
     var random = new Random(syncsPerSecond);
@@ -175,7 +191,7 @@ class AdmissionTest {
     }
 
     assertThat(servedCount).isGreaterThan(syncsPerSecond * seconds * 98L / 100);
-    assertThat(refusedCount).isLessThan(3 * servedCount);
+    assertThat((double) refusedCount / servedCount).isLessThan(maxRefusalsPerSync);
     assertThat(maxWaitNanos / 1e9).isLessThan(1 + 1.5 * deviceCount / syncsPerSecond);
   }
 
@@ -243,7 +259,7 @@ class AdmissionTest {
     advanceClock(Duration.ofSeconds(2));
     assertThat(admission.isBehindPeers()).as("without peers").isFalse();
 
-    peerSyncWait = Duration.ofSeconds(1);
+    peerSyncWait = Duration.ofMillis(100);
     assertThat(sendRequest(Priority.SYNC, "a").problem.getStatus()).isEqualTo(429);
 
     peerSyncWait = Duration.ofMillis(5);
