@@ -38,9 +38,16 @@ public final class EndpointBenchmark implements Callable<Integer> {
     ClusterFile cluster = ClusterFile.read(clusterDirectory);
     List<Timings> columns = new ArrayList<>();
     try (var transport = new Transport(cluster.toTransportOptions())) {
-      runRounds(Size.USUAL, WARMUP_ROUND_COUNT, transport, cluster.adminToken());
+      runRounds(
+          Size.USUAL, WARMUP_ROUND_COUNT, new Timings(transport), transport, cluster.adminToken());
+      List<Operations> operationsBySize = new ArrayList<>();
       for (Size size : List.of(Size.USUAL, Size.TENFOLD, Size.EXTREME)) {
-        columns.add(runRounds(size, ROUND_COUNT, transport, cluster.adminToken()));
+        columns.add(new Timings(transport));
+        operationsBySize.add(
+            runRounds(size, ROUND_COUNT, columns.getLast(), transport, cluster.adminToken()));
+      }
+      for (int round = 0; round < ROUND_COUNT; round++) {
+        operationsBySize.forEach(Operations::runCodeMapRound);
       }
     }
     System.out.println("| Operation | Usual | Tenfold | Extreme |\n|---|---|---|---|");
@@ -48,14 +55,14 @@ public final class EndpointBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  private static Timings runRounds(
-      Size size, int roundCount, Transport transport, String adminToken) {
+  private static Operations runRounds(
+      Size size, int roundCount, Timings timings, Transport transport, String adminToken) {
     System.err.println(roundCount + " rounds at " + size);
-    var timings = new Timings(transport);
+
     var operations = new Operations(new Fixture(size, transport, adminToken), timings, adminToken);
     for (int round = 0; round < roundCount; round++) {
       operations.runRound();
     }
-    return timings;
+    return operations;
   }
 }

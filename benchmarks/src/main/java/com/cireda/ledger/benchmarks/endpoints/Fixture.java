@@ -1,6 +1,7 @@
 package com.cireda.ledger.benchmarks.endpoints;
 
 import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.transport.Request;
@@ -33,6 +34,7 @@ final class Fixture {
 
   final String sourceToken;
   final String caseloadToken;
+  final DeviceClient caseloadClient;
   final Map<String, String> tokensByDeviceId = new LinkedHashMap<>();
   final Instant start = Instant.now();
 
@@ -51,6 +53,7 @@ final class Fixture {
             .required("token")
             .asText();
     caseloadToken = admin.registerDevice(id, id);
+    caseloadClient = new DeviceClient(transport, id, caseloadToken);
 
     List<Object> members = new ArrayList<>();
     List<Visit> visits = new ArrayList<>();

@@ -2,9 +2,11 @@ package com.cireda.ledger.benchmarks.endpoints;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Merge;
+import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +19,7 @@ import java.util.Map;
 final class Operations {
   private static final int ACTIONS_PER_MEMBER = 10;
   private static final int MAX_ACTION_COUNT = 1_000;
+  private static final int MAX_PATIENT_COUNT = 1_000;
 
   private final Fixture fixture;
   private final Timings timings;
@@ -41,6 +44,8 @@ final class Operations {
     timeMemberReads(payload);
     timeIdentityChanges(roundId);
     timeBatches(roundId);
+    timePatients(roundId);
+    timeTerminology();
     timeAdministration(roundId);
   }
 
@@ -49,12 +54,19 @@ final class Operations {
         timings
             .timeJsonRequest("Sync: download the caseload", createSync(id, List.of()))
             .required("packages");
-    List<Object> actions = new ArrayList<>();
+    List<Action> actions = new ArrayList<>();
     while (actions.size() < Math.min(MAX_ACTION_COUNT, ACTIONS_PER_MEMBER * packages.size())) {
       JsonNode payload = parsePayload(packages.get(actions.size() % packages.size()));
       actions.add(createAction(++caseloadSequence, payload));
     }
     timings.timeJsonRequest("Sync: actions and the caseload", createSync(id, actions));
+    List<Action> laterActions =
+        actions.stream().map(action -> action.withSequence(++caseloadSequence)).toList();
+    timings.timeRequests(
+        "Sync: the same, compact",
+        List.of(
+            fixture.caseloadClient.createCompactSyncRequest(
+                new SyncRequest(laterActions, List.of(), null), List.of())));
   }
 
   /** Returns the payload of a package of the large member. */
@@ -93,6 +105,8 @@ final class Operations {
     timeGet("Recommendations", member + "/recommendations");
     timeGet("Versions", member + "/recommendations/" + id + ":metformin-renal/versions");
     timeGet("Package as shown", member + "/packages/" + payload.required("packageId").asText());
+    timeGet("Latest versions", member + "/versions");
+    timeGet("Packages, one page", member + "/packages?" + limit);
     timeGet("Actions, one page", member + "/actions?" + limit);
     timeGet("Changes since enrolment", member + "/changes?from=" + fixture.start);
     timeGet("Audit of the member", "/v1/audit?memberId=" + id);
@@ -118,6 +132,8 @@ final class Operations {
     timePost(
         "Merge", "/v1/identity/merges", new Merge(roundId + "-merge", roundId, id, "Benchmark"));
     timeGet("Identity changes", "/v1/identity/changes?" + limit);
+    timeGet("Duplicates, one page", "/v1/identity/duplicates?" + limit);
+    timeGet("Review count", "/v1/reviews/count");
     timeGet("Reviews, one page", "/v1/reviews?" + limit);
     String reviewId =
         timeGet("Reviews of the member", "/v1/reviews?status=open&memberId=" + id)
@@ -156,9 +172,67 @@ final class Operations {
     timeFeed("Heartbeat", "watermark", Instant.now());
   }
 
+  /** Uses the patients that {@link #timeBatches} enrolled. */
+  private void timePatients(String roundId) {
+    String source = "/v1/sources/" + id;
+    List<?> patients =
+        fixture
+            .createBatch(index ->
+                Map.of(
+                    "patientId",
+                    roundId + "-" + index,
+                    "name",
+                    "Test Member",
+                    "birthDate",
+                    "1948-03-05"))
+            .subList(0, MAX_PATIENT_COUNT);
+    timePost("Check 1,000 patients", source + "/patients", Map.of("patients", patients));
+    timePost(
+        "Merge by a source",
+        source + "/identity-events",
+        Map.of(
+            "kind",
+            "merge",
+            "patientId",
+            roundId + "-0",
+            "otherPatientId",
+            roundId + "-1",
+            "occurredAt",
+            Instant.now()));
+    timeGet("Merged ids", source + "/patients/" + roundId + "-0/merged-ids");
+    timeGet("Unlinked patients, one page", source + "/unlinked-patients?" + limit);
+    timeGet("Quarantined facts, one page", source + "/quarantined-facts?" + limit);
+  }
+
+  private void timeTerminology() {
+    timeGet("Terminology", "/v1/terminology");
+    timeGet("Unclassified codes", "/v1/sources/" + id + "/unclassified-codes");
+  }
+
+  /** Runs after all other rounds, because a new map has every member evaluated again. */
+  void runCodeMapRound() {
+    String path = "/v1/sources/" + id + "/code-map";
+    String system = "urn:cireda:local:round-" + ++roundCount;
+    List<?> mappings =
+        fixture.createBatch(index ->
+            Map.of(
+                "system",
+                system,
+                "code",
+                "c" + index,
+                "targetSystem",
+                "http://loinc.org",
+                "targetCode",
+                "2345-7"));
+    timings.timeJsonRequest(
+        "Replace a code map", Request.of("PUT", path, adminToken, Map.of("mappings", mappings)));
+    timeGet("Code map", path);
+  }
+
   private void timeAdministration(String roundId) {
     timings.timeJsonRequest("Register a source", Fixture.createSourceRequest(roundId, adminToken));
     timeGet("Source", "/v1/sources/" + id);
+    timeGet("Devices, one page", "/v1/devices?" + limit);
     timeGet("Sources", "/v1/sources");
     timePost("Register a user", "/v1/users", Map.of("userId", roundId, "role", "auditor"));
     String deviceToken =
@@ -200,7 +274,7 @@ final class Operations {
     timings.timeJsonRequest(operation, fixture.createFeedRequest(field, value));
   }
 
-  private Request createSync(String deviceId, List<Object> actions) {
+  private Request createSync(String deviceId, List<Action> actions) {
     String token = fixture.tokensByDeviceId.getOrDefault(deviceId, fixture.caseloadToken);
     return Request.of(
         "POST", "/v1/devices/" + deviceId + "/sync", token, Map.of("actions", actions));
@@ -210,15 +284,18 @@ final class Operations {
     return Json.decode(signedPackage.required("payload").asText().getBytes(UTF_8), JsonNode.class);
   }
 
-  private static Object createAction(long sequence, JsonNode payload) {
+  private static Action createAction(long sequence, JsonNode payload) {
     JsonNode recommendation = payload.requiredAt("/recommendations/0");
-    return Map.of(
-        "sequence", sequence,
-        "kind", "accept",
-        "occurredAt", Instant.now(),
-        "memberId", payload.required("memberId"),
-        "packageId", payload.required("packageId"),
-        "recommendationId", recommendation.required("recommendationId"),
-        "recommendationVersion", recommendation.required("version"));
+    return new Action(
+        sequence,
+        payload.required("memberId").asText(),
+        payload.required("packageId").asText(),
+        recommendation.required("recommendationId").asText(),
+        recommendation.required("version").asInt(),
+        "accept",
+        Instant.now(),
+        null,
+        null,
+        null);
   }
 }

@@ -31,7 +31,7 @@ public final class PeerBenchmark implements Callable<Integer> {
   private static final int JSON_PACKAGE_BYTES = 8000;
 
   /** A twentieth of a compressed compact reply with every version. */
-  private static final int COMPACT_PACKAGE_BYTES = 600;
+  private static final int COMPACT_PACKAGE_BYTES = 500;
 
   private static final double PROBE_SECONDS = 5;
 
