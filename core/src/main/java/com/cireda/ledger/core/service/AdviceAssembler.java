@@ -30,7 +30,7 @@ import java.util.Set;
 import java.util.function.Function;
 
 /** Joins stored member states with the freshness of one system time. For one thread. */
-final class AdviceAssembler {
+public final class AdviceAssembler {
   private record RuleFlags(Freshness freshness, Staleness member, Map<String, Staleness> byRule) {}
 
   /** All that the flags depend on within one snapshot. */
@@ -48,7 +48,7 @@ final class AdviceAssembler {
 
   private final Set<String> linkedScopeSourceIds = new HashSet<>();
 
-  AdviceAssembler(Snapshot snapshot) {
+  public AdviceAssembler(Snapshot snapshot) {
     this.snapshot = snapshot;
     environment = snapshot.getEnvironment();
     environment.rules().getRules().forEach(rule -> neededKinds.addAll(rule.neededKinds()));
@@ -59,7 +59,7 @@ final class AdviceAssembler {
     }
   }
 
-  static List<VersionId> listStandingIds(String memberId, MemberState state) {
+  public static List<VersionId> listStandingIds(String memberId, MemberState state) {
     var ids = new ArrayList<VersionId>(state.getRecommendationsCount());
     for (RecommendationState recommendation : state.getRecommendationsList()) {
       if (!recommendation.hasWithdrawal()) {
@@ -70,7 +70,7 @@ final class AdviceAssembler {
   }
 
   /** A package is never pending: its own entry evaluated the member. */
-  PackageView assemblePackage(
+  public PackageView assemblePackage(
       String memberId,
       MemberEvent event,
       String clinicianId,
@@ -83,7 +83,7 @@ final class AdviceAssembler {
         advice);
   }
 
-  Advice assembleAdvice(
+  public Advice assembleAdvice(
       Member member,
       MemberState state,
       boolean pending,

@@ -6,44 +6,44 @@ import com.cireda.ledger.core.model.Identifier;
  * The keys through which concurrent entries that touch the same item void each other. They are
  * hashes, so a collision costs only a retry. All nodes of a cluster must compute the same ones.
  */
-final class ClaimKeys {
+public final class ClaimKeys {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private ClaimKeys() {}
 
   /** Exclusive for a change to the member, and shared for a visit that depends on its merges. */
-  static long hashMember(String memberId) {
+  public static long hashMember(String memberId) {
     return addText('m', memberId);
   }
 
   /** Exclusive for first linking the identifier, and for changing what its source says about it. */
-  static long hashIdentifier(Identifier identifier) {
+  public static long hashIdentifier(Identifier identifier) {
     return addText(addText('i', identifier.getSourceId()), identifier.getPatientId());
   }
 
   /** Shared by batches that append to an unlinked holder, and exclusive for linking it. */
-  static long hashUnlinkedChart(String holder) {
+  public static long hashUnlinkedChart(String holder) {
     return addText('u', holder);
   }
 
-  static long hashRecord(String sourceId, String recordId) {
+  public static long hashRecord(String sourceId, String recordId) {
     return addText(addText('r', sourceId), recordId);
   }
 
-  static long hashVisit(String visitId) {
+  public static long hashVisit(String visitId) {
     return addText('v', visitId);
   }
 
   /** Claimed by the resolution of a review item or a quarantine item. */
-  static long hashResolution(String itemId) {
+  public static long hashResolution(String itemId) {
     return addText('z', itemId);
   }
 
-  static long hashRecentAccesses(String deviceId) {
+  public static long hashRecentAccesses(String deviceId) {
     return addText('a', deviceId);
   }
 
-  static long hashChange(String changeId) {
+  public static long hashChange(String changeId) {
     return addText('c', changeId);
   }
 

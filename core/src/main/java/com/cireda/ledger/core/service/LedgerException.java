@@ -50,7 +50,7 @@ public final class LedgerException extends RuntimeException {
     this(code, message, -1);
   }
 
-  LedgerException(Code code, String message, long acknowledgedThrough) {
+  public LedgerException(Code code, String message, long acknowledgedThrough) {
     // Refusals are routine under overload, so they carry no stack trace.
     super(message, null, false, false);
     this.code = code;

@@ -4,7 +4,7 @@ import java.util.OptionalLong;
 
 /** Requests at most {@code limit} items, at least 1; {@code cursor} is empty for the first page. */
 public record PageRequest(OptionalLong asOf, String cursor, int limit) {
-  static LedgerException createCursorError() {
+  public static LedgerException createCursorError() {
     return new LedgerException(
         LedgerException.Code.INVALID_REQUEST, "cursor is not one that this list returned");
   }

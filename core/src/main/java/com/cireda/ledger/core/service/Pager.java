@@ -24,7 +24,8 @@ import java.util.stream.IntStream;
  * items, so a cursor is a key in hex and a count of that row's items to skip.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] from, byte[] to) {
+public record Pager(
+    Snapshot snapshot, List<Integer> partitions, Table table, byte[] from, byte[] to) {
   private static final Pattern CURSOR = Pattern.compile("((?:[0-9a-f]{2})+)\\.([0-9]{1,9})");
   private static final int MIN_SCAN_ROW_COUNT = 16;
   private static final int MIN_SCAN_BYTES = 32 << 10;
@@ -34,20 +35,20 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   private static final int MAX_ROUNDS = 64;
 
   /** Pages through a table whose keys start with a system time, over all partitions. */
-  static Pager ofTimeOrderedTable(Snapshot snapshot, Table table) {
+  public static Pager ofTimeOrderedTable(Snapshot snapshot, Table table) {
     return ofAllPartitions(snapshot, table, Keys.FIRST);
   }
 
   /**
    * As {@link #ofTimeOrderedTable}, for the keys in which the system time follows {@code prefix}.
    */
-  static Pager ofAllPartitions(Snapshot snapshot, Table table, byte[] prefix) {
+  public static Pager ofAllPartitions(Snapshot snapshot, Table table, byte[] prefix) {
     List<Integer> all = IntStream.range(0, snapshot.catalog().getPartitionCount()).boxed().toList();
     return new Pager(snapshot, all, table, prefix, Keys.append(prefix, snapshot.asOf() + 1));
   }
 
   /** Pages through the items that {@code expand} finds in a member's events, oldest first. */
-  static <T> Page<T> readEventPage(
+  public static <T> Page<T> readEventPage(
       Snapshot snapshot,
       String memberId,
       PageRequest request,
@@ -61,12 +62,12 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   }
 
   /** Narrows the scan to the partition of {@code id}. */
-  Pager restrictTo(String id) {
+  public Pager restrictTo(String id) {
     return new Pager(snapshot, List.of(snapshot.catalog().getPartition(id)), table, from, to);
   }
 
   /** {@code expand} turns a batch of rows into the items of each. */
-  <T> Page<T> readPage(PageRequest request, Function<List<Row>, List<List<T>>> expand) {
+  public <T> Page<T> readPage(PageRequest request, Function<List<Row>, List<List<T>>> expand) {
     byte[] start = from;
     int skipCount = 0;
     if (!request.cursor().isEmpty()) {
@@ -104,7 +105,7 @@ record Pager(Snapshot snapshot, List<Integer> partitions, Table table, byte[] fr
   }
 
   /** Adds every row from {@code start} up to the returned key, in order. */
-  byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
+  public byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
     var reads = new ArrayList<Read>();
     // A scan returns at least one row, so only truncation bounds the sum over all partitions.
     int partBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / partitions.size());

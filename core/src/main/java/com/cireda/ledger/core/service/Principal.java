@@ -7,15 +7,15 @@ public record Principal(Credential.Kind kind, String id, int generation) {
   /** The bearer of the admin token in the node's configuration. Logged generations start at 1. */
   public static final Principal ROOT = new Principal(Credential.Kind.USER, "admin", 0);
 
-  static final Credential ROOT_CREDENTIAL =
+  public static final Credential ROOT_CREDENTIAL =
       Credential.newBuilder().setId(ROOT.id).setRole(Credential.Role.ADMIN).build();
 
-  static Principal of(Credential credential) {
+  public static Principal of(Credential credential) {
     return new Principal(credential.getKind(), credential.getId(), credential.getGeneration());
   }
 
   /** Returns the name that audit records use. */
-  String formatActor() {
+  public String formatActor() {
     return switch (kind) {
       case USER, UNRECOGNIZED -> equals(ROOT) ? "root" : "user:" + id;
       case DEVICE -> "device:" + id;

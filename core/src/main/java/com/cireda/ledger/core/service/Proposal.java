@@ -49,12 +49,12 @@ public final class Proposal {
   }
 
   /** Voids the entry if another one after the read index has claimed {@code key}. */
-  void claimExclusive(long key) {
+  public void claimExclusive(long key) {
     exclusiveKeys.add(key);
   }
 
   /** Voids the entry if another one after the read index has claimed {@code key} exclusively. */
-  void claimShared(long key) {
+  public void claimShared(long key) {
     sharedKeys.add(key);
   }
 

@@ -3,11 +3,11 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.Credential;
 
 /** The log registers through which an entry is voided when what its gateway read has changed. */
-final class Registers {
+public final class Registers {
   /** Changed by revocations, key rotations and clock advances; every client entry depends on it. */
-  static final String EPOCH = "epoch";
+  public static final String EPOCH = "epoch";
 
-  static final String RULES = "rules";
+  public static final String RULES = "rules";
   static final String REVIEW_INDEX = "reviewIndex";
 
   private Registers() {}
@@ -17,21 +17,21 @@ final class Registers {
     return "cursor/" + deviceId;
   }
 
-  static String formatSchedule(String clinicianId) {
+  public static String formatSchedule(String clinicianId) {
     return "schedule/" + clinicianId;
   }
 
   /** Changed by link changes that do not claim the unlinked charts of their identifiers. */
-  static String formatLinks(String sourceId) {
+  public static String formatLinks(String sourceId) {
     return "links/" + sourceId;
   }
 
   /** Changed by batches that may append to unlinked charts without claiming them. */
-  static String formatUnlinkedFacts(String sourceId) {
+  public static String formatUnlinkedFacts(String sourceId) {
     return "unlinked/" + sourceId;
   }
 
-  static String formatCredential(Credential.Kind kind, String id) {
+  public static String formatCredential(Credential.Kind kind, String id) {
     return "credential/" + kind.getNumber() + '/' + id;
   }
 }

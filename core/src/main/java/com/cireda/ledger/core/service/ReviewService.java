@@ -31,7 +31,7 @@ public final class ReviewService {
 
   private final Transactions transactions;
 
-  ReviewService(Transactions transactions) {
+  public ReviewService(Transactions transactions) {
     this.transactions = transactions;
   }
 

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * page must make the same calls in the same order. A cursor is a section, a key in hex and a count
  * of that key's items to skip.
  */
-final class SectionPager {
+public final class SectionPager {
   private static final Pattern CURSOR =
       Pattern.compile("([0-9]{1,9})\\.([0-9a-f]*)\\.([0-9]{1,9})");
 
@@ -42,7 +42,7 @@ final class SectionPager {
   private long scannedBytes;
   private @Nullable String nextCursor;
 
-  SectionPager(PageRequest request) {
+  public SectionPager(PageRequest request) {
     limit = ScanLimit.ofPage(request.limit());
     if (!request.cursor().isEmpty()) {
       Matcher cursor = CURSOR.matcher(request.cursor());
@@ -56,7 +56,7 @@ final class SectionPager {
   }
 
   /** Returns this page's part of the facts that {@code reader} lists. */
-  List<Fact> collectFacts(Supplier<List<Fact>> reader) {
+  public List<Fact> collectFacts(Supplier<List<Fact>> reader) {
     var facts = new ArrayList<Fact>();
     if (beginSection()) {
       addItems(Keys.FIRST, reader.get(), Fact::getSerializedSize, facts);
@@ -65,7 +65,7 @@ final class SectionPager {
   }
 
   /** Returns this page's part of the items in a member's events after {@code afterTime}. */
-  <T> List<T> collectEvents(
+  public <T> List<T> collectEvents(
       Snapshot snapshot, String memberId, long afterTime, Function<MemberEvent, List<T>> expand) {
     if (!beginSection()) {
       return List.of();
@@ -84,7 +84,7 @@ final class SectionPager {
    * Returns this page's part of the versions whose keys start with {@code prefix} and that pass
    * {@code filter}.
    */
-  List<RecommendationVersion> collectVersions(
+  public List<RecommendationVersion> collectVersions(
       Snapshot snapshot, String memberId, byte[] prefix, Predicate<RecommendationVersion> filter) {
     if (!beginSection()) {
       return List.of();
@@ -96,7 +96,7 @@ final class SectionPager {
         version -> filter.test(version) ? List.of(version) : List.of());
   }
 
-  <T> AsOf<T> toPage(Snapshot snapshot, T value) {
+  public <T> AsOf<T> toPage(Snapshot snapshot, T value) {
     return new AsOf<>(snapshot.asOf(), value, nextCursor);
   }
 

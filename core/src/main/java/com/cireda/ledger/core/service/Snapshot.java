@@ -38,22 +38,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index a log index at or after {@code asOf}, which the catalog has reached
  */
-record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
+public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
 
   /** Returns the snapshot of an earlier system time. */
-  Snapshot rewindTo(long systemTime) {
+  public Snapshot rewindTo(long systemTime) {
     return new Snapshot(cluster, catalog, index, systemTime);
   }
 
-  Environment getEnvironment() {
+  public Environment getEnvironment() {
     return catalog.getEnvironments().get(asOf);
   }
 
-  @Nullable Member findMember(String memberId) {
+  public @Nullable Member findMember(String memberId) {
     return catalog.getDirectory().getMember(memberId, asOf);
   }
 
-  Member getMember(String memberId) {
+  public Member getMember(String memberId) {
     Member member = findMember(memberId);
     if (member == null) {
       throw new LedgerException(Code.UNKNOWN_MEMBER, "member '" + memberId + "' is not enrolled");
@@ -61,15 +61,15 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return member;
   }
 
-  String getHolder(String sourceId, String patientId) {
+  public String getHolder(String sourceId, String patientId) {
     return catalog.getDirectory().getHolder(sourceId, patientId, asOf);
   }
 
-  boolean hasSameHolder(String sourceId, String firstPatientId, String secondPatientId) {
+  public boolean hasSameHolder(String sourceId, String firstPatientId, String secondPatientId) {
     return getHolder(sourceId, firstPatientId).equals(getHolder(sourceId, secondPatientId));
   }
 
-  Source getSource(String sourceId) {
+  public Source getSource(String sourceId) {
     Source source = getEnvironment().sources().get(sourceId);
     if (source == null) {
       throw new LedgerException(Code.UNKNOWN_SOURCE, "source '" + sourceId + "' is not registered");
@@ -77,12 +77,12 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return source;
   }
 
-  Assignments getAssignments(String deviceId) {
+  public Assignments getAssignments(String deviceId) {
     return catalog.getCredentials().getAssignments(deviceId, asOf);
   }
 
   /** Lists the actions of {@code event} with their clinicians. */
-  List<ActionView> listActions(String memberId, MemberEvent event) {
+  public List<ActionView> listActions(String memberId, MemberEvent event) {
     if (!event.hasActions()) {
       return List.of();
     }
@@ -93,7 +93,7 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   /** Returns the credential of {@code principal} unless it is unknown, revoked or replaced. */
-  Credential authenticatePrincipal(Principal principal) {
+  public Credential authenticatePrincipal(Principal principal) {
     if (principal.equals(Principal.ROOT)) {
       return Principal.ROOT_CREDENTIAL;
     }
@@ -106,19 +106,19 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
     return credential;
   }
 
-  List<List<Row>> readRows(List<? extends Read> reads) {
+  public List<List<Row>> readRows(List<? extends Read> reads) {
     return reads.isEmpty() ? List.of() : cluster.readRows(index, reads);
   }
 
-  List<Row> readRows(Read read) {
+  public List<Row> readRows(Read read) {
     return readRows(List.of(read)).getFirst();
   }
 
-  ChartRead planChartRead(String holder, long maxHeapBytes) {
+  public ChartRead planChartRead(String holder, long maxHeapBytes) {
     return new ChartRead(catalog.getPartition(holder), holder, maxHeapBytes);
   }
 
-  Read planEventRead(String memberId, long systemTime) {
+  public Read planEventRead(String memberId, long systemTime) {
     return new Read.Get(
         catalog.getPartition(memberId), Table.EVENTS, Keys.encode(memberId, systemTime));
   }
@@ -131,13 +131,13 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   /** A large chart waits for memory, which it holds until {@code decoder} returns. */
-  <T> T readChart(String holder, Function<StoredChart, T> decoder) {
+  public <T> T readChart(String holder, Function<StoredChart, T> decoder) {
     return decodeChart(
         holder, readRows(planChartRead(holder, ChartMemory.SMALL_CHART_HEAP_BYTES)), decoder);
   }
 
   /** As {@link #readChart}, given the {@code answer} to a planned read. */
-  <T> T decodeChart(String holder, List<Row> answer, Function<StoredChart, T> decoder) {
+  public <T> T decodeChart(String holder, List<Row> answer, Function<StoredChart, T> decoder) {
     long heapBytes = ChartRead.getOmittedHeapBytes(answer);
     return ChartMemory.READS.runTask(
         heapBytes,
@@ -147,19 +147,19 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
                     heapBytes == 0 ? answer : readRows(planChartRead(holder, Long.MAX_VALUE)))));
   }
 
-  <T> T readTimeline(String holder, Function<Timeline, T> selector) {
+  public <T> T readTimeline(String holder, Function<Timeline, T> selector) {
     return readChart(holder, chart -> selector.apply(Timeline.of(chart, asOf)));
   }
 
-  MemberState readState(String memberId) {
+  public MemberState readState(String memberId) {
     return parseState(readRows(planStateRead(memberId)));
   }
 
-  Read planStateRead(String memberId) {
+  public Read planStateRead(String memberId) {
     return planHistoryScan(Table.EVENTS, memberId, 0, 1, true);
   }
 
-  static MemberState parseState(List<Row> latest) {
+  public static MemberState parseState(List<Row> latest) {
     MemberEvent event = Messages.parseFirst(MemberEvent.parser(), latest);
     return event == null ? MemberState.getDefaultInstance() : event.getState();
   }
@@ -183,14 +183,14 @@ record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) {
   }
 
   /** Iterates over a key range of any size in the partition of {@code id}. */
-  Iterable<Row> scanRows(Table table, String id, byte[] from, byte[] to) {
+  public Iterable<Row> scanRows(Table table, String id, byte[] from, byte[] to) {
     return RowScanner.scanRows(
         new Read.Scan(catalog.getPartition(id), table, from, to, ScanLimit.BATCH, false),
         this::readRows);
   }
 
   /** Reads versions that are known to exist. */
-  Map<VersionId, RecommendationVersion> readVersions(Collection<VersionId> ids) {
+  public Map<VersionId, RecommendationVersion> readVersions(Collection<VersionId> ids) {
     var reads = new ArrayList<Read>(ids.size());
     for (VersionId id : new LinkedHashSet<>(ids)) {
       reads.add(new Read.Get(catalog.getPartition(id.memberId()), Table.VERSIONS, id.encodeKey()));

@@ -44,7 +44,7 @@ public final class SyncService {
   private final Cluster cluster;
   private final Transactions transactions;
 
-  SyncService(Cluster cluster, Transactions transactions) {
+  public SyncService(Cluster cluster, Transactions transactions) {
     this.cluster = cluster;
     this.transactions = transactions;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Optimistic transactions: plan an entry from a local snapshot, and plan again if the log voids it
  * because what was read has changed.
  */
-final class Transactions {
+public final class Transactions {
   private static final int MAX_ATTEMPTS = 32;
   private static final long MAX_FUTURE_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
@@ -30,25 +30,25 @@ final class Transactions {
   private final @Nullable String requestId;
 
   /** With a {@code requestId}, at most one entry is ever admitted under that id. */
-  Transactions(Cluster cluster, @Nullable String requestId) {
+  public Transactions(Cluster cluster, @Nullable String requestId) {
     this.cluster = cluster;
     this.requestId = requestId;
   }
 
   /** Returns this node's latest snapshot, which may lack acknowledged writes. */
-  Snapshot getLocalSnapshot() {
+  public Snapshot getLocalSnapshot() {
     Catalog catalog = cluster.getCatalog();
     Position position = catalog.getPosition();
     return new Snapshot(cluster, catalog, position.index(), position.systemTime());
   }
 
-  Snapshot awaitSnapshot(Position position) {
+  public Snapshot awaitSnapshot(Position position) {
     cluster.awaitCatalog(position.index());
     return new Snapshot(cluster, cluster.getCatalog(), position.index(), position.systemTime());
   }
 
   /** Runs {@code check} locally; a refusal counts only once the catalog has caught up. */
-  <T> T runConfirmedCheck(Function<Snapshot, T> check) {
+  public <T> T runConfirmedCheck(Function<Snapshot, T> check) {
     try {
       return check.apply(getLocalSnapshot());
     } catch (LedgerException e) {
@@ -64,7 +64,7 @@ final class Transactions {
    * Commits what {@code planner} proposes. It runs again after each void entry. If another attempt
    * of the request was applied, returns its system time with an index that has reached it.
    */
-  Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
+  public Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Plan plan = runConfirmedCheck(snapshot -> createPlan(snapshot, principal, planner));
       if (plan instanceof Plan.Applied(Position position)) {
@@ -107,7 +107,7 @@ final class Transactions {
   }
 
   /** Commits a read-modify-write of the state that {@code register} guards. */
-  Position commitExclusive(
+  public Position commitExclusive(
       Principal principal, String register, Function<Snapshot, Proposal> planner) {
     return commitPlan(
         principal,
@@ -119,14 +119,14 @@ final class Transactions {
   }
 
   /** Opens a read that sees every acknowledged write, or the state at {@code asOf}. */
-  Snapshot beginRead(Principal principal, OptionalLong asOf) {
+  public Snapshot beginRead(Principal principal, OptionalLong asOf) {
     Snapshot latest = awaitSnapshot(cluster.commitBarrier());
     latest.authenticatePrincipal(principal);
     return moveTo(latest, asOf);
   }
 
   /** As {@link #beginRead}, for patient data: the audit record is the read's barrier. */
-  Snapshot beginAuditedRead(
+  public Snapshot beginAuditedRead(
       Principal principal, OptionalLong asOf, String operation, String memberId, String detail) {
     Position position;
     try {
@@ -145,14 +145,14 @@ final class Transactions {
   }
 
   /** Opens an audited read of a member, which must be enrolled at {@code asOf}. */
-  Snapshot beginMemberRead(
+  public Snapshot beginMemberRead(
       Principal principal, OptionalLong asOf, String operation, String memberId) {
     Snapshot snapshot = beginAuditedRead(principal, asOf, operation, memberId, "");
     snapshot.getMember(memberId);
     return snapshot;
   }
 
-  static Proposal addAudit(
+  public static Proposal addAudit(
       Proposal proposal,
       Snapshot snapshot,
       Principal principal,
@@ -187,7 +187,7 @@ final class Transactions {
   }
 
   /** Refuses a time of which a restore lost the state, because its answer was once another. */
-  static Snapshot rewindToRequested(Snapshot snapshot, String parameter, long systemTime) {
+  public static Snapshot rewindToRequested(Snapshot snapshot, String parameter, long systemTime) {
     var lost = snapshot.catalog().getLostIntervals().findInterval(systemTime, snapshot.asOf());
     if (lost != null) {
       throw new LedgerException(
@@ -202,7 +202,7 @@ final class Transactions {
     return snapshot.rewindTo(systemTime);
   }
 
-  static String formatTime(long micros) {
+  public static String formatTime(long micros) {
     return Instant.EPOCH.plus(micros, ChronoUnit.MICROS).toString();
   }
 }

@@ -2,9 +2,9 @@ package com.cireda.ledger.core.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.api.Ledger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;

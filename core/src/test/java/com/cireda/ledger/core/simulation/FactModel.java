@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toList;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.service.IngestionService;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;

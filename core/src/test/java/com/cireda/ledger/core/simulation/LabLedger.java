@@ -4,8 +4,8 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.api.Ledger;
 import java.util.Random;
 
 /** A simulated cluster with the bundled rules and one source, whose id is {@code lab}. */

@@ -2,9 +2,9 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.ReadService.FactFilter;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.reads.ReadService.FactFilter;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.ExplainedReview;

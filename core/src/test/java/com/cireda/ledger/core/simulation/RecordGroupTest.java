@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.service.IngestionService;
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.ReadService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.reads.ReadService;
 import com.google.common.collect.Collections2;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Cluster;
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.AccessReview;
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
-import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;

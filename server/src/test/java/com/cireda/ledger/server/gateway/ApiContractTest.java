@@ -4,7 +4,7 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.gateway.TestNode.Response;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.runtime.NodeRuntime;

@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
-import com.cireda.ledger.core.service.ExplanationService;
-import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.view.Changes;
 import com.cireda.ledger.core.view.VersionView;
 import com.cireda.ledger.server.gateway.auth.Access;

@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
-import com.cireda.ledger.core.service.IdentityService;
-import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.IdentityJson;

@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.service.ReadService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.core.view.Page;

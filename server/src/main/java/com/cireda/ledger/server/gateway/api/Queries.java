@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.service.PageRequest;
-import com.cireda.ledger.core.service.ReadService;
+import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;

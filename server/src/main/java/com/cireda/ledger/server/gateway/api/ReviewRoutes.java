@@ -2,8 +2,8 @@ package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.AccessReview;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;

@@ -1,9 +1,9 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.service.MemberPatch;
-import com.cireda.ledger.core.service.SetupService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.format.MemberJson;
 import com.cireda.ledger.server.gateway.format.ObservationJson;

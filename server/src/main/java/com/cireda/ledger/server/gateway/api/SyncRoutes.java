@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.SigningKeys;
-import com.cireda.ledger.core.service.Ledger;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;

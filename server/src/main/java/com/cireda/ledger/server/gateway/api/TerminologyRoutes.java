@@ -1,8 +1,8 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.CodeMap;
-import com.cireda.ledger.core.service.Ledger;
-import com.cireda.ledger.core.service.TerminologyService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.rules.TerminologyService;
 import com.cireda.ledger.core.view.CodeReport;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;

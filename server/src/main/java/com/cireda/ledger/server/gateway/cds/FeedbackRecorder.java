@@ -1,11 +1,11 @@
 package com.cireda.ledger.server.gateway.cds;
 
 import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.service.Ledger;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.SyncReply;

@@ -4,7 +4,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
-import com.cireda.ledger.core.service.MemberPatch;
+import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;

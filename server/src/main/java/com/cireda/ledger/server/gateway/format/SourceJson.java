@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.service.SourcePatch;
+import com.cireda.ledger.core.service.access.SourcePatch;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;

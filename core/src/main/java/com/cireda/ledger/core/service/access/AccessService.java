@@ -1,0 +1,225 @@
+package com.cireda.ledger.core.service.access;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.SigningKeys;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Page;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/** Sources, devices, users and signing keys. */
+public final class AccessService {
+  /** The gateway derives the token from {@code principal}, so registering again repeats it. */
+  public record Registration(long systemTime, Principal principal) {}
+
+  private final Transactions transactions;
+
+  public AccessService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /**
+   * Returns the principal's credential. It may be a moment old; each service checks it again at the
+   * request's own position in the log.
+   */
+  public Credential authenticatePrincipal(Principal principal) {
+    // An operator needs the status, and to vouch for a disk, while the catalog is not open.
+    return principal.equals(Principal.ROOT)
+        ? Principal.ROOT_CREDENTIAL
+        : transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(principal));
+  }
+
+  public Registration putSource(Principal admin, Source source) {
+    return putSource(admin, new SourcePatch(source, List.of()));
+  }
+
+  public Registration putSource(Principal admin, SourcePatch patch) {
+    Source source = patch.source();
+    var credential =
+        Credential.newBuilder().setKind(Credential.Kind.SOURCE).setId(source.getSourceId());
+    return registerCredential(
+        admin,
+        credential,
+        snapshot -> {
+          Source existing = snapshot.getEnvironment().sources().get(source.getSourceId());
+          if (existing != null && existing.getKind() != source.getKind()) {
+            throw new LedgerException(
+                Code.SOURCE_KIND_FIXED,
+                "source '" + source.getSourceId() + "' has kind " + existing.getKind());
+          }
+          var proposal = new Proposal();
+          proposal.editCatalog().setSource(existing == null ? source : patch.mergeWith(existing));
+          return proposal;
+        });
+  }
+
+  /**
+   * Returns the source's current principal. Unlike registering it again, this never ends a
+   * revocation.
+   */
+  public AsOf<Principal> getSourcePrincipal(Principal admin, String sourceId) {
+    Snapshot snapshot = transactions.beginRead(admin, OptionalLong.empty());
+    snapshot.getSource(sourceId);
+    Credential credential =
+        snapshot.catalog().getCredentials().get(Credential.Kind.SOURCE, sourceId, snapshot.asOf());
+    if (credential == null || credential.getRevoked()) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "the token of source '"
+              + sourceId
+              + "' is revoked; PUT /v1/sources/"
+              + sourceId
+              + " issues a new one");
+    }
+    return new AsOf<>(snapshot.asOf(), Principal.of(credential));
+  }
+
+  public Registration putDevice(Principal admin, String deviceId, String clinicianId) {
+    var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
+    return registerCredential(
+        admin, credential.setClinicianId(clinicianId), snapshot -> new Proposal());
+  }
+
+  /** Lists in id order the devices whose id starts with {@code prefix}. */
+  public Page<Assignments> listDevices(Principal user, String prefix, PageRequest page) {
+    Snapshot snapshot = transactions.beginRead(user, page.asOf());
+    List<Credential> credentials =
+        snapshot
+            .catalog()
+            .getCredentials()
+            .listDevices(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    return new Page<>(
+        snapshot.asOf(),
+        credentials.stream().map(device -> snapshot.getAssignments(device.getId())).toList(),
+        Page.ofIds(snapshot.asOf(), credentials, page.limit(), Credential::getId).nextCursor());
+  }
+
+  /** Changing a user's role ends the previous token. */
+  public Registration putUser(Principal admin, String userId, Credential.Role role) {
+    var credential = Credential.newBuilder().setKind(Credential.Kind.USER).setId(userId);
+    return registerCredential(admin, credential.setRole(role), snapshot -> new Proposal());
+  }
+
+  /** Ends a token. Registering the same id again issues a new one. */
+  public long revokeCredential(Principal admin, Credential.Kind kind, String id) {
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          Credential existing = snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
+          if (existing == null) {
+            throw new LedgerException(Code.NOT_FOUND, kind + " '" + id + "' is not registered");
+          }
+          var proposal = new Proposal().markChanged(Registers.EPOCH);
+          proposal.editCatalog().setCredential(existing.toBuilder().setRevoked(true));
+          String actor = Principal.of(existing).formatActor();
+          return Transactions.addAudit(proposal, snapshot, admin, "revoke", "", actor);
+        };
+    return transactions
+        .commitExclusive(admin, Registers.formatCredential(kind, id), planner)
+        .systemTime();
+  }
+
+  /** Returns the key generations as this node last saw them. */
+  public SigningKeys getSigningKeys() {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    return snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf());
+  }
+
+  /** Moves to the next generation, whose key tablets already hold, or revokes earlier ones. */
+  public long rotateSigningKeys(Principal admin, SigningKeys requested) {
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          SigningKeys current = snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf());
+          int step = requested.getGeneration() - current.getGeneration();
+          if (step < 0 || step > 1 || requested.getRevokeBefore() > requested.getGeneration()) {
+            throw new LedgerException(
+                Code.INVALID_REQUEST,
+                "generation must be "
+                    + current.getGeneration()
+                    + " or the next one, and revokeBefore must not exceed it");
+          }
+          int revokeBefore = Math.max(current.getRevokeBefore(), requested.getRevokeBefore());
+          var proposal = new Proposal().markChanged(Registers.EPOCH);
+          proposal
+              .editCatalog()
+              .setSigningKeys(requested.toBuilder().setRevokeBefore(revokeBefore));
+          return proposal;
+        };
+    return transactions.commitPlan(admin, planner).systemTime();
+  }
+
+  private Registration registerCredential(
+      Principal admin, Credential.Builder credential, Function<Snapshot, Proposal> planner) {
+    Position position =
+        transactions.commitExclusive(
+            admin,
+            Registers.formatCredential(credential.getKind(), credential.getId()),
+            snapshot -> {
+              Proposal proposal = planner.apply(snapshot);
+              Credential existing =
+                  snapshot
+                      .catalog()
+                      .getCredentials()
+                      .get(credential.getKind(), credential.getId(), snapshot.asOf());
+              credential.setGeneration(1);
+              if (existing != null) {
+                boolean renews =
+                    existing.getRevoked() || existing.getRole() != credential.getRole();
+                credential.setGeneration(existing.getGeneration() + (renews ? 1 : 0));
+                if (!existing.equals(credential.build())) {
+                  proposal.markChanged(Registers.EPOCH);
+                }
+              }
+              if (!credential.build().equals(existing)) {
+                Transactions.addAudit(
+                    proposal,
+                    snapshot,
+                    admin,
+                    "register",
+                    "",
+                    describeCredential(credential.build()));
+              }
+              proposal.editCatalog().setCredential(credential);
+              return proposal;
+            });
+    return readRegistration(credential.getKind(), credential.getId(), position);
+  }
+
+  private static String describeCredential(Credential credential) {
+    String actor = Principal.of(credential).formatActor();
+    return switch (credential.getKind()) {
+      case DEVICE -> actor + " for clinician " + credential.getClinicianId();
+      case USER -> actor + " as " + credential.getRole();
+      case SOURCE, UNRECOGNIZED -> actor;
+    };
+  }
+
+  /** Reads back, because another attempt of the request may have chosen the generation. */
+  private Registration readRegistration(Credential.Kind kind, String id, Position position) {
+    try {
+      Credential stored =
+          transactions
+              .awaitSnapshot(position)
+              .catalog()
+              .getCredentials()
+              .get(kind, id, position.systemTime());
+      return new Registration(position.systemTime(), Principal.of(Objects.requireNonNull(stored)));
+    } catch (LedgerException e) {
+      // The entry is committed, and any other code says that nothing was applied.
+      throw new LedgerException(
+          Code.OUTCOME_UNKNOWN, "the token of '" + id + "' was not ready in time");
+    }
+  }
+}

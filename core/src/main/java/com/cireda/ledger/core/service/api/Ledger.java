@@ -1,0 +1,113 @@
+package com.cireda.ledger.core.service.api;
+
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.core.service.identity.IdentityService;
+import com.cireda.ledger.core.service.identity.PatientService;
+import com.cireda.ledger.core.service.identity.SetupService;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.reads.ExplanationService;
+import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.core.service.rules.RuleService;
+import com.cireda.ledger.core.service.rules.TerminologyService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The services of one gateway. They block, are thread-safe, and refuse with {@link
+ * LedgerException}. The caller checks syntax and roles; they check against the ledger's state.
+ */
+public final class Ledger {
+  private final Cluster cluster;
+  private final SyncService sync;
+  private final IngestionService ingestion;
+  private final SetupService setup;
+  private final AccessService access;
+  private final IdentityService identity;
+  private final PatientService patients;
+  private final ReadService reads;
+  private final ExplanationService explanations;
+  private final ReviewService reviews;
+  private final RuleService rules;
+
+  public Ledger(Cluster cluster) {
+    this.cluster = cluster;
+    var transactions = new Transactions(cluster, null);
+    sync = new SyncService(cluster, transactions);
+    ingestion = new IngestionService(cluster, transactions);
+    setup = new SetupService(transactions);
+    access = new AccessService(transactions);
+    identity = new IdentityService(transactions);
+    patients = new PatientService(transactions);
+    reads = new ReadService(transactions);
+    explanations = new ExplanationService(transactions);
+    reviews = new ReviewService(transactions);
+    rules = new RuleService(transactions);
+  }
+
+  /**
+   * The services whose writes overwrite earlier values. An attempt that was delayed would undo
+   * later writes, unless its request has an id.
+   */
+  public record RequestServices(
+      SetupService setup, AccessService access, RuleService rules, PatientService patients) {}
+
+  /**
+   * Returns services for one write, which is applied at most once if {@code requestId} is given.
+   */
+  public RequestServices getRequestServices(@Nullable String requestId) {
+    var transactions = new Transactions(cluster, requestId);
+    return new RequestServices(
+        new SetupService(transactions),
+        new AccessService(transactions),
+        new RuleService(transactions),
+        new PatientService(transactions));
+  }
+
+  /** A write through the result is applied at most once if {@code requestId} is given. */
+  public TerminologyService getTerminology(@Nullable String requestId) {
+    return new TerminologyService(new Transactions(cluster, requestId));
+  }
+
+  public SyncService getSync() {
+    return sync;
+  }
+
+  public IngestionService getIngestion() {
+    return ingestion;
+  }
+
+  public SetupService getSetup() {
+    return setup;
+  }
+
+  public AccessService getAccess() {
+    return access;
+  }
+
+  public PatientService getPatients() {
+    return patients;
+  }
+
+  public IdentityService getIdentity() {
+    return identity;
+  }
+
+  public ReadService getReads() {
+    return reads;
+  }
+
+  public ExplanationService getExplanations() {
+    return explanations;
+  }
+
+  public ReviewService getReviews() {
+    return reviews;
+  }
+
+  public RuleService getRules() {
+    return rules;
+  }
+}

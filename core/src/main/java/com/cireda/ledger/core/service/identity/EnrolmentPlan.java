@@ -1,0 +1,176 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.ChartRead;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Plans one request's enrolments, again after each void entry. */
+final class EnrolmentPlan {
+  /** After this many attempts, the partitions look for earlier facts instead of the gateway. */
+  private static final int MAX_CHART_READ_ATTEMPTS = 2;
+
+  private static final int MAX_IDENTIFIER_COUNT = 250_000;
+  private static final int MAX_UNREGISTERED_SOURCE_COUNT = 64;
+
+  /** About 40 MB of stored facts. */
+  private static final long MAX_IMPORTED_HEAP_BYTES = 256 << 20;
+
+  /** A member as it will be, and the identifiers that it gains. */
+  private record Enrolment(Member member, List<Identifier> added) {}
+
+  private final List<MemberPatch> members;
+  private int attemptCount;
+
+  EnrolmentPlan(List<MemberPatch> members) {
+    this.members = members;
+  }
+
+  Proposal createProposal(Snapshot snapshot) {
+    var proposal = new Proposal();
+    List<Enrolment> enrolments = listEnrolments(snapshot, proposal);
+    List<Identifier> added = new ArrayList<>();
+    enrolments.forEach(enrolment -> added.addAll(enrolment.added()));
+    List<String> sourceIds = added.stream().map(Identifier::getSourceId).distinct().toList();
+    checkSources(snapshot, sourceIds);
+    Predicate<String> mayHaveFacts;
+    List<String> holders = added.stream().map(Keys::formatHolder).toList();
+    Set<String> holdersWithFacts = findHoldersWithFacts(snapshot, holders);
+    if (++attemptCount <= MAX_CHART_READ_ATTEMPTS) {
+      mayHaveFacts = holdersWithFacts::contains;
+      holders.forEach(holder -> proposal.claimExclusive(ClaimKeys.hashUnlinkedChart(holder)));
+      sourceIds.forEach(
+          id -> proposal.requireUnchanged(Registers.formatUnlinkedFacts(id), snapshot.index()));
+    } else {
+      // This entry depends on no chart, so a feed of unlinked facts cannot livelock enrolment.
+      mayHaveFacts = _ -> true;
+      sourceIds.forEach(id -> proposal.markChanged(Registers.formatLinks(id)));
+    }
+    for (Enrolment enrolment : enrolments) {
+      var update = MemberUpdate.newBuilder().setMember(enrolment.member());
+      for (Identifier identifier : enrolment.added()) {
+        proposal.claimExclusive(ClaimKeys.hashIdentifier(identifier));
+        String holder = Keys.formatHolder(identifier);
+        if (mayHaveFacts.test(holder)) {
+          update.addImportsBuilder().setHolder(holder).addIdentifiers(identifier);
+        }
+      }
+      IdentityPlan.addUpdate(snapshot, update.build(), enrolment.added(), proposal);
+    }
+    return proposal;
+  }
+
+  /** A source may be registered after its members, but so many unknown ones are a mistake. */
+  private static void checkSources(Snapshot snapshot, List<String> sourceIds) {
+    Set<String> registeredIds = snapshot.getEnvironment().sources().keySet();
+    List<String> unknownIds = sourceIds.stream().filter(id -> !registeredIds.contains(id)).toList();
+    if (unknownIds.size() > MAX_UNREGISTERED_SOURCE_COUNT) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "identifiers name "
+              + unknownIds.size()
+              + " unregistered sources, such as '"
+              + unknownIds.getFirst()
+              + "', and the limit is "
+              + MAX_UNREGISTERED_SOURCE_COUNT
+              + "; check whether sourceId and patientId are swapped");
+    }
+  }
+
+  /** Omits the members that the request leaves as they are. */
+  private List<Enrolment> listEnrolments(Snapshot snapshot, Proposal proposal) {
+    var enrolments = new ArrayList<Enrolment>(members.size());
+    Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
+    int identifierCount = 0;
+    for (MemberPatch patch : members) {
+      Member requested = patch.member();
+      proposal.claimExclusive(ClaimKeys.hashMember(requested.getMemberId()));
+      List<Identifier> added = listNewIdentifiers(snapshot, requested, owners);
+      Member existing = snapshot.findMember(requested.getMemberId());
+      if (existing != null && !added.isEmpty()) {
+        IdentityPlan.requireNotMerged(existing);
+      }
+      Member member =
+          (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
+              .setMemberId(requested.getMemberId())
+              .setDemographics(patch.mergeDemographics(existing))
+              .addAllIdentifiers(added)
+              .build();
+      if (!member.equals(existing)) {
+        enrolments.add(new Enrolment(member, added));
+        identifierCount += member.getIdentifiersCount();
+      }
+      if (identifierCount > MAX_IDENTIFIER_COUNT) {
+        throw new LedgerException(
+            Code.REQUEST_TOO_LARGE,
+            "the changed members have more than "
+                + MAX_IDENTIFIER_COUNT
+                + " identifiers in all; send fewer in one request");
+      }
+    }
+    return enrolments;
+  }
+
+  private static List<Identifier> listNewIdentifiers(
+      Snapshot snapshot, Member requested, Map<Identifier, String> owners) {
+    var added = new ArrayList<Identifier>();
+    for (Identifier identifier : requested.getIdentifiersList()) {
+      String owner = owners.putIfAbsent(identifier, requested.getMemberId());
+      if (owner == null) {
+        owner = snapshot.catalog().getDirectory().getLinkedMemberId(identifier, snapshot.asOf());
+      }
+      if (owner == null) {
+        added.add(identifier);
+      } else if (!owner.equals(requested.getMemberId())) {
+        throw new LedgerException(
+            Code.IDENTIFIER_TAKEN,
+            IdentityPlan.describeIdentifier(identifier) + " belongs to member '" + owner + "'");
+      }
+    }
+    return added;
+  }
+
+  /**
+   * An import makes its partition wait for the giving one, which for a batch means all partitions
+   * in lockstep. Most new identifiers have no facts yet, so one read here avoids that.
+   */
+  private static Set<String> findHoldersWithFacts(Snapshot snapshot, List<String> holders) {
+    Iterator<List<Row>> answers =
+        snapshot
+            .readRows(holders.stream().map(holder -> snapshot.planChartRead(holder, 0)).toList())
+            .iterator();
+    var found = new HashSet<String>();
+    long totalHeapBytes = 0;
+    for (String holder : holders) {
+      long heapBytes = ChartRead.getOmittedHeapBytes(answers.next());
+      if (heapBytes > 0) {
+        found.add(holder);
+        totalHeapBytes += heapBytes;
+      }
+    }
+    if (totalHeapBytes > MAX_IMPORTED_HEAP_BYTES && found.size() > 1) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "the request links "
+              + found.size()
+              + " identifiers whose earlier facts total over 40 MB; link fewer in one request");
+    }
+    return found;
+  }
+}

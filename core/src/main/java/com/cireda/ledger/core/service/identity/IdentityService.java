@@ -1,0 +1,110 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.ChangePreview;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+
+/** Merges, splits and their traces. */
+public final class IdentityService {
+  private final Transactions transactions;
+
+  public IdentityService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /** Applies a merge or split once, and returns its system time, also on a resend. */
+  public long commitChange(Principal user, IdentityChange requested) {
+    var original = new AtomicLong();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          IdentityChange saved =
+              snapshot.catalog().getDirectory().getChange(requested.getChangeId(), snapshot.asOf());
+          if (saved == null) {
+            var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
+            return IdentityPlan.of(snapshot, attributed).createProposal();
+          }
+          if (!toRequest(saved).equals(toRequest(requested))) {
+            throw new LedgerException(
+                Code.CHANGE_REUSED,
+                "changeId '" + requested.getChangeId() + "' is already saved with other content");
+          }
+          original.set(saved.getSystemTime());
+          return new Proposal();
+        };
+    Position position = transactions.commitPlan(user, planner);
+    return original.get() == 0 ? position.systemTime() : original.get();
+  }
+
+  public AsOf<Trace> traceChange(Principal user, String changeId, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "trace", "", changeId);
+    IdentityChange change = snapshot.catalog().getDirectory().getChange(changeId, snapshot.asOf());
+    if (change == null) {
+      throw new LedgerException(Code.NOT_FOUND, "changeId '" + changeId + "' is unknown");
+    }
+    return new Tracer(snapshot, change, page).computeTrace();
+  }
+
+  /** Returns the trace that {@code requested} would have if it were applied now. */
+  public AsOf<ChangePreview> previewChange(
+      Principal user, IdentityChange requested, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(
+            user, page.asOf(), "previewChange", requested.getFromMemberId(), "");
+    IdentityPlan plan = IdentityPlan.of(snapshot, requested);
+    IdentityChange next = plan.change().toBuilder().setSystemTime(snapshot.asOf() + 1).build();
+    boolean targetExists = snapshot.findMember(requested.getIntoMemberId()) != null;
+    AsOf<Trace> trace = new Tracer(snapshot, next, page).computeTrace();
+    return new AsOf<>(
+        trace.asOf(),
+        new ChangePreview(trace.value(), plan.into(), targetExists),
+        trace.nextCursor());
+  }
+
+  /** Returns a link per identifier, with an empty member id where it is unlinked. */
+  public AsOf<List<Link>> lookUpLinks(
+      Principal user, List<Identifier> identifiers, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "lookUpIdentifiers", "", "");
+    var links = new ArrayList<Link>(identifiers.size());
+    for (Identifier identifier : identifiers) {
+      String memberId =
+          snapshot.catalog().getDirectory().getLinkedMemberId(identifier, snapshot.asOf());
+      var link = Link.newBuilder().setIdentifier(identifier);
+      links.add(link.setMemberId(Objects.requireNonNullElse(memberId, "")).build());
+    }
+    return new AsOf<>(snapshot.asOf(), links);
+  }
+
+  public Page<IdentityChange> listChanges(Principal user, String prefix, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "listChanges", "", "");
+    List<IdentityChange> changes =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listChanges(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    return Page.ofIds(snapshot.asOf(), changes, page.limit(), IdentityChange::getChangeId);
+  }
+
+  private static IdentityChange toRequest(IdentityChange change) {
+    var request = change.toBuilder().clearUserId().clearSystemTime();
+    return (change.getKind() == IdentityChange.Kind.MERGE ? request.clearIdentifiers() : request)
+        .build();
+  }
+}

@@ -1,0 +1,39 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.service.LedgerException;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a request states about a member. An absent or empty demographic keeps its stored value.
+ *
+ * @param complete whether the name, birth date and sex are present, as a new member needs
+ * @param alive whether the request removes a recorded death
+ */
+public record MemberPatch(Member member, boolean complete, boolean alive) {
+  /** Returns patches for whole members, in which the absence of a death is a statement. */
+  static List<MemberPatch> ofMembers(Collection<Member> members) {
+    return members.stream()
+        .map(member -> new MemberPatch(member, true, !member.getDemographics().hasDeceasedAt()))
+        .toList();
+  }
+
+  Demographics mergeDemographics(@Nullable Member existing) {
+    if (existing == null) {
+      if (!complete) {
+        throw new LedgerException(
+            LedgerException.Code.INVALID_REQUEST,
+            "member '"
+                + member.getMemberId()
+                + "' is not enrolled, so name, birthDate and sex are required");
+      }
+      return member.getDemographics();
+    }
+    Demographics.Builder merged =
+        existing.getDemographics().toBuilder().mergeFrom(member.getDemographics());
+    return (alive ? merged.clearDeceasedAt() : merged).build();
+  }
+}

@@ -1,0 +1,307 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.PatientStatement.Purpose;
+import com.cireda.ledger.core.patient.Reconciliation;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies one request's statements, in order, to a snapshot. A patient number belongs to the first
+ * authority that uses it, so ids that were stored without one stay valid. The same number from
+ * another authority is another patient id.
+ */
+final class PatientPlan {
+  private final Snapshot snapshot;
+  private final String sourceId;
+  private final PatientService.Options options;
+  private final Map<String, SourcePatient> storedPatients = new HashMap<>();
+  private final Map<String, SourcePatient> changedPatients = new LinkedHashMap<>();
+  private final Map<String, String> newLinks = new HashMap<>();
+  private final Set<String> readMemberIds = new HashSet<>();
+  private final Map<String, Member> changedMembers = new LinkedHashMap<>();
+
+  PatientPlan(Snapshot snapshot, String sourceId, PatientService.Options options) {
+    this.snapshot = snapshot;
+    this.sourceId = snapshot.getSource(sourceId).getSourceId();
+    this.options = options;
+  }
+
+  PatientOutcome addStatement(PatientStatement statement) {
+    List<String> candidates = listCandidates(statement);
+    List<String> linked = candidates.stream().filter(id -> findLinkedMember(id) != null).toList();
+    String patientId =
+        Stream.concat(
+                linked.stream(), candidates.stream().filter(id -> getPatient(id).hasIdentifier()))
+            .findFirst()
+            .orElse(candidates.getFirst());
+    Member member = findLinkedMember(patientId);
+    if (statement.purpose() == Purpose.LOOKUP) {
+      return new PatientOutcome(patientId, member == null ? Status.UNLINKED : Status.LINKED, "");
+    }
+    if (linked.stream().map(this::findLinkedMember).distinct().count() > 1 && !options.confirm()) {
+      return new PatientOutcome(
+          patientId,
+          Status.CONTRADICTED,
+          "the patient ids "
+              + linked
+              + " belong to different members; a steward must merge them or confirm the first");
+    }
+    if (member != null || !options.enroll()) {
+      return reconcileStatement(statement, patientId, member);
+    }
+    Member namesake =
+        findMember(snapshot.catalog().getDirectory().resolveMerges(patientId, snapshot.asOf()));
+    if (namesake == null) {
+      return reconcileStatement(
+          statement,
+          patientId,
+          Member.newBuilder()
+              .setMemberId(patientId)
+              .setDemographics(toMemberDemographics(getPatient(patientId).getCurrent()))
+              .build());
+    }
+    // Two sources may use one id for different people; an equal id alone must never link them.
+    if (options.confirm()
+        || DemographicMatch.of(statement.demographics(), namesake.getDemographics())
+            .isConfirmation()) {
+      return reconcileStatement(statement, patientId, namesake);
+    }
+    if (statement.demographics().equals(Demographics.getDefaultInstance())) {
+      return reconcileStatement(statement, patientId, null);
+    }
+    return new PatientOutcome(
+        patientId,
+        Status.CONTRADICTED,
+        "member '"
+            + patientId
+            + "' exists, and the birth date, sex and name do not confirm that this is the same person; link the patient with POST /v1/members");
+  }
+
+  Proposal createProposal() {
+    Proposal proposal =
+        new EnrolmentPlan(MemberPatch.ofMembers(changedMembers.values())).createProposal(snapshot);
+    readMemberIds.forEach(memberId -> proposal.claimShared(ClaimKeys.hashMember(memberId)));
+    storedPatients
+        .keySet()
+        .forEach(id -> proposal.claimShared(ClaimKeys.hashIdentifier(toIdentifier(id))));
+    for (SourcePatient patient : changedPatients.values()) {
+      proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
+      proposal.editCatalog().addSourcePatients(patient);
+    }
+    return proposal;
+  }
+
+  static Demographics toMemberDemographics(Demographics stated) {
+    return stated.getSex().isEmpty() ? stated.toBuilder().setSex("unknown").build() : stated;
+  }
+
+  /**
+   * Returns the patient id of the first identifier, and of each other one that is known to be this
+   * person's.
+   */
+  private List<String> listCandidates(PatientStatement statement) {
+    var candidates = new LinkedHashSet<String>();
+    for (PatientStatement.Id id : statement.identifiers()) {
+      String patientId = resolveId(id, statement.demographics());
+      if (candidates.isEmpty()
+          || !patientId.equals(id.value())
+          || (!id.authority().isEmpty()
+              && id.authority().equals(getPatient(patientId).getAuthority()))
+          || isConfirmed(patientId, statement.demographics())) {
+        candidates.add(patientId);
+      }
+    }
+    return List.copyOf(candidates);
+  }
+
+  private String resolveId(PatientStatement.Id id, Demographics stated) {
+    if (id.authority().isEmpty()) {
+      return id.value();
+    }
+    String qualifiedId = id.formatQualified();
+    SourcePatient qualified = getPatient(qualifiedId);
+    if (findLinkedMember(qualifiedId) != null) {
+      return qualifiedId;
+    }
+    if (qualified.hasIdentifier()) {
+      return qualified.getAliasOf().isEmpty() ? qualifiedId : qualified.getAliasOf();
+    }
+    String owner = getPatient(id.value()).getAuthority();
+    // The same number and the same person mean another spelling of the same authority.
+    return owner.isEmpty() || owner.equals(id.authority()) || isConfirmed(id.value(), stated)
+        ? id.value()
+        : qualifiedId;
+  }
+
+  private boolean isConfirmed(String patientId, Demographics stated) {
+    Member member = findLinkedMember(patientId);
+    return DemographicMatch.of(
+            stated, member == null ? getPatient(patientId).getCurrent() : member.getDemographics())
+        .isConfirmation();
+  }
+
+  /** {@code member} is the one that the patient has or is about to have. */
+  private PatientOutcome reconcileStatement(
+      PatientStatement statement, String patientId, @Nullable Member member) {
+    Identifier identifier = toIdentifier(patientId);
+    SourcePatient.Builder known = getPatient(patientId).toBuilder().setIdentifier(identifier);
+    if (member != null) {
+      if (known.getMemberId().isEmpty()
+          || !snapshot
+              .catalog()
+              .getDirectory()
+              .resolveMerges(known.getMemberId(), snapshot.asOf())
+              .equals(member.getMemberId())) {
+        // What was accepted while unlinked, or before a split, says nothing about this member.
+        known.clearCurrent().clearAccepted();
+      }
+      known.setMemberId(member.getMemberId());
+    }
+    Demographics.Builder demographics =
+        (member == null ? known.getCurrent() : member.getDemographics()).toBuilder();
+    var reconciliation =
+        new Reconciliation(
+            statement,
+            known,
+            demographics,
+            () -> streamOtherDescriptions(member),
+            options.confirm());
+    Optional<String> fields = reconciliation.findContradiction();
+    if (fields.isPresent()) {
+      return new PatientOutcome(
+          patientId,
+          Status.CONTRADICTED,
+          describeContradiction(statement, patientId, fields.get()));
+    }
+    boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
+    addIdentifiers(statement, known);
+    if (member == null) {
+      return new PatientOutcome(patientId, Status.UNLINKED, "");
+    }
+    Status status = findMember(member.getMemberId()) == null ? Status.ENROLLED : Status.LINKED;
+    Member.Builder updated = member.toBuilder().setDemographics(demographics);
+    if (!member.getIdentifiersList().contains(identifier)) {
+      updated.addIdentifiers(identifier);
+      newLinks.put(patientId, member.getMemberId());
+    }
+    if (!updated.build().equals(member)) {
+      changedMembers.put(member.getMemberId(), updated.build());
+    }
+    return disputesDeath
+        ? new PatientOutcome(
+            patientId,
+            Status.DEATH_DISPUTED,
+            "patient '"
+                + patientId
+                + "' is stated to be alive, but a death is recorded from elsewhere; a steward must confirm the statement or resolve the item")
+        : new PatientOutcome(patientId, status, "");
+  }
+
+  private static String describeContradiction(
+      PatientStatement statement, String patientId, String fields) {
+    PatientStatement.Id first = statement.identifiers().getFirst();
+    return "the demographics ("
+        + fields
+        + ") contradict those known for patient '"
+        + patientId
+        + "'; a steward must confirm the person or correct the record"
+        + (first.authority().isEmpty() || !first.value().equals(patientId)
+            ? ""
+            : ", or link patientId '" + first.formatQualified() + "' to another member");
+  }
+
+  /**
+   * Saves {@code known} with its authority and strong identifiers, and its other numbers as
+   * aliases.
+   */
+  private void addIdentifiers(PatientStatement statement, SourcePatient.Builder known) {
+    String patientId = known.getIdentifier().getPatientId();
+    for (PatientStatement.Id id : statement.identifiers()) {
+      if (id.authority().isEmpty() || id.formatQualified().equals(patientId)) {
+        continue;
+      }
+      if (id.value().equals(patientId) && known.getAuthority().isEmpty()) {
+        known.setAuthority(id.authority());
+      } else if (!getPatient(id.value()).getAuthority().equals(id.authority())
+          && !getPatient(id.formatQualified()).hasIdentifier()) {
+        putPatient(
+            SourcePatient.newBuilder()
+                .setIdentifier(toIdentifier(id.formatQualified()))
+                .setAliasOf(patientId)
+                .build());
+      }
+    }
+    var strongIdsByType = new TreeMap<String, String>();
+    Stream.concat(known.getStrongIdsList().stream(), statement.strongIds().stream())
+        .forEach(id -> strongIdsByType.put(PatientStatement.getStrongIdType(id), id));
+    putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
+  }
+
+  private Stream<Demographics> streamOtherDescriptions(@Nullable Member member) {
+    if (member == null) {
+      return Stream.empty();
+    }
+    return member.getIdentifiersList().stream()
+        .filter(other -> !other.getSourceId().equals(sourceId))
+        .map(other ->
+            snapshot
+                .catalog()
+                .getDirectory()
+                .getSourcePatients()
+                .get(other.getSourceId(), other.getPatientId()))
+        .filter(SourcePatient::hasCurrent)
+        .map(SourcePatient::getCurrent);
+  }
+
+  private SourcePatient getPatient(String patientId) {
+    return changedPatients.getOrDefault(
+        patientId,
+        storedPatients.computeIfAbsent(
+            patientId,
+            _ -> snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId)));
+  }
+
+  private void putPatient(SourcePatient patient) {
+    if (!patient.equals(getPatient(patient.getIdentifier().getPatientId()))) {
+      changedPatients.put(patient.getIdentifier().getPatientId(), patient);
+    }
+  }
+
+  private @Nullable Member findLinkedMember(String patientId) {
+    getPatient(patientId); // Claims the identifier, which a concurrent enrolment may link.
+    String holder = newLinks.getOrDefault(patientId, snapshot.getHolder(sourceId, patientId));
+    return Keys.isMember(holder) ? findMember(holder) : null;
+  }
+
+  private @Nullable Member findMember(String memberId) {
+    readMemberIds.add(memberId);
+    return changedMembers.containsKey(memberId)
+        ? changedMembers.get(memberId)
+        : snapshot.findMember(memberId);
+  }
+
+  private Identifier toIdentifier(String patientId) {
+    return Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
+  }
+}

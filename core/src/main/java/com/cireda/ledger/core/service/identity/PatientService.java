@@ -1,0 +1,188 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.StrongIdHolders;
+import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.UnlinkedPatient;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.IdentityEvents.Step;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+
+/** A source's statements about its own patients, and the patients that need a steward. */
+public final class PatientService {
+  /**
+   * What a request may do beyond checking and correcting.
+   *
+   * @param enroll whether to create a member for each unlinked patient
+   * @param confirm whether a steward vouches for statements that contradict the member
+   */
+  public record Options(boolean enroll, boolean confirm) {}
+
+  /** The result of a write. */
+  public record Committed<T>(long systemTime, T value) {}
+
+  /** Members whose patients have the same identifier of {@code type}. */
+  public record Duplicates(String type, List<Member> members) {}
+
+  private final Transactions transactions;
+
+  public PatientService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /** Returns one outcome per statement. */
+  public Committed<List<PatientOutcome>> registerPatients(
+      Principal principal, String sourceId, List<PatientStatement> statements, Options options) {
+    var outcomes = new ArrayList<PatientOutcome>();
+    Position position =
+        transactions.commitPlan(
+            principal,
+            snapshot -> {
+              var plan = new PatientPlan(snapshot, sourceId, options);
+              outcomes.clear();
+              statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
+              return options.confirm()
+                  ? Transactions.addAudit(
+                      plan.createProposal(),
+                      snapshot,
+                      principal,
+                      "confirmPatients",
+                      "",
+                      sourceId + ": " + outcomes.stream().map(PatientOutcome::patientId).toList())
+                  : plan.createProposal();
+            });
+    if (outcomes.isEmpty()) {
+      // Another attempt of the request was applied, so this one only needs the answers.
+      var plan = new PatientPlan(transactions.getLocalSnapshot(), sourceId, options);
+      statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
+    }
+    return new Committed<>(position.systemTime(), outcomes);
+  }
+
+  /** Returns whether the ledger changed. An event that first enrols a patient takes two entries. */
+  public Committed<Boolean> applyEvent(
+      Principal principal, String sourceId, IdentityEvent event, boolean enroll) {
+    var step = new AtomicReference<Step>();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          var events = new IdentityEvents(snapshot, sourceId);
+          Step next = events.planStep(event, enroll);
+          step.set(next);
+          Proposal proposal =
+              switch (next) {
+                case Step.None() -> new Proposal();
+                case Step.Enrol(List<Member> members) ->
+                    new EnrolmentPlan(MemberPatch.ofMembers(members)).createProposal(snapshot);
+                case Step.Change(IdentityChange change) ->
+                    IdentityPlan.of(
+                            snapshot, change.toBuilder().setUserId(principal.formatActor()).build())
+                        .createProposal();
+              };
+          for (String patientId : List.of(event.patientId(), event.otherPatientId())) {
+            proposal.claimShared(ClaimKeys.hashIdentifier(events.toIdentifier(patientId)));
+            proposal.claimShared(ClaimKeys.hashMember(snapshot.getHolder(sourceId, patientId)));
+          }
+          return proposal;
+        };
+    Position position = transactions.commitPlan(principal, planner);
+    while (step.get() instanceof Step.Enrol) {
+      try {
+        transactions.awaitSnapshot(position);
+        position = transactions.commitPlan(principal, planner);
+      } catch (LedgerException e) {
+        // Any other code says that nothing was applied. A resend continues from here.
+        throw new LedgerException(
+            Code.OUTCOME_UNKNOWN, "the patients were enrolled, but not yet merged");
+      }
+    }
+    return new Committed<>(position.systemTime(), step.get() instanceof Step.Change);
+  }
+
+  public AsOf<List<String>> listMergedIds(Principal principal, String sourceId, String patientId) {
+    Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
+    return new AsOf<>(
+        snapshot.asOf(), new IdentityEvents(snapshot, sourceId).listMergedIds(patientId));
+  }
+
+  public Page<UnlinkedPatient> listUnlinkedPatients(
+      Principal principal, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(principal, page.asOf(), "listUnlinkedPatients", "", sourceId);
+    snapshot.getSource(sourceId);
+    return UnlinkedPatients.readPage(snapshot, sourceId, page);
+  }
+
+  /** Lists the members that share a strong identifier, and so may be one person. */
+  public Page<Duplicates> listDuplicates(Principal user, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "listDuplicates", "", "");
+    List<StrongIdHolders> shared =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listShared(
+                page.cursor(),
+                snapshot.asOf(),
+                page.limit(),
+                holders -> listMembers(snapshot, holders).size() > 1);
+    return new Page<>(
+        snapshot.asOf(),
+        shared.stream()
+            .map(holders ->
+                new Duplicates(
+                    PatientStatement.getStrongIdType(holders.getStrongId()),
+                    listMembers(snapshot, holders)))
+            .toList(),
+        Page.ofIds(snapshot.asOf(), shared, page.limit(), StrongIdHolders::getStrongId)
+            .nextCursor());
+  }
+
+  /**
+   * Returns the member that has {@code patientId} in each source, and under the empty key the one
+   * with that member id.
+   */
+  public SortedMap<String, Member> findMembers(Principal principal, String patientId) {
+    Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
+    var members = new TreeMap<String, Member>();
+    for (String sourceId : snapshot.getEnvironment().sources().keySet()) {
+      String holder = snapshot.getHolder(sourceId, patientId);
+      if (Keys.isMember(holder)) {
+        members.put(sourceId, snapshot.getMember(holder));
+      }
+    }
+    Member member = snapshot.findMember(patientId);
+    if (member != null) {
+      members.put("", member);
+    }
+    return members;
+  }
+
+  private static List<Member> listMembers(Snapshot snapshot, StrongIdHolders holders) {
+    return holders.getIdentifiersList().stream()
+        .map(id -> snapshot.getHolder(id.getSourceId(), id.getPatientId()))
+        .filter(Keys::isMember)
+        .distinct()
+        .map(snapshot::getMember)
+        .toList();
+  }
+}

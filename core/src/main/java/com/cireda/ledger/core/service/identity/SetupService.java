@@ -1,0 +1,110 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Enrolment, visits and the simulated clock. Each method returns its system time. */
+public final class SetupService {
+  private final Transactions transactions;
+
+  public SetupService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /** As {@link #applyEnrolments}, for members whose demographics are all stated. */
+  public long enrollMembers(Principal admin, List<Member> members) {
+    return applyEnrolments(admin, MemberPatch.ofMembers(members));
+  }
+
+  /** Creates or updates members. It adds identifiers and never removes one. */
+  public long applyEnrolments(Principal admin, List<MemberPatch> patches) {
+    requireDistinct("memberId", patches, patch -> patch.member().getMemberId());
+    return commitChange(admin, new EnrolmentPlan(patches)::createProposal);
+  }
+
+  public long putVisits(Principal admin, List<Visit> visits) {
+    requireDistinct("visitId", visits, Visit::getVisitId);
+    return commitChange(admin, snapshot -> planVisits(snapshot, visits));
+  }
+
+  /** Gives a device's clinician an audited visit that starts now, and so the member's package. */
+  public long grantUnscheduledAccess(Principal device, String memberId, String reason) {
+    var access = new UnscheduledAccess(device, memberId, reason);
+    return commitChange(
+        device,
+        snapshot ->
+            access.addRecords(
+                snapshot, planVisits(snapshot, List.of(access.createVisit(snapshot)))));
+  }
+
+  /** The caller checks that the cluster runs on a simulated clock. */
+  public long advanceClock(Principal admin, long micros) {
+    return commitChange(
+        admin, _ -> new Proposal().advanceClock(micros).markChanged(Registers.EPOCH));
+  }
+
+  /** Ends the lost interval that began at {@code backupTime}, unless it has ended. */
+  public long recordRestore(long backupTime) {
+    return commitChange(
+        Principal.ROOT,
+        _ -> {
+          var proposal = new Proposal();
+          proposal.editCatalog().setRestoredBackupTime(backupTime);
+          return proposal;
+        });
+  }
+
+  private long commitChange(Principal principal, Function<Snapshot, Proposal> planner) {
+    return transactions.commitPlan(principal, planner).systemTime();
+  }
+
+  private static Proposal planVisits(Snapshot snapshot, List<Visit> visits) {
+    var proposal = new Proposal();
+    var clinicianIds = new TreeSet<String>();
+    for (Visit visit : visits) {
+      proposal.claimExclusive(ClaimKeys.hashVisit(visit.getVisitId()));
+      claimMergeChain(snapshot, visit.getMemberId(), proposal);
+      Visit previous =
+          snapshot.catalog().getSchedule().getVisit(visit.getVisitId(), snapshot.asOf());
+      if (!visit.equals(previous)) {
+        proposal.editCatalog().addVisits(visit);
+        clinicianIds.add(visit.getClinicianId());
+        if (previous != null) {
+          clinicianIds.add(previous.getClinicianId());
+        }
+      }
+    }
+    clinicianIds.forEach(id -> proposal.markChanged(Registers.formatSchedule(id)));
+    return proposal;
+  }
+
+  /** A merge or split of any of these members must see the visit, to mark its schedule. */
+  private static void claimMergeChain(Snapshot snapshot, String memberId, Proposal proposal) {
+    for (String id = memberId; !id.isEmpty(); id = snapshot.getMember(id).getMergedInto()) {
+      proposal.claimShared(ClaimKeys.hashMember(id));
+    }
+  }
+
+  private static <T> void requireDistinct(String field, List<T> items, Function<T, String> getId) {
+    var ids = new HashSet<String>();
+    for (T item : items) {
+      if (!ids.add(getId.apply(item))) {
+        throw new LedgerException(
+            Code.INVALID_REQUEST,
+            field + " '" + getId.apply(item) + "' occurs twice in the request");
+      }
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.DeviceSync;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Separation;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.SectionPager;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Trace;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Derives a link change's trace from history, so it needs no index and never changes. */
+final class Tracer {
+  private static final ScanLimit FIRST_SYNCS = new ScanLimit(16, 16 << 10);
+  private static final int DEVICES_PER_READ = 32;
+
+  /** What one event adds to the trace. */
+  private sealed interface Item {}
+
+  private record Issued(String packageId, String memberId, String deviceId) implements Item {}
+
+  private record Decided(ActionView action) implements Item {}
+
+  private final Snapshot snapshot;
+  private final Snapshot before;
+  private final IdentityChange change;
+  private final SectionPager pager;
+  private final List<RecommendationVersion> versions = new ArrayList<>();
+  private final List<Issued> packages = new ArrayList<>();
+  private final List<ActionView> actions = new ArrayList<>();
+
+  Tracer(Snapshot snapshot, IdentityChange change, PageRequest page) {
+    this.snapshot = snapshot;
+    this.change = change;
+    before = snapshot.rewindTo(change.getSystemTime() - 1);
+    pager = new SectionPager(page);
+  }
+
+  AsOf<Trace> computeTrace() {
+    List<Identifier> moved = change.getIdentifiersList();
+    var identifiersByMember = new LinkedHashMap<String, List<Identifier>>();
+    identifiersByMember.put(change.getFromMemberId(), moved);
+    identifiersByMember.put(change.getIntoMemberId(), moved);
+    for (Separation separation : Separations.listAll(before, change)) {
+      identifiersByMember.put(
+          separation.getMemberId(),
+          Stream.concat(moved.stream(), separation.getIdentifiersList().stream()).toList());
+    }
+    List<Fact> facts =
+        pager.collectFacts(() ->
+            before.readTimeline(
+                change.getFromMemberId(),
+                timeline ->
+                    timeline.listRevisions(moved).stream()
+                        .filter(Timeline::isObservation)
+                        .toList()));
+    identifiersByMember.forEach((memberId, identifiers) -> {
+      Member member = before.findMember(memberId);
+      if (member != null) {
+        new MemberTracer(memberId, member.getIdentityVersion(), identifiers).traceMember();
+      }
+    });
+    return pager.toPage(snapshot, new Trace(change, facts, versions, traceRecalls(), actions));
+  }
+
+  private List<Trace.TracedPackage> traceRecalls() {
+    var unconfirmedByDevice = new LinkedHashMap<String, Set<Issued>>();
+    packages.forEach(issued ->
+        unconfirmedByDevice.computeIfAbsent(issued.deviceId(), _ -> new HashSet<>()).add(issued));
+    var recallTimes = new HashMap<String, OptionalLong>();
+    var confirmationTimes = new HashMap<Issued, OptionalLong>();
+    for (List<String> deviceIds :
+        Iterables.partition(unconfirmedByDevice.keySet(), DEVICES_PER_READ)) {
+      List<Read.Scan> scans = deviceIds.stream().map(this::planSyncScan).toList();
+      Iterator<List<Row>> answers = snapshot.readRows(scans).iterator();
+      for (Read.Scan scan : scans) {
+        List<Row> firstRows = answers.next();
+        Iterable<Row> rows =
+            RowScanner.scanRows(
+                scan, read -> read.equals(scan) ? firstRows : snapshot.readRows(read));
+        for (DeviceSync sync : RowScanner.parseRows(DeviceSync.parser(), rows)) {
+          var time = OptionalLong.of(sync.getSystemTime());
+          recallTimes.putIfAbsent(sync.getDeviceId(), time);
+          Set<Issued> unconfirmed =
+              Objects.requireNonNull(unconfirmedByDevice.get(sync.getDeviceId()));
+          var heldIds = new HashSet<>(sync.getHeldPackageIdsList());
+          unconfirmed.stream()
+              .filter(issued -> !heldIds.contains(issued.packageId()))
+              .forEach(issued -> confirmationTimes.put(issued, time));
+          unconfirmed.removeIf(confirmationTimes::containsKey);
+          if (unconfirmed.isEmpty()) {
+            break;
+          }
+        }
+      }
+    }
+    return packages.stream()
+        .map(issued ->
+            new Trace.TracedPackage(
+                issued.packageId(),
+                issued.memberId(),
+                issued.deviceId(),
+                recallTimes.getOrDefault(issued.deviceId(), OptionalLong.empty()),
+                confirmationTimes.getOrDefault(issued, OptionalLong.empty())))
+        .toList();
+  }
+
+  private Read.Scan planSyncScan(String deviceId) {
+    return new Read.Scan(
+        snapshot.catalog().getPartition(deviceId),
+        Table.DEVICE_SYNCS,
+        Keys.encode(deviceId, before.asOf() + 1),
+        Keys.encode(deviceId, snapshot.asOf() + 1),
+        FIRST_SYNCS,
+        false);
+  }
+
+  /** Looks up the versions and packages that earlier pages have scanned. */
+  private final class MemberTracer {
+    private final String memberId;
+    private final int endedVersion;
+    private final List<Identifier> identifiers;
+    private final Map<VersionId, Boolean> isAffectedByVersion = new HashMap<>();
+    private final Map<Long, Optional<Issued>> affectedPackagesByTime = new HashMap<>();
+
+    MemberTracer(String memberId, int endedVersion, List<Identifier> identifiers) {
+      this.memberId = memberId;
+      this.endedVersion = endedVersion;
+      this.identifiers = identifiers;
+    }
+
+    void traceMember() {
+      versions.addAll(
+          pager.collectVersions(
+              before,
+              memberId,
+              Keys.encode(memberId),
+              version ->
+                  isAffectedByVersion.computeIfAbsent(
+                      VersionId.of(version), _ -> isAffected(version))));
+      for (Item item : pager.collectEvents(snapshot, memberId, 0, this::listItems)) {
+        switch (item) {
+          case Issued issued -> packages.add(issued);
+          case Decided(ActionView action) -> actions.add(action);
+        }
+      }
+    }
+
+    private List<Item> listItems(MemberEvent event) {
+      var items = new ArrayList<Item>();
+      for (ActionView view : snapshot.listActions(memberId, event)) {
+        var cited = new Issued(view.action().getPackageId(), memberId, view.deviceId());
+        long issuedAt = PackageIds.parseSystemTime(cited.packageId());
+        if (issuedAt < event.getSystemTime()
+            && affectedPackagesByTime
+                .computeIfAbsent(issuedAt, this::readAffectedPackage)
+                .equals(Optional.of(cited))) {
+          items.add(new Decided(view));
+        }
+      }
+      affectedPackagesByTime
+          .computeIfAbsent(event.getSystemTime(), _ -> findAffectedPackage(event))
+          .ifPresent(items::add);
+      return items;
+    }
+
+    private Optional<Issued> readAffectedPackage(long issuedAt) {
+      List<Row> rows = snapshot.readRows(snapshot.planEventRead(memberId, issuedAt));
+      return Optional.ofNullable(Messages.parseFirst(MemberEvent.parser(), rows))
+          .flatMap(this::findAffectedPackage);
+    }
+
+    private Optional<Issued> findAffectedPackage(MemberEvent event) {
+      return event.hasIssuedPackage()
+              && (event.getState().getIdentityVersion() == endedVersion
+                  || AdviceAssembler.listStandingIds(memberId, event.getState()).stream()
+                      .anyMatch(this::isAffected))
+          ? Optional.of(
+              new Issued(event.getIssuedPackage().getPackageId(), memberId, event.getDeviceId()))
+          : Optional.empty();
+    }
+
+    private boolean isAffected(VersionId id) {
+      return isAffectedByVersion.computeIfAbsent(
+          id, _ -> isAffected(Objects.requireNonNull(snapshot.readVersions(List.of(id)).get(id))));
+    }
+
+    private boolean isAffected(RecommendationVersion version) {
+      return version.getSystemTime() <= before.asOf()
+          && Recommendations.isAffected(version, endedVersion, identifiers);
+    }
+  }
+}

@@ -1,0 +1,93 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.patient.UnlinkedPatient;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Pager;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Finds a source's unlinked patients among the charts that are keyed by an identifier. */
+final class UnlinkedPatients {
+  private static final int SCAN_ROW_COUNT = 64;
+  private static final int CHARTS_PER_READ = 32;
+
+  /** Bounds one request's work when most charts were linked since; the page is then short. */
+  private static final int MAX_ROUND_COUNT = 4;
+
+  private UnlinkedPatients() {}
+
+  /** The cursor is the last patient id that was examined. */
+  static Page<UnlinkedPatient> readPage(Snapshot snapshot, String sourceId, PageRequest page) {
+    var patients = new ArrayList<UnlinkedPatient>();
+    String cursor = page.cursor();
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      List<String> patientIds = scanPatientIds(snapshot, sourceId, cursor);
+      if (patientIds.isEmpty()) {
+        return new Page<>(snapshot.asOf(), patients, null);
+      }
+      List<String> unlinked =
+          patientIds.stream()
+              .filter(id -> !Keys.isMember(snapshot.getHolder(sourceId, id)))
+              .toList();
+      for (List<String> ids : Lists.partition(unlinked, CHARTS_PER_READ)) {
+        Iterator<List<Row>> answers =
+            snapshot
+                .readRows(
+                    ids.stream()
+                        .map(id ->
+                            snapshot.planChartRead(
+                                Keys.formatHolder(sourceId, id),
+                                ChartMemory.SMALL_CHART_HEAP_BYTES))
+                        .toList())
+                .iterator();
+        for (String id : ids) {
+          int factCount =
+              snapshot.decodeChart(
+                  Keys.formatHolder(sourceId, id),
+                  answers.next(),
+                  chart ->
+                      Timeline.of(chart, snapshot.asOf())
+                          .listEffective(fact -> fact.getQuarantineId().isEmpty())
+                          .size());
+          if (factCount > 0) {
+            patients.add(new UnlinkedPatient(id, factCount));
+          }
+          if (patients.size() == page.limit()) {
+            return new Page<>(snapshot.asOf(), patients, id);
+          }
+        }
+      }
+      cursor = patientIds.getLast();
+    }
+    return new Page<>(snapshot.asOf(), patients, cursor);
+  }
+
+  /** Returns the next patient ids after {@code afterId} in key order, without a gap. */
+  private static List<String> scanPatientIds(Snapshot snapshot, String sourceId, String afterId) {
+    List<Integer> partitions =
+        IntStream.range(0, snapshot.catalog().getPartitionCount()).boxed().toList();
+    byte[] from = Keys.getSuccessor(Keys.encode(sourceId, afterId));
+    byte[] end = Keys.getPrefixEnd(Keys.encode(sourceId));
+    var keys = new TreeSet<byte[]>(Arrays::compareUnsigned);
+    for (Table table : List.of(Table.LEGACY_CHARTS, Table.CHARTS)) {
+      var rows = new ArrayList<Row>();
+      end = new Pager(snapshot, partitions, table, from, end).scanRows(from, SCAN_ROW_COUNT, rows);
+      rows.forEach(row -> keys.add(row.key()));
+    }
+    return keys.headSet(end).stream()
+        .map(key -> Keys.decodeId(key).substring(sourceId.length() + 1))
+        .toList();
+  }
+}

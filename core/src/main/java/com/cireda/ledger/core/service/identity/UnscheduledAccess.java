@@ -1,0 +1,75 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.RecentAccesses;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** A device's request for a member that its clinician has no visit with. */
+record UnscheduledAccess(Principal device, String memberId, String reason) {
+  private static final long WINDOW_MICROS = TimeUnit.HOURS.toMicros(24);
+
+  /** A clinician sees about 8 patients a day, so this covers a colleague's whole round. */
+  private static final int MAX_USUAL_COUNT = 10;
+
+  private static final int MAX_COUNT = 40;
+
+  Visit createVisit(Snapshot snapshot) {
+    // Ids may contain the separator, and two devices must never share a visit id.
+    String escapedDeviceId = device.id().replace("%", "%25").replace(":", "%3A");
+    return Visit.newBuilder()
+        .setVisitId("unscheduled:" + escapedDeviceId + ':' + memberId)
+        .setClinicianId(snapshot.authenticatePrincipal(device).getClinicianId())
+        .setMemberId(memberId)
+        .setStart(snapshot.asOf())
+        .build();
+  }
+
+  /** Adds the count, the audit record and any review item. A member counts once in the window. */
+  Proposal addRecords(Snapshot snapshot, Proposal proposal) {
+    proposal.claimExclusive(ClaimKeys.hashRecentAccesses(device.id()));
+    List<RecentAccesses.Access> recent =
+        snapshot.catalog().getCredentials().listRecentAccesses(device.id()).stream()
+            .filter(access -> access.getTime() > snapshot.asOf() - WINDOW_MICROS)
+            .toList();
+    if (recent.stream().noneMatch(access -> access.getMemberId().equals(memberId))) {
+      if (recent.size() >= MAX_COUNT) {
+        throw new LedgerException(
+            LedgerException.Code.ACCESS_LIMIT_REACHED,
+            "device '"
+                + device.id()
+                + "' has opened "
+                + MAX_COUNT
+                + " members without a visit in 24 hours; schedule a visit, or retry after "
+                + Transactions.formatTime(recent.getFirst().getTime() + WINDOW_MICROS));
+      }
+      proposal
+          .editCatalog()
+          .getRecentAccessesBuilder()
+          .setDeviceId(device.id())
+          .addAllAccesses(recent)
+          .addAccessesBuilder()
+          .setMemberId(memberId)
+          .setTime(snapshot.asOf());
+      if (recent.size() >= MAX_USUAL_COUNT) {
+        proposal
+            .editSlice(snapshot.catalog().getPartition(memberId))
+            .getAccessReviewBuilder()
+            .setMemberId(memberId)
+            .addItemsBuilder()
+            .setCause(ReviewItem.Cause.UNUSUAL_ACCESS)
+            .setDeviceId(device.id())
+            .setAccessReason(reason)
+            .setAccessCount(recent.size() + 1);
+      }
+    }
+    return Transactions.addAudit(proposal, snapshot, device, "unscheduledAccess", memberId, reason);
+  }
+}

@@ -1,0 +1,214 @@
+package com.cireda.ledger.core.service.ingestion;
+
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.SourceProgress;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.records.RecordDirectory;
+import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Saves a source's rows, watermark and quarantine changes in one entry. */
+public final class IngestionService {
+  private static final long MAX_WATERMARK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(5);
+
+  /** After this many entries voided by link changes, the catalog routes the rows instead. */
+  private static final int MAX_ROUTING_ATTEMPTS = 2;
+
+  /** One request. Every fact carries {@code sourceId} and no system time. */
+  public record Batch(
+      String sourceId,
+      List<Fact> facts,
+      OptionalLong watermark,
+      List<QuarantineItem> quarantined,
+      List<String> resolvedIds) {}
+
+  private final Cluster cluster;
+  private final Transactions transactions;
+
+  public IngestionService(Cluster cluster, Transactions transactions) {
+    this.cluster = cluster;
+    this.transactions = transactions;
+  }
+
+  /**
+   * Returns the batch's system time. {@code decoder} reads the request with its partial dates in
+   * the given time zone, and runs again if the source's zone turns out to have changed.
+   */
+  public long ingestBatch(Principal principal, String sourceId, Function<String, Batch> decoder) {
+    Plan plan;
+    Source source = transactions.runConfirmedCheck(snapshot -> snapshot.getSource(sourceId));
+    try {
+      plan = cluster.runBulkComputation(() -> new Plan(source, decoder));
+    } catch (RuntimeException e) {
+      // The order of a date and a time depends on the zone, and the local catalog may lag.
+      Source latest = transactions.beginRead(principal, OptionalLong.empty()).getSource(sourceId);
+      if (latest.getTimeZone().equals(source.getTimeZone())) {
+        throw e;
+      }
+      plan = new Plan(latest, decoder);
+    }
+    return transactions.commitPlan(principal, plan::createProposal).systemTime();
+  }
+
+  /** Closes a quarantine item without replaying it. */
+  public long resolveQuarantined(
+      Principal principal, String sourceId, String quarantineId, String reason) {
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          QuarantineItem item =
+              snapshot.catalog().getQuarantine().get(sourceId, quarantineId, snapshot.asOf());
+          if (item == null) {
+            throw new LedgerException(
+                Code.NOT_FOUND,
+                "source '" + sourceId + "' has no quarantine item '" + quarantineId + "'");
+          }
+          String resolution = principal.formatActor() + ": " + reason;
+          if (!item.getResolution().isEmpty() && !item.getResolution().equals(resolution)) {
+            throw new LedgerException(
+                Code.ALREADY_RESOLVED, "the item was already resolved: " + item.getResolution());
+          }
+          var proposal = new Proposal();
+          proposal.claimExclusive(ClaimKeys.hashResolution(sourceId + '/' + quarantineId));
+          proposal
+              .editCatalog()
+              .getProgressBuilder()
+              .setSourceId(sourceId)
+              .addResolvedIds(quarantineId)
+              .setResolution(resolution);
+          List<Fact> markers = QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
+          if (!markers.isEmpty()) {
+            addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, markers), proposal);
+          }
+          String detail = sourceId + '/' + quarantineId + ": " + reason;
+          return Transactions.addAudit(
+              proposal, snapshot, principal, "resolveQuarantine", "", detail);
+        };
+    return transactions.commitPlan(principal, planner).systemTime();
+  }
+
+  private static List<HolderFacts> routeFacts(Snapshot snapshot, List<Fact> facts) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .routeFacts(facts, snapshot.asOf(), snapshot.getEnvironment());
+  }
+
+  private static void addRoutedFacts(
+      Snapshot snapshot, String sourceId, List<HolderFacts> groups, Proposal proposal) {
+    long rulesActivatedAt = snapshot.getEnvironment().rulesActivatedAt();
+    for (HolderFacts group : groups) {
+      proposal
+          .editSlice(snapshot.catalog().getPartition(group.getHolder()))
+          .setFactsRulesActivatedAt(rulesActivatedAt)
+          .addFacts(group);
+      if (!Keys.isMember(group.getHolder())) {
+        proposal.claimShared(ClaimKeys.hashUnlinkedChart(group.getHolder()));
+      }
+    }
+    proposal.requireUnchanged(Registers.formatLinks(sourceId), snapshot.index());
+  }
+
+  private static final class Plan {
+    private final Function<String, Batch> decoder;
+    private final boolean tracksRecords;
+    private String timeZone;
+    private Batch batch;
+    private long plannedAt = Long.MAX_VALUE;
+    private int staleRoutingCount;
+
+    Plan(Source source, Function<String, Batch> decoder) {
+      this.decoder = decoder;
+      timeZone = source.getTimeZone();
+      batch = decoder.apply(timeZone);
+      // An insurance claim's key includes its patient, so it needs no record directory.
+      tracksRecords = !batch.facts().isEmpty() && source.getKind() != Source.Kind.CLAIMS;
+    }
+
+    Proposal createProposal(Snapshot snapshot) {
+      String currentTimeZone = snapshot.getSource(batch.sourceId()).getTimeZone();
+      if (!currentTimeZone.equals(timeZone)) {
+        timeZone = currentTimeZone;
+        batch = decoder.apply(timeZone);
+      }
+      var proposal = new Proposal();
+      addProgress(snapshot, proposal);
+      if (batch.facts().isEmpty()) {
+        return addFacts(snapshot, List.of(), proposal);
+      }
+      // Registering the source, which sets its time zone, changes this register.
+      proposal.requireUnchanged(
+          Registers.formatCredential(Credential.Kind.SOURCE, batch.sourceId()), snapshot.index());
+      List<Fact> facts =
+          tracksRecords
+              ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
+              : RecordDirectory.trackClaims(snapshot, batch.facts(), proposal);
+      return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
+    }
+
+    private Proposal addFacts(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+      List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, rows, proposal);
+      if (facts.isEmpty()) {
+        return proposal;
+      }
+      Catalog catalog = snapshot.catalog();
+      staleRoutingCount += catalog.getDirectory().getLinksChangedAt() > plannedAt ? 1 : 0;
+      plannedAt = snapshot.asOf();
+      UnclassifiedCodeLog.addCodes(snapshot, batch.sourceId(), batch.facts(), proposal);
+      List<HolderFacts> groups = routeFacts(snapshot, facts);
+      if (staleRoutingCount < MAX_ROUTING_ATTEMPTS) {
+        addRoutedFacts(snapshot, batch.sourceId(), groups, proposal);
+        return proposal;
+      }
+      // This entry depends on no link, so a burst of link changes cannot livelock ingestion.
+      proposal.editCatalog().addAllUnroutedFacts(facts);
+      // A linked identifier never becomes unlinked.
+      if (!groups.stream().map(HolderFacts::getHolder).allMatch(Keys::isMember)) {
+        proposal.markChanged(Registers.formatUnlinkedFacts(batch.sourceId()));
+      }
+      for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
+        proposal.editSlice(partition).setRoutedByCatalog(true);
+      }
+      return proposal;
+    }
+
+    private void addProgress(Snapshot snapshot, Proposal proposal) {
+      var progress =
+          SourceProgress.newBuilder()
+              .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
+              .addAllQuarantined(batch.quarantined())
+              .addAllResolvedIds(batch.resolvedIds())
+              .setResolution("replayed");
+      batch.watermark().ifPresent(progress::setWatermark);
+      if (progress.getWatermark() > snapshot.asOf() + MAX_WATERMARK_SKEW_MICROS) {
+        throw new LedgerException(
+            Code.FUTURE_WATERMARK,
+            "watermark "
+                + Transactions.formatTime(progress.getWatermark())
+                + " is more than 5 minutes after the system time "
+                + Transactions.formatTime(snapshot.asOf()));
+      }
+      if (progress.hasWatermark()
+          || progress.getQuarantinedCount() > 0
+          || progress.getResolvedIdsCount() > 0) {
+        proposal.editCatalog().setProgress(progress);
+      }
+    }
+  }
+}

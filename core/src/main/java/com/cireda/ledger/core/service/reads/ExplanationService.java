@@ -1,0 +1,204 @@
+package com.cireda.ledger.core.service.reads;
+
+import com.cireda.ledger.core.catalog.Credentials;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Pager;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SectionPager;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Changes;
+import com.cireda.ledger.core.view.IssuedPackage;
+import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.StoredPackage;
+import com.cireda.ledger.core.view.VersionView;
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers what a device was shown, why a version exists, and what changed between two times. */
+public final class ExplanationService {
+  private final Transactions transactions;
+
+  public ExplanationService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /** Lists the packages that devices received for the member, oldest first. */
+  public Page<IssuedPackage> listPackages(Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "listPackages", memberId);
+    return Pager.readEventPage(
+        snapshot,
+        memberId,
+        page,
+        event ->
+            event.hasIssuedPackage()
+                ? List.of(
+                    new IssuedPackage(
+                        event.getIssuedPackage().getPackageId(),
+                        event.getSystemTime(),
+                        event.getDeviceId(),
+                        getClinicianId(snapshot, event)))
+                : List.of());
+  }
+
+  public AsOf<StoredPackage> getPackage(
+      Principal user, String memberId, String packageId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
+    long issuedAt = PackageIds.parseSystemTime(packageId);
+    MemberEvent event =
+        Messages.parseFirst(
+            MemberEvent.parser(), snapshot.readRows(snapshot.planEventRead(memberId, issuedAt)));
+    if (event == null
+        || issuedAt > snapshot.asOf()
+        || !PackageIds.isIssued(event, packageId, event.getDeviceId())) {
+      throw new LedgerException(
+          Code.NOT_FOUND, "member '" + memberId + "' has no package '" + packageId + "'");
+    }
+    var versions =
+        snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
+    var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));
+    PackageView view =
+        assembler.assemblePackage(memberId, event, getClinicianId(snapshot, event), versions);
+    Credentials credentials = snapshot.catalog().getCredentials();
+    int generation =
+        Math.max(
+            credentials.getSigningKeys(issuedAt).getGeneration(),
+            credentials.getSigningKeys(snapshot.asOf()).getRevokeBefore());
+    return new AsOf<>(snapshot.asOf(), new StoredPackage(view, generation));
+  }
+
+  private static String getClinicianId(Snapshot snapshot, MemberEvent event) {
+    return snapshot.getAssignments(event.getDeviceId()).getClinicianId(event.getSystemTime());
+  }
+
+  /** Lists the latest version of each rule that has ever fired for the member. */
+  public AsOf<List<VersionView>> listLatestVersions(
+      Principal user, String memberId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readVersions", memberId);
+    List<RecommendationState> states = snapshot.readState(memberId).getRecommendationsList();
+    var versions =
+        snapshot.readVersions(states.stream().map(state -> VersionId.of(memberId, state)).toList());
+    return new AsOf<>(
+        snapshot.asOf(),
+        states.stream()
+            .map(state ->
+                new VersionView(
+                    Objects.requireNonNull(versions.get(VersionId.of(memberId, state))),
+                    state.hasWithdrawal() ? state.getWithdrawal() : null))
+            .toList());
+  }
+
+  public AsOf<List<VersionView>> listVersions(
+      Principal user, String memberId, String recommendationId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readVersions", memberId);
+    String ruleId = Recommendations.parseRuleId(memberId, recommendationId);
+    var pager = new SectionPager(page);
+    List<RecommendationVersion> versions =
+        pager.collectVersions(snapshot, memberId, Keys.encode(memberId, ruleId), _ -> true);
+    if (versions.isEmpty()) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "member '" + memberId + "' has no recommendation '" + recommendationId + "'");
+    }
+    int partition = snapshot.catalog().getPartition(memberId);
+    List<List<Row>> rows =
+        snapshot.readRows(
+            versions.stream()
+                .map(version -> VersionId.of(version).encodeKey())
+                .map(key -> new Read.Get(partition, Table.WITHDRAWALS, key))
+                .toList());
+    var views = new ArrayList<VersionView>();
+    for (int i = 0; i < versions.size(); i++) {
+      Withdrawal withdrawal = Messages.parseFirst(Withdrawal.parser(), rows.get(i));
+      boolean known = withdrawal != null && withdrawal.getSystemTime() <= snapshot.asOf();
+      views.add(new VersionView(versions.get(i), known ? withdrawal : null));
+    }
+    return pager.toPage(snapshot, views);
+  }
+
+  public AsOf<Changes> getChanges(Principal user, String memberId, long from, PageRequest page) {
+    Snapshot after = transactions.beginMemberRead(user, page.asOf(), "readChanges", memberId);
+    if (from > after.asOf()) {
+      throw new LedgerException(Code.INVALID_REQUEST, "from must not be after asOf");
+    }
+    Snapshot before = Transactions.rewindToRequested(after, "from", from);
+    var pager = new SectionPager(page);
+    Supplier<FactChanges> facts =
+        Suppliers.memoize(
+            () -> after.readChart(memberId, chart -> FactChanges.of(chart, from, after.asOf())));
+    List<Fact> factsAdded = pager.collectFacts(() -> facts.get().added());
+    List<Fact> factsRemoved = pager.collectFacts(() -> facts.get().removed());
+    MemberState stateBefore = before.readState(memberId);
+    MemberState stateAfter = after.readState(memberId);
+    var recommendations = new ArrayList<Changes.RecommendationChange>();
+    for (RecommendationState state : stateAfter.getRecommendationsList()) {
+      RecommendationVersion was = readStanding(after, memberId, stateBefore, state.getRuleId());
+      RecommendationVersion is = readStanding(after, memberId, stateAfter, state.getRuleId());
+      if (page.cursor().isEmpty() && !Objects.equals(was, is)) {
+        recommendations.add(new Changes.RecommendationChange(state.getRuleId(), was, is));
+      }
+    }
+    List<ActionView> actions =
+        pager.collectEvents(after, memberId, from, event -> after.listActions(memberId, event));
+    return pager.toPage(
+        after,
+        new Changes(
+            stateBefore.getIdentityVersion(),
+            stateAfter.getIdentityVersion(),
+            factsAdded,
+            factsRemoved,
+            recommendations,
+            actions));
+  }
+
+  private static @Nullable RecommendationVersion readStanding(
+      Snapshot snapshot, String memberId, MemberState state, String ruleId) {
+    RecommendationState standing = Recommendations.findStanding(state, ruleId);
+    if (standing == null) {
+      return null;
+    }
+    VersionId id = VersionId.of(memberId, standing);
+    return snapshot.readVersions(List.of(id)).get(id);
+  }
+
+  private record FactChanges(List<Fact> added, List<Fact> removed) {
+    static FactChanges of(StoredChart chart, long from, long asOf) {
+      List<Fact> before = Timeline.of(chart, from).listEffective(Timeline::isObservation);
+      List<Fact> after = Timeline.of(chart, asOf).listEffective(Timeline::isObservation);
+      return new FactChanges(subtractFacts(after, before), subtractFacts(before, after));
+    }
+
+    private static List<Fact> subtractFacts(List<Fact> facts, List<Fact> removed) {
+      var excluded = new HashSet<>(removed);
+      return facts.stream().filter(fact -> !excluded.contains(fact)).toList();
+    }
+  }
+}

@@ -1,0 +1,213 @@
+package com.cireda.ledger.core.service.reads;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.Triggers;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Pager;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.Advice;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.FactView;
+import com.cireda.ledger.core.view.MemberView;
+import com.cireda.ledger.core.view.Page;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+
+/** As-of reads. Each read of patient data is audited. */
+public final class ReadService {
+  /** Selects the effective revisions, or with {@code history} all of them. */
+  public record FactFilter(boolean history, OptionalLong validAt) {
+    boolean matches(Fact fact, RecordHistory record) {
+      return Timeline.isObservation(fact)
+          && (history || record.isEffective(fact))
+          && (validAt.isEmpty() || Timeline.isValidAt(fact, validAt.getAsLong()));
+    }
+  }
+
+  private final Transactions transactions;
+
+  public ReadService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  public AsOf<List<Source>> listSources(Principal user, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginRead(user, asOf);
+    return new AsOf<>(snapshot.asOf(), List.copyOf(snapshot.getEnvironment().sources().values()));
+  }
+
+  public Page<QuarantineItem> listQuarantined(Principal user, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
+    snapshot.getSource(sourceId);
+    List<QuarantineItem> items =
+        snapshot
+            .catalog()
+            .getQuarantine()
+            .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit());
+    return Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
+  }
+
+  /** Lists the rows of a source that exceeded a chart limit, oldest first. */
+  public Page<Fact> listQuarantinedFacts(Principal user, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
+    snapshot.getSource(sourceId);
+    return Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
+        .readPage(
+            page, rows -> Messages.parseAll(Fact.parser(), rows).stream().map(List::of).toList());
+  }
+
+  public Page<Member> listMembers(Principal user, String prefix, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "listMembers", "", prefix);
+    List<Member> members =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .listMembers(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    return Page.ofIds(snapshot.asOf(), members, page.limit(), Member::getMemberId);
+  }
+
+  public AsOf<MemberView> getMember(Principal user, String memberId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readMember", memberId);
+    Member member = snapshot.getMember(memberId);
+    List<Visit> visits = snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf());
+    return new AsOf<>(snapshot.asOf(), new MemberView(member, visits));
+  }
+
+  public Page<FactView> listFacts(
+      Principal user, String memberId, FactFilter filter, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readFacts", memberId);
+    return selectFacts(snapshot, memberId, filter, key -> true, page);
+  }
+
+  /** Lists the facts of one source patient, linked to a member or not. */
+  public Page<FactView> listFacts(
+      Principal user, Identifier identifier, FactFilter filter, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(
+            user, page.asOf(), "readPatientFacts", "", IdentityPlan.describeIdentifier(identifier));
+    return selectFacts(
+        snapshot,
+        snapshot.getHolder(identifier.getSourceId(), identifier.getPatientId()),
+        filter,
+        key ->
+            key.sourceId().equals(identifier.getSourceId())
+                && key.patientId().equals(identifier.getPatientId()),
+        page);
+  }
+
+  public AsOf<Advice> getAdvice(Principal user, String memberId, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readRecommendations", memberId);
+    Member member = snapshot.getMember(memberId);
+    MemberState state = snapshot.readState(memberId);
+    Environment environment = snapshot.getEnvironment();
+    Freshness freshness = Freshness.of(environment, member.getIdentifiersList(), snapshot.asOf());
+    boolean pending =
+        !Triggers.listWithoutFacts(state.getEvaluation(), environment, freshness).isEmpty()
+            || snapshot.readChart(
+                memberId,
+                chart ->
+                    Triggers.findChanges(
+                            state.getEvaluation(), environment, freshness, chart, snapshot.asOf())
+                        != null);
+    var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
+    return new AsOf<>(
+        snapshot.asOf(),
+        new AdviceAssembler(snapshot).assembleAdvice(member, state, pending, versions));
+  }
+
+  public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readActions", memberId);
+    return Pager.readEventPage(
+        snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
+  }
+
+  /** Lists audit records oldest first; those of one member unless {@code memberId} is empty. */
+  public Page<AuditRecord> listAudit(Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
+    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
+    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
+        .readPage(
+            page,
+            rows ->
+                Messages.parseAll(AuditRecord.parser(), rows).stream()
+                    .map(audit ->
+                        memberId.isEmpty() || audit.getMemberId().equals(memberId)
+                            ? List.of(audit)
+                            : List.<AuditRecord>of())
+                    .toList());
+  }
+
+  private static Page<FactView> selectFacts(
+      Snapshot snapshot,
+      String holder,
+      FactFilter filter,
+      Predicate<RecordKey> includesRecord,
+      PageRequest page) {
+    if (!page.cursor().matches("[0-9]{0,9}")) {
+      throw PageRequest.createCursorError();
+    }
+    int start = Integer.parseInt('0' + page.cursor());
+    ScanLimit limit = ScanLimit.ofPage(page.limit());
+    return snapshot.readTimeline(
+        holder,
+        timeline -> {
+          if (snapshot.getEnvironment().engineVersion() == 1
+              && !timeline.listEffective(fact -> !Timeline.isObservation(fact)).isEmpty()) {
+            // A shortened list would be another answer than release 0.1.0 gave.
+            throw new LedgerException(
+                LedgerException.Code.REQUEST_TOO_LARGE,
+                "as of "
+                    + Transactions.formatTime(snapshot.asOf())
+                    + ", the chart exceeds "
+                    + ChartLimits.MAX_FACT_COUNT
+                    + " revisions or "
+                    + ChartLimits.MAX_BYTES
+                    + " bytes");
+          }
+          var facts = new ArrayList<FactView>();
+          int index = 0;
+          long byteCount = 0;
+          for (var record : timeline.getRecords().entrySet()) {
+            RecordHistory history = record.getValue();
+            for (Fact fact : history.getRevisions()) {
+              if (includesRecord.test(record.getKey())
+                  && filter.matches(fact, history)
+                  && index++ >= start) {
+                if (limit.isReachedBy(facts.size(), byteCount)) {
+                  return new Page<>(snapshot.asOf(), facts, Integer.toString(index - 1));
+                }
+                facts.add(new FactView(fact, history.isContradicted(fact)));
+                byteCount += fact.getSerializedSize();
+              }
+            }
+          }
+          return new Page<>(snapshot.asOf(), facts, null);
+        });
+  }
+}

@@ -1,0 +1,102 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.ReissueState;
+import com.cireda.ledger.core.model.SourceProgress;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Keeps a quarantine item open for each report that {@link Reissues} cannot classify. Unlike
+ * refusing the report, this gives the same result in any arrival order.
+ */
+final class AmbiguousReports {
+  private AmbiguousReports() {}
+
+  /** Opens items for the reports that became ambiguous, and closes those that no longer are. */
+  static void proposeQuarantine(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
+    entries.forEachChange((recordId, entry) -> {
+      if (!entry.hasReissues()) {
+        return;
+      }
+      Map<String, Fact> after = findWithdrawn(snapshot, entry);
+      // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
+      after.forEach((itemId, report) ->
+          editProgress(proposal, report).addQuarantined(createItem(itemId, report)));
+      findWithdrawn(snapshot, entries.getStoredEntry(recordId))
+          .forEach((itemId, report) -> {
+            if (!after.containsKey(itemId)) {
+              SourceProgress.Builder progress = editProgress(proposal, report);
+              if (progress.getResolvedIdsCount() == 0) {
+                progress.setResolution("decided by another revision of the record");
+              }
+              progress.addResolvedIds(itemId);
+            }
+          });
+    });
+  }
+
+  /**
+   * Returns reports by item id. A withdrawal from the wrong patient leaves another member's report
+   * effective.
+   */
+  private static Map<String, Fact> findWithdrawn(Snapshot snapshot, RecordHolders entry) {
+    Fact latest = entry.getReissues().getLatestSent();
+    return Reissues.listAmbiguousReports(entry.getReissues()).stream()
+        .filter(report ->
+            latest.getStatus() != Fact.Status.REASSIGNED
+                || snapshot.hasSameHolder(
+                    report.getSourceId(), latest.getPatientId(), report.getPatientId()))
+        .collect(
+            Collectors.toMap(
+                report -> formatItemId(report, entry.getReissues()),
+                report -> report,
+                (first, _) -> first,
+                LinkedHashMap::new));
+  }
+
+  private static SourceProgress.Builder editProgress(Proposal proposal, Fact report) {
+    return proposal.editCatalog().getProgressBuilder().setSourceId(report.getSourceId());
+  }
+
+  private static String formatItemId(Fact report, ReissueState state) {
+    // An earlier report that arrives late can make a decided repeat ambiguous again, under a new
+    // id.
+    String suffix =
+        report.equals(state.getLatestRepeat())
+            ? "-"
+                + Long.toHexString(
+                    state.getReportsList().stream().mapToLong(Fact::getReissueRevision).sum()
+                        + state.getRetractionRevision())
+            : "";
+    return "report-"
+        + Long.toHexString(ClaimKeys.hashRecord(report.getSourceId(), report.getRecordId()))
+        + "-"
+        + report.getReissueRevision()
+        + suffix;
+  }
+
+  private static QuarantineItem createItem(String itemId, Fact report) {
+    return QuarantineItem.newBuilder()
+        .setQuarantineId(itemId)
+        .addPatientIds(report.getPatientId())
+        .addTypes(report.getType())
+        .setCause(
+            "revision "
+                + report.getRevision()
+                + " of record '"
+                + report.getRecordId()
+                + "' for patient '"
+                + report.getPatientId()
+                + "' is saved but not effective. It was sent after a retraction, so it is"
+                + " either a resend of the retracted report or a new report. Send a new"
+                + " report again as a correction; for a resend, resolve this item")
+        .build();
+  }
+}

@@ -1,0 +1,191 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordUpdate;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of a source's record directory that one proposal reads, claims and changes. */
+final class RecordEntries {
+  private static final int LARGE_ENTRY_BYTES = 2048;
+  private static final int SMALL_ENTRIES_PER_READ = 10_000;
+  private static final int LARGE_ENTRIES_PER_READ = 8;
+  private static final int MAX_LOADED_RECORD_COUNT = 5_000_000;
+  private static final int MAX_LOADED_BYTES = 32 << 20;
+
+  private final Snapshot snapshot;
+  private final String sourceId;
+  private final Proposal proposal;
+  private final Map<String, RecordHolders> stored = new HashMap<>();
+  private final Map<String, RecordHolders> changed = new LinkedHashMap<>();
+  private long loadedBytes;
+  private Map.@Nullable Entry<String, Timeline> lastTimeline;
+  private long loadedRecordCount;
+
+  RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
+    this.snapshot = snapshot;
+    this.sourceId = sourceId;
+    this.proposal = proposal;
+  }
+
+  /** Claims and reads the entries that are not loaded yet. */
+  void loadEntries(List<String> recordIds) {
+    var missingIds = new ArrayList<String>();
+    for (String recordId : recordIds) {
+      if (stored.putIfAbsent(recordId, RecordHolders.getDefaultInstance()) == null) {
+        proposal.claimExclusive(ClaimKeys.hashRecord(sourceId, recordId));
+        missingIds.add(recordId);
+      }
+    }
+    var largeIds = new ArrayList<String>();
+    for (List<String> ids : Lists.partition(missingIds, SMALL_ENTRIES_PER_READ)) {
+      var answers =
+          snapshot
+              .readRows(
+                  ids.stream()
+                      .map(id -> new Read.Truncated(planRead(id), LARGE_ENTRY_BYTES))
+                      .toList())
+              .iterator();
+      for (String recordId : ids) {
+        byte[] entry = Row.getFirstValue(answers.next());
+        if (entry != null && entry.length == LARGE_ENTRY_BYTES) {
+          largeIds.add(recordId);
+        } else if (entry != null) {
+          addStoredEntry(recordId, entry);
+        }
+      }
+    }
+    for (List<String> ids : Lists.partition(largeIds, LARGE_ENTRIES_PER_READ)) {
+      var answers = snapshot.readRows(ids.stream().map(this::planRead).toList()).iterator();
+      ids.forEach(recordId -> addStoredEntry(recordId, answers.next().getFirst().value()));
+    }
+  }
+
+  private Read planRead(String recordId) {
+    return new Read.Get(
+        snapshot.catalog().getPartition(recordId), Table.RECORDS, Keys.encode(sourceId, recordId));
+  }
+
+  private void addStoredEntry(String recordId, byte[] entry) {
+    countLoadedBytes(entry.length);
+    stored.put(recordId, Messages.parse(RecordHolders.parser(), entry));
+  }
+
+  private void countLoadedBytes(long byteCount) {
+    loadedBytes += byteCount;
+    if (loadedBytes > MAX_LOADED_BYTES) {
+      throw new LedgerException(
+          LedgerException.Code.REQUEST_TOO_LARGE,
+          "the batch's records have more than "
+              + MAX_LOADED_BYTES
+              + " bytes of earlier reports and groups; send fewer rows in one batch");
+    }
+  }
+
+  RecordHolders getEntry(String recordId) {
+    RecordHolders entry = changed.get(recordId);
+    return entry != null ? entry : getStoredEntry(recordId);
+  }
+
+  /** Returns the entry without this proposal's changes. */
+  RecordHolders getStoredEntry(String recordId) {
+    return Objects.requireNonNull(stored.get(recordId));
+  }
+
+  /** Reads the stored revisions of loaded records, under every patient that they have named. */
+  List<Fact> readRevisions(Collection<String> recordIds) {
+    return readRecords(
+        recordIds.stream()
+            .flatMap(id ->
+                getStoredEntry(id).getHoldersList().stream()
+                    .map(patient -> new RecordKey(sourceId, patient.getPatientId(), id)))
+            .toList());
+  }
+
+  /** Reads the stored revisions of {@code records}, from each chart once. */
+  List<Fact> readRecords(List<RecordKey> records) {
+    Map<String, List<RecordKey>> keysByHolder =
+        records.stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> snapshot.getHolder(sourceId, key.patientId()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    var revisions = new ArrayList<Fact>();
+    keysByHolder.forEach((holder, keys) -> {
+      List<Fact> found =
+          keys.stream()
+              .map(readTimeline(holder).getRecords()::get)
+              .filter(Objects::nonNull)
+              .flatMap(history -> history.getRevisions().stream())
+              .toList();
+      countLoadedBytes(found.stream().mapToLong(Fact::getSerializedSize).sum());
+      revisions.addAll(found);
+    });
+    return revisions;
+  }
+
+  static OptionalLong findHighestRevision(RecordHolders entry) {
+    return entry.getHoldersList().stream()
+        .mapToLong(RecordHolders.Holder::getHighestRevision)
+        .max();
+  }
+
+  void putEntry(String recordId, RecordHolders entry) {
+    changed.put(recordId, entry);
+  }
+
+  void forEachChange(BiConsumer<String, RecordHolders> action) {
+    changed.forEach(action);
+  }
+
+  void proposeChanges() {
+    changed.forEach((recordId, entry) ->
+        proposal
+            .editSlice(snapshot.catalog().getPartition(recordId))
+            .addRecords(
+                RecordUpdate.newBuilder()
+                    .setKey(ByteString.copyFrom(Keys.encode(sourceId, recordId)))
+                    .setHolders(entry.toByteString())));
+  }
+
+  /** Consecutive rows usually concern one chart. */
+  private Timeline readTimeline(String holder) {
+    if (lastTimeline == null || !lastTimeline.getKey().equals(holder)) {
+      if (loadedRecordCount > MAX_LOADED_RECORD_COUNT) {
+        throw new LedgerException(
+            LedgerException.Code.REQUEST_TOO_LARGE,
+            "the batch must be compared with more than "
+                + MAX_LOADED_RECORD_COUNT
+                + " stored records; send fewer rows in one batch");
+      }
+      lastTimeline = Map.entry(holder, snapshot.readTimeline(holder, Function.identity()));
+      loadedRecordCount += lastTimeline.getValue().getRecords().size();
+    }
+    return lastTimeline.getValue();
+  }
+}

@@ -1,0 +1,75 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Proposal;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.TextFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Bounds a record's directory entry, which each of its rows reads and rewrites. */
+final class RecordLimits {
+  static final int MAX_PATIENT_COUNT = 16;
+  static final int MAX_REPORT_COUNT = 100;
+
+  /** Of the rows that one batch stores or withdraws, with those that the directory derives. */
+  private static final int MAX_DERIVED_ROW_COUNT = 200_000;
+
+  private RecordLimits() {}
+
+  /** Returns why {@code fact} cannot join the record's entry, or null if it can. */
+  static @Nullable String findViolation(RecordHolders entry, Fact fact) {
+    boolean reassigns = fact.getStatus() == Fact.Status.REASSIGNED;
+    List<RecordHolders.Holder> patients =
+        reassigns ? entry.getWrongPatientsList() : entry.getHoldersList();
+    if (patients.size() >= MAX_PATIENT_COUNT
+        && patients.stream()
+            .noneMatch(patient ->
+                patient.getPatientId().equals(fact.getPatientId())
+                    && (!reassigns || patient.getHighestRevision() == fact.getRevision()))) {
+      return "has named " + MAX_PATIENT_COUNT + " patients";
+    }
+    List<Fact> reports = entry.getReissues().getReportsList();
+    return fact.getReissueRevision() != 0
+            && reports.size() >= MAX_REPORT_COUNT
+            && reports.stream().noneMatch(report -> Reissues.isSameReport(report, fact))
+        ? "has " + MAX_REPORT_COUNT + " distinct reports with a reissueRevision"
+        : null;
+  }
+
+  /** The item's id is a hash of the row, so a redelivery opens no second one. */
+  static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
+    var item =
+        QuarantineItem.newBuilder()
+            .setQuarantineId("record-limit-" + Hashing.sha256().hashBytes(fact.toByteArray()))
+            .setCause(
+                "record '"
+                    + fact.getRecordId()
+                    + "' "
+                    + violation
+                    + ", which is the limit; send this row with a recordId of its own")
+            .setContent(TextFormat.printer().escapingNonAscii(false).printToString(fact))
+            .addPatientIds(fact.getPatientId());
+    if (fact.getStatus() == Fact.Status.ACTIVE) {
+      item.addTypes(fact.getType());
+    }
+    proposal
+        .editCatalog()
+        .getProgressBuilder()
+        .setSourceId(fact.getSourceId())
+        .addQuarantined(item);
+  }
+
+  static void checkDerivedRowCount(int rowCount) {
+    if (rowCount > MAX_DERIVED_ROW_COUNT) {
+      throw new LedgerException(
+          LedgerException.Code.REQUEST_TOO_LARGE,
+          "the batch withdraws more than "
+              + MAX_DERIVED_ROW_COUNT
+              + " stored rows; send fewer rows in one batch");
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.Snapshot;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Keeps apart the records of issuers that use the same numbers. The first namespace of a record id
+ * keeps that id, so a record that was stored without one is still found. Another's is {@code
+ * NAMESPACE^ID}.
+ */
+final class RecordNamespaces {
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+
+  /** By record or group id, a patient that an earlier row of the batch filed under it. */
+  private final Map<String, String> batchPatientIds = new HashMap<>();
+
+  RecordNamespaces(Snapshot snapshot, RecordEntries entries) {
+    this.snapshot = snapshot;
+    this.entries = entries;
+  }
+
+  /** The entries of {@code facts} must be loaded, and those of the result will be. */
+  List<Fact> qualifyRecordIds(List<Fact> facts) {
+    var firstNamespaces = new HashMap<String, String>();
+    var contestedIds = new ArrayList<String>();
+    for (Fact fact : facts) {
+      String namespace = fact.getFiling().getNamespace();
+      if (!namespace.isEmpty()
+          && !namespace.equals(
+              firstNamespaces.computeIfAbsent(
+                  getScopeId(fact),
+                  id -> isUsed(id) ? entries.getEntry(id).getNamespace() : namespace))) {
+        contestedIds.add(qualifyId(fact, getScopeId(fact)));
+        contestedIds.add(qualifyId(fact, fact.getRecordId()));
+        entries.getEntry(getScopeId(fact)).getGroupedRecordIdsList().stream()
+            .limit(1)
+            .forEach(contestedIds::add);
+      }
+    }
+    entries.loadEntries(contestedIds);
+    var result = new ArrayList<Fact>(facts.size());
+    for (Fact fact : facts) {
+      result.add(fact.getFiling().getNamespace().isEmpty() ? fact : qualifyRecordId(fact));
+    }
+    return result;
+  }
+
+  private Fact qualifyRecordId(Fact fact) {
+    Fact filed = fact;
+    if (!ownsPlainId(fact)) {
+      filed =
+          fact.toBuilder()
+              .setRecordId(qualifyId(fact, fact.getRecordId()))
+              .setGroupPrefix(
+                  fact.getGroupPrefix().isEmpty() ? "" : qualifyId(fact, fact.getGroupPrefix()))
+              .build();
+    }
+    String scopeId = getScopeId(filed);
+    RecordHolders entry = entries.getEntry(scopeId);
+    if (entry.getNamespace().isEmpty() || (isExact(fact) && !entry.getNamespaceExact())) {
+      entries.putEntry(
+          scopeId,
+          entry.toBuilder()
+              .setNamespace(fact.getFiling().getNamespace())
+              .setNamespaceExact(isExact(fact))
+              .build());
+    }
+    batchPatientIds.putIfAbsent(scopeId, fact.getPatientId());
+    return filed;
+  }
+
+  private boolean ownsPlainId(Fact fact) {
+    String scopeId = getScopeId(fact);
+    RecordHolders entry = entries.getEntry(scopeId);
+    if (!isUsed(scopeId) || entry.getNamespace().equals(fact.getFiling().getNamespace())) {
+      return true;
+    }
+    entries.loadEntries(List.of(qualifyId(fact, scopeId), qualifyId(fact, fact.getRecordId())));
+    if (isUsed(qualifyId(fact, scopeId)) || (isExact(fact) && entry.getNamespaceExact())) {
+      return false;
+    }
+    return fact.getFiling().getMatch() == Filing.Match.HINT
+        || hasSameMember(fact, entry)
+        || (entry.getNamespace().isEmpty() && hasSameTime(fact));
+  }
+
+  private boolean hasSameMember(Fact fact, RecordHolders entry) {
+    List<String> recordIds =
+        Stream.concat(
+                Stream.of(fact.getRecordId()), entry.getGroupedRecordIdsList().stream().limit(1))
+            .toList();
+    entries.loadEntries(recordIds);
+    return Stream.concat(
+            recordIds.stream()
+                .flatMap(id -> entries.getEntry(id).getHoldersList().stream())
+                .map(RecordHolders.Holder::getPatientId),
+            Stream.of(
+                entry.getPrefixRetraction().getPatientId(),
+                batchPatientIds.getOrDefault(getScopeId(fact), "")))
+        .anyMatch(patientId ->
+            snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId()));
+  }
+
+  /** The same number, test and time of day for another patient is a correction of the patient. */
+  private boolean hasSameTime(Fact fact) {
+    return fact.getStatus() == Fact.Status.ACTIVE
+        && fact.getValidFromDate().isEmpty()
+        && entries.readRevisions(List.of(fact.getRecordId())).stream()
+            .anyMatch(stored -> stored.getValidFrom() == fact.getValidFrom());
+  }
+
+  private boolean isUsed(String id) {
+    return !entries.getEntry(id).equals(RecordHolders.getDefaultInstance());
+  }
+
+  private static boolean isExact(Fact fact) {
+    return fact.getFiling().getMatch() == Filing.Match.EXACT;
+  }
+
+  /** The records of a group share its namespace. */
+  private static String getScopeId(Fact fact) {
+    return fact.getGroupPrefix().isEmpty() ? fact.getRecordId() : fact.getGroupPrefix();
+  }
+
+  private static String qualifyId(Fact fact, String id) {
+    return fact.getFiling().getNamespace() + '^' + id;
+  }
+}

@@ -1,0 +1,136 @@
+package com.cireda.ledger.core.service.rules;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.Decision;
+import com.cireda.ledger.core.model.EvaluationResult;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberState;
+import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.DryRun;
+import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.service.AdviceAssembler;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.RecommendationView;
+import com.cireda.ledger.core.view.RuleChange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/** Compares members' standing recommendations with those that an activation would leave. */
+final class RulePreview {
+  private static final int BATCH_MEMBER_COUNT = 500;
+
+  /** A larger chart is read alone. */
+  private static final int BATCH_CHART_HEAP_BYTES = 256 << 10;
+
+  /** Bounds one request; the page's cursor continues with the next member. */
+  private static final int MAX_BATCH_COUNT = 20;
+
+  private final Snapshot snapshot;
+  private final Set<String> unchangedRuleIds;
+
+  /** Has only the rules that differ: a rule version has one meaning. */
+  private final Environment environment;
+
+  RulePreview(Snapshot snapshot, RuleBundle candidate) {
+    this.snapshot = snapshot;
+    Environment active = snapshot.getEnvironment();
+    unchangedRuleIds =
+        candidate.getRules().stream()
+            .filter(active.rules().getRules()::contains)
+            .map(Rule::id)
+            .collect(Collectors.toSet());
+    environment =
+        new Environment(
+            active.sources(),
+            candidate.removeRulesOf(active.rules()),
+            snapshot.asOf(),
+            active.engineVersion());
+  }
+
+  /** A page ends with a whole member. */
+  Page<RuleChange> readPage(PageRequest page) {
+    var changes = new ArrayList<RuleChange>();
+    String cursor = page.cursor();
+    for (int batch = 0; batch < MAX_BATCH_COUNT; batch++) {
+      List<Member> members =
+          snapshot
+              .catalog()
+              .getDirectory()
+              .listMembers("", cursor, snapshot.asOf(), BATCH_MEMBER_COUNT);
+      if (members.isEmpty()) {
+        return new Page<>(snapshot.asOf(), changes, null);
+      }
+      var reads = new ArrayList<Read>();
+      for (Member member : members) {
+        reads.add(snapshot.planStateRead(member.getMemberId()));
+        reads.add(snapshot.planChartRead(member.getMemberId(), BATCH_CHART_HEAP_BYTES));
+      }
+      Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
+      for (Member member : members) {
+        if (changes.size() >= page.limit()) {
+          return new Page<>(snapshot.asOf(), changes, cursor);
+        }
+        cursor = member.getMemberId();
+        MemberState state = Snapshot.parseState(answers.next());
+        changes.addAll(
+            snapshot.decodeChart(
+                cursor,
+                answers.next(),
+                chart -> listChanges(member, state, Timeline.of(chart, snapshot.asOf()))));
+      }
+    }
+    return new Page<>(snapshot.asOf(), changes, cursor);
+  }
+
+  private List<RuleChange> listChanges(Member member, MemberState state, Timeline timeline) {
+    String memberId = member.getMemberId();
+    List<RecommendationState> affected =
+        state.getRecommendationsList().stream()
+            .filter(item -> !item.hasWithdrawal() && !unchangedRuleIds.contains(item.getRuleId()))
+            .toList();
+    MemberState before =
+        state.toBuilder().clearRecommendations().addAllRecommendations(affected).build();
+    var versions =
+        new HashMap<>(snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, before)));
+    Function<RecommendationState, RecommendationVersion> getVersion =
+        item -> Objects.requireNonNull(versions.get(VersionId.of(memberId, item)));
+    EvaluationResult result =
+        DryRun.evaluateMember(environment, snapshot.asOf(), member, before, timeline, getVersion);
+    result.getVersionsList().forEach(version -> versions.put(VersionId.of(version), version));
+
+    Function<RecommendationState, RecommendationVersion> getFinding =
+        getVersion.andThen(
+            version -> version.toBuilder().clearSupporting().clearContradicting().build());
+    var changes = new ArrayList<RuleChange>();
+    for (RecommendationState next : result.getState().getRecommendationsList()) {
+      RecommendationState standing = Recommendations.findStanding(before, next.getRuleId());
+      if (!next.equals(standing)) {
+        Decision decision =
+            standing == null ? Decision.getDefaultInstance() : standing.getDecision();
+        changes.add(
+            new RuleChange(
+                memberId,
+                next.getRuleId(),
+                standing == null ? null : getFinding.apply(standing),
+                next.hasWithdrawal() ? null : getFinding.apply(next),
+                RecommendationView.Disposition.of(decision, snapshot.asOf())));
+      }
+    }
+    return changes;
+  }
+}

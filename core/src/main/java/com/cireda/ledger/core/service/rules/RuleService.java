@@ -1,0 +1,201 @@
+package com.cireda.ledger.core.service.rules;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.StagedRules;
+import com.cireda.ledger.core.rules.InvalidBundleException;
+import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Registers;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.terminology.Terminology;
+import com.cireda.ledger.core.terminology.Vocabulary;
+import com.cireda.ledger.core.view.AsOf;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.RuleChange;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeSet;
+import java.util.function.Function;
+
+/** Validates, previews and activates rule bundles. */
+public final class RuleService {
+
+  /** The bundle in force. */
+  public record ActiveBundle(long activatedAt, String text, List<Rule> rules) {}
+
+  private final Transactions transactions;
+
+  public RuleService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  /** Activates {@code text} unless the cluster has rules already. Every node may call it. */
+  public void bootstrapRules(String text) {
+    if (transactions.getLocalSnapshot().getEnvironment().rulesActivatedAt() == 0) {
+      var staging = new RuleStaging();
+      Position position =
+          transactions.commitExclusive(
+              Principal.ROOT,
+              Registers.RULES,
+              snapshot ->
+                  snapshot.getEnvironment().rulesActivatedAt() == 0
+                      ? planActivation(snapshot, text, staging)
+                      : new Proposal());
+      transactions.awaitSnapshot(position);
+    }
+  }
+
+  public AsOf<ActiveBundle> getActive(Principal user, OptionalLong asOf) {
+    Snapshot snapshot = transactions.beginRead(user, asOf);
+    Environment environment = snapshot.getEnvironment();
+    long activatedAt = environment.rulesActivatedAt();
+    String text = snapshot.catalog().getEnvironments().getBundleText(activatedAt);
+    return new AsOf<>(
+        snapshot.asOf(), new ActiveBundle(activatedAt, text, environment.rules().getRules()));
+  }
+
+  /** Returns the rules of {@code text} if it could be activated now. */
+  public List<Rule> validateBundle(Principal admin, String text) {
+    return compileBundle(transactions.beginRead(admin, OptionalLong.empty()), text).getRules();
+  }
+
+  /** Returns whether the rules that this node last saw activated match codes literally. */
+  public boolean needsUpgrade() {
+    return !transactions.getLocalSnapshot().getEnvironment().rules().usesTerminology();
+  }
+
+  /** Activates the bundled rules. Edited ones are replaced only with {@code replacesEdits}. */
+  public long upgradeBundle(Principal admin, boolean replacesEdits) {
+    var staging = new RuleStaging();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          String text = RuleUpgrade.createBundle(snapshot, getActiveText(snapshot), replacesEdits);
+          return Transactions.addAudit(
+              planActivation(snapshot, text, staging),
+              snapshot,
+              admin,
+              "activateRules",
+              "",
+              "bundled");
+        };
+    return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
+  }
+
+  public long activateBundle(Principal admin, String text) {
+    return activateBundle(admin, text, OptionalLong.empty());
+  }
+
+  /** {@code baseTime} is a system time at which the bundle that {@code text} edits was active. */
+  public long activateBundle(Principal admin, String text, OptionalLong baseTime) {
+    var staging = new RuleStaging();
+    Function<Snapshot, Proposal> planner =
+        snapshot -> {
+          checkNoLostUpdate(snapshot, admin, text, baseTime);
+          return Transactions.addAudit(
+              planActivation(snapshot, text, staging), snapshot, admin, "activateRules", "", "");
+        };
+    return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
+  }
+
+  /** Lists the recommendations that {@code text} would issue, reissue or withdraw. */
+  public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
+    Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
+    return new RulePreview(snapshot, compileBundle(snapshot, text)).readPage(page);
+  }
+
+  private static void checkNoLostUpdate(
+      Snapshot snapshot, Principal admin, String text, OptionalLong baseTime) {
+    String active = getActiveText(snapshot);
+    if (baseTime.isEmpty()) {
+      checkRemovals(snapshot, admin, text);
+    } else if (!active.equals(text)
+        && (baseTime.getAsLong() > snapshot.asOf()
+            || !active.equals(getActiveText(snapshot.rewindTo(baseTime.getAsLong()))))) {
+      throw new LedgerException(
+          Code.RULES_CHANGED,
+          "another bundle was activated after "
+              + Transactions.formatTime(baseTime.getAsLong())
+              + "; apply your edits to the active one");
+    }
+  }
+
+  /** Versions never fall, so an outdated bundle can undo a change only by lacking a new rule. */
+  private static void checkRemovals(Snapshot snapshot, Principal admin, String text) {
+    Environment environment = snapshot.getEnvironment();
+    var removedIds = new TreeSet<String>();
+    environment.rules().getRules().forEach(rule -> removedIds.add(rule.id()));
+    compileBundle(snapshot, text).getRules().forEach(rule -> removedIds.remove(rule.id()));
+    if (removedIds.isEmpty()) {
+      return;
+    }
+    Read read =
+        new Read.Get(
+            snapshot.catalog().getPartition(""),
+            Table.AUDIT,
+            Keys.encode(environment.rulesActivatedAt()));
+    AuditRecord lastChange = Messages.parseFirst(AuditRecord.parser(), snapshot.readRows(read));
+    if (lastChange != null && !lastChange.getActor().equals(admin.formatActor())) {
+      throw new LedgerException(
+          Code.RULES_CHANGED,
+          "the bundle lacks the active rules "
+              + removedIds
+              + ", and "
+              + lastChange.getActor()
+              + " made the last change; to remove them, add replaces="
+              + Transactions.formatTime(environment.rulesActivatedAt()));
+    }
+  }
+
+  private static Proposal planActivation(Snapshot snapshot, String text, RuleStaging staging) {
+    RuleBundle bundle = compileBundle(snapshot, text);
+    // A resend must not make every member pending again.
+    if (getActiveText(snapshot).equals(text)) {
+      return new Proposal();
+    }
+    var staged = StagedRules.newBuilder().setRuleBundle(text);
+    if (bundle.usesTerminology()
+        && RuleStaging.getTableSet(snapshot).getDrugTableDigest().isEmpty()) {
+      staged.setDrugTable(Terminology.readBundledTable());
+    }
+    return staging.stageRules(snapshot, staged.build());
+  }
+
+  private static String getActiveText(Snapshot snapshot) {
+    long activatedAt = snapshot.getEnvironment().rulesActivatedAt();
+    return snapshot.catalog().getEnvironments().getBundleText(activatedAt);
+  }
+
+  /**
+   * A rule version never has two meanings. Versions never fall, so each rule's last one decides.
+   */
+  private static RuleBundle compileBundle(Snapshot snapshot, String text) {
+    try {
+      var vocabulary =
+          new Vocabulary(
+              TerminologyService.getBaseTable(snapshot),
+              snapshot.getEnvironment().rules().getVocabulary().localCodesBySource());
+      RuleBundle bundle = snapshot.catalog().compileRules(text).withVocabulary(vocabulary);
+      bundle.checkIngredients();
+      snapshot
+          .catalog()
+          .getEnvironments()
+          .listLatestBundles(bundle.getRules().stream().map(Rule::id).toList(), snapshot.asOf())
+          .forEach(bundle::checkSuccessorOf);
+      return bundle;
+    } catch (InvalidBundleException e) {
+      throw new LedgerException(Code.INVALID_RULES, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package com.cireda.ledger.core.service.rules;
+
+import com.cireda.ledger.core.model.Coding;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.UnclassifiedCodes;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.view.CodeReport;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Logs each batch's unclassified codes, and sums them on reading, so that apply only appends. A
+ * report omits the codes that have been classified since.
+ */
+public final class UnclassifiedCodeLog {
+  private static final int MAX_BATCH_CODE_COUNT = 2_000;
+  private static final int MAX_REPORT_CODE_COUNT = 20_000;
+  private static final int MAX_REPORT_INPUT_BYTES = 4 << 20;
+
+  private record Key(Fact.Type type, String system, String code) {
+    Fact toFact(String sourceId, String unit) {
+      return Fact.newBuilder()
+          .setSourceId(sourceId)
+          .setType(type)
+          .setSystem(system)
+          .setCode(code)
+          .setUnit(unit)
+          .build();
+    }
+  }
+
+  private record Total(UnclassifiedCodes.Item latest, Set<Integer> recordHashes) {
+    CodeReport.Item toReportItem() {
+      return new CodeReport.Item(latest.getType(), latest.getCoding(), recordHashes.size());
+    }
+  }
+
+  private UnclassifiedCodeLog() {}
+
+  public static void addCodes(
+      Snapshot snapshot, String sourceId, List<Fact> facts, Proposal proposal) {
+    RuleBundle rules = snapshot.getEnvironment().rules();
+    var items = new LinkedHashMap<Key, UnclassifiedCodes.Item.Builder>();
+    for (Fact fact : facts) {
+      if (fact.getStatus() == Fact.Status.ACTIVE && rules.isUnclassified(fact)) {
+        var key = new Key(fact.getType(), fact.getSystem(), fact.getCode());
+        if (items.size() < MAX_BATCH_CODE_COUNT || items.containsKey(key)) {
+          items
+              .computeIfAbsent(key, _ -> createItem(fact))
+              .addRecordHashes((int) ClaimKeys.hashRecord(fact.getPatientId(), fact.getRecordId()));
+        }
+      }
+    }
+    for (UnclassifiedCodes.Item.Builder item : items.values()) {
+      proposal.editCatalog().getUnclassifiedCodesBuilder().setSourceId(sourceId).addItems(item);
+    }
+  }
+
+  static CodeReport createReport(Snapshot snapshot, String sourceId) {
+    RuleBundle rules = snapshot.getEnvironment().rules();
+    var totals = new LinkedHashMap<Key, Total>();
+    long inputBytes = 0;
+    var history = snapshot.catalog().getUnclassifiedCodes();
+    UnclassifiedCodes batch = history.findLatest(sourceId, snapshot.asOf());
+    while (batch != null
+        && inputBytes < MAX_REPORT_INPUT_BYTES
+        && totals.size() < MAX_REPORT_CODE_COUNT) {
+      for (UnclassifiedCodes.Item item : batch.getItemsList()) {
+        var key = new Key(item.getType(), item.getCoding().getSystem(), item.getCoding().getCode());
+        if (totals.containsKey(key) || rules.isUnclassified(key.toFact(sourceId, item.getUnit()))) {
+          totals
+              .computeIfAbsent(key, _ -> new Total(item, new HashSet<>()))
+              .recordHashes()
+              .addAll(item.getRecordHashesList());
+        }
+      }
+      inputBytes += batch.getSerializedSize();
+      batch = history.findLatest(sourceId, batch.getSystemTime() - 1);
+    }
+    return new CodeReport(
+        totals.values().stream()
+            .map(Total::toReportItem)
+            .sorted(Comparator.comparingInt(CodeReport.Item::recordCount).reversed())
+            .toList(),
+        batch == null);
+  }
+
+  private static UnclassifiedCodes.Item.Builder createItem(Fact fact) {
+    return UnclassifiedCodes.Item.newBuilder()
+        .setType(fact.getType())
+        .setUnit(UnknownRecordTable.truncateText(fact.getUnit()))
+        .setCoding(
+            Coding.newBuilder()
+                .setSystem(fact.getSystem())
+                .setCode(fact.getCode())
+                .setDisplay(UnknownRecordTable.truncateText(fact.getDisplay())));
+  }
+}
