@@ -9,10 +9,14 @@ record FixtureFacts(Instant start) {
   private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
 
   Observation createMetforminOrder(String patientId) {
+    return createMetforminOrder(patientId, start.toString());
+  }
+
+  Observation createMetforminOrder(String patientId, String validFrom) {
     return Observation.builder(patientId, "metformin-" + patientId, 1)
         .type("medicationOrder")
         .code(RXNORM, "860975")
-        .validFrom(start.toString())
+        .validFrom(validFrom)
         .build();
   }
 

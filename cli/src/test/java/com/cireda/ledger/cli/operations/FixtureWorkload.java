@@ -70,6 +70,7 @@ final class FixtureWorkload {
     String reviewId = admin.get("/v1/reviews").requiredAt("/items/0/reviewId").asText();
     admin.post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "called the clinician"));
     quarantineRows();
+    sendUnknownRecords();
     describePatients();
     changeCredentials();
     misuseDevice();
@@ -278,6 +279,32 @@ final class FixtureWorkload {
     client.sendBatch("home", new ObservationBatch(List.of(), null, items, null));
     client.sendBatch("home", new ObservationBatch(List.of(), null, null, List.of("replayed")));
     admin.post("/v1/sources/home/quarantine/resolved/resolution", Map.of("reason", "a total row"));
+  }
+
+  /** Gives one member a record for each reason of {@code cannotAssess}, and then maps a code. */
+  private void sendUnknownRecords() {
+    enrollMembers(List.of("unknown"));
+    var item =
+        new QuarantineItem(
+            "named", "a.hl7", 1, "no date", "hl7v2", "", List.of("unknown"), List.of("lab"));
+    List<Observation> rows =
+        List.of(
+            facts.createMetforminOrder("unknown", "2001-01-01"),
+            facts.createEgfr("unknown", 1, "cancelled"),
+            Observation.builder("unknown", "local", 1)
+                .type("medicationStatement")
+                .code("urn:local", "1")
+                .otherCoding("urn:other", "2", "tablets")
+                .validFrom(start.toString())
+                .build());
+    client.sendBatch("clinic", new ObservationBatch(rows, null, List.of(item), null));
+    waitUntilEvaluated("unknown");
+    recordMembers(List.of("unknown"));
+    client.recordRead("/v1/sources/clinic/unclassified-codes?asOf=" + client.readSystemTime());
+    var mapping = Map.of("system", "urn:local", "code", "1", "ignore", true);
+    client.sendAsAdmin("PUT", "/v1/sources/clinic/code-map", Map.of("mappings", List.of(mapping)));
+    waitUntilEvaluated("unknown");
+    recordMembers(List.of("unknown"));
   }
 
   private void changeCredentials() {

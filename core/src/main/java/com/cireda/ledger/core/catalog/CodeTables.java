@@ -15,11 +15,9 @@ import com.cireda.ledger.core.terminology.Terminology;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -45,12 +43,7 @@ public final class CodeTables {
   }
 
   public static String computeDigest(ByteString content) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(content.toByteArray()));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    return Hashing.sha256().hashBytes(content.asReadOnlyByteBuffer()).toString();
   }
 
   /** Returns the tables in force at {@code asOf}. */
