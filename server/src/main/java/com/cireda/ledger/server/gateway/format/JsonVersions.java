@@ -29,12 +29,12 @@ public final class JsonVersions {
     this.cache = cache;
   }
 
-  @Nullable JsonFragment findFragment(VersionId id) {
+  public @Nullable JsonFragment findFragment(VersionId id) {
     byte[] packed = cache.get(id.encodeKey(), true);
     return packed == null ? null : packer.unpackFragment(packed);
   }
 
-  JsonFragment addVersion(RecommendationVersion version) {
+  public JsonFragment addVersion(RecommendationVersion version) {
     byte[] packed = packer.packFragment(RecommendationJson.renderFragment(version));
     cache.put(VersionId.of(version).encodeKey(), packed);
     return packer.unpackFragment(packed);

@@ -50,6 +50,7 @@ public final class SyncCodec {
                   CompactFormat.MEDIA_TYPE,
                   CompactReplyWriter.encodeReply(reply, bundle, key).toByteArray());
     } else {
+      versions.recordJsonClient();
       AdviceWriter advice = versions.createWriter();
       needsContent = advice::needsContent;
       renderer =

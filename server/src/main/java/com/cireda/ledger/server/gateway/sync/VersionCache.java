@@ -1,5 +1,10 @@
 package com.cireda.ledger.server.gateway.sync;
 
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.VersionId;
+import java.util.Collection;
+import java.util.function.Predicate;
+import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
@@ -28,6 +33,7 @@ public final class VersionCache {
   }
 
   private final LongSupplier divergenceCount;
+  private volatile boolean hasJsonClient;
   private volatile Generation current = new Generation(0);
 
   public VersionCache(LongSupplier divergenceCount) {
@@ -42,6 +48,31 @@ public final class VersionCache {
   /** The same for the compact representation. */
   BundleWriter createBundleWriter(List<Long> heldDigests) {
     return new BundleWriter(getGeneration().compact(), heldDigests);
+  }
+
+  /** Returns false after the last device. JSON is loaded only once a sync has asked for it. */
+  boolean loadNextDevice(StandingVersions source) {
+    Generation generation = getGeneration();
+    boolean loadsJson = hasJsonClient;
+    Predicate<VersionId> lacksCompact = id -> generation.compact().findEntry(id) == null;
+    Predicate<VersionId> lacksJson = id -> loadsJson && generation.json().findFragment(id) == null;
+    Collection<RecommendationVersion> versions = source.readNextDevice(lacksCompact.or(lacksJson));
+    if (versions == null) {
+      return false;
+    }
+    for (RecommendationVersion version : versions) {
+      if (lacksCompact.test(VersionId.of(version))) {
+        var _ = generation.compact().addEntry(version);
+      }
+      if (lacksJson.test(VersionId.of(version))) {
+        var _ = generation.json().addVersion(version);
+      }
+    }
+    return true;
+  }
+
+  void recordJsonClient() {
+    hasJsonClient = true;
   }
 
   private Generation getGeneration() {

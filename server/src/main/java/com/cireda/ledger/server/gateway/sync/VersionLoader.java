@@ -1,0 +1,98 @@
+package com.cireda.ledger.server.gateway.sync;
+
+import org.slf4j.LoggerFactory;
+import com.cireda.ledger.core.service.StandingVersions;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import com.cireda.ledger.server.runtime.NodeRuntime;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+/**
+ * Fills the version cache while the node has little else to do, so that a device's first sync at a
+ * gateway, as after a failover, reads no version from disk.
+ */
+public final class VersionLoader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(VersionLoader.class);
+  private static final Duration STEP = Duration.ofMillis(100);
+  private static final Duration MIN_SWEEP_INTERVAL = Duration.ofSeconds(5);
+
+  /** Limits the sweeps to 2% of one thread. */
+  private static final int REST_FACTOR = 50;
+
+  /** In a larger cluster most reads are remote, and most devices use other gateways. */
+  private static final int MAX_NODE_COUNT = 3;
+
+  private final VersionCache cache;
+  private final NodeRuntime runtime;
+  private final CountDownLatch closed = new CountDownLatch(1);
+
+  public VersionLoader(VersionCache cache, NodeRuntime runtime) {
+    this.cache = cache;
+    this.runtime = runtime;
+    Thread.ofPlatform().name("version-loader").daemon().start(this::runSweeps);
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+  }
+
+  private void runSweeps() {
+    try {
+      for (int stepCount = 0; waitUnlessClosed(MIN_SWEEP_INTERVAL.plus(STEP.multipliedBy((long) stepCount * REST_FACTOR))); ) {
+        stepCount = sweepDevices();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the number of whole steps that it worked. */
+  private int sweepDevices() throws InterruptedException {
+    int stepCount = 0;
+    try {
+      if (runtime.isReady() && runtime.getStatus().nodes().size() <= MAX_NODE_COUNT) {
+        var versions = new StandingVersions(runtime.getCluster());
+        while (waitUntilQuiet() && loadVersions(versions)) {
+          stepCount++;
+        }
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("A sweep of the standing versions ended early", e);
+    }
+    return stepCount;
+  }
+
+  /** Works for one step, and returns whether devices remain. */
+  private boolean loadVersions(StandingVersions versions) {
+    long endNanos = System.nanoTime() + STEP.toNanos();
+    while (cache.loadNextDevice(versions)) {
+      if (System.nanoTime() - endNanos >= 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Waits until the process uses under a third of its cores. Returns false once closed. */
+  private boolean waitUntilQuiet() throws InterruptedException {
+    Duration window = STEP.dividedBy(2);
+    Duration limit = window.multipliedBy(Runtime.getRuntime().availableProcessors()).dividedBy(3);
+    for (Duration before = readCpuTime(); waitUnlessClosed(window); before = readCpuTime()) {
+      if (readCpuTime().minus(before).compareTo(limit) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean waitUnlessClosed(Duration duration) throws InterruptedException {
+    return !closed.await(duration.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private static Duration readCpuTime() {
+    return Duration.ofNanos(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
+  }
+}
