@@ -118,7 +118,13 @@ export function Form({ onSubmit, onInput, layout = "row", children }: FormProps)
   }
 
   return (
-    <form onSubmit={submitForm} onInput={onInput}>
+    <form
+      onSubmit={submitForm}
+      onInput={() => {
+        setError(null);
+        onInput?.();
+      }}
+    >
       <fieldset class={layout} disabled={isBusy}>
         {children}
       </fieldset>

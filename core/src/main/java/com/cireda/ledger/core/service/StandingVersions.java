@@ -1,14 +1,15 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.model.Credential;
-import java.util.List;
-import java.util.Collection;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import com.cireda.ledger.core.storage.Row;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Walks the devices, and reads the versions that each one's next sync would carry. */
 public final class StandingVersions {
   private final Transactions transactions;
@@ -18,19 +19,32 @@ public final class StandingVersions {
     transactions = new Transactions(cluster, null);
   }
 
-  /** Returns the next device's versions for which {@code needsContent} holds, or null at the end. */
-  public @Nullable Collection<RecommendationVersion> readNextDevice(Predicate<VersionId> needsContent) {
+  /**
+   * Returns the next device's versions for which {@code needsContent} holds, or null at the end.
+   */
+  public @Nullable Collection<RecommendationVersion> readNextDevice(
+      Predicate<VersionId> needsContent) {
     Snapshot snapshot = transactions.getLocalSnapshot();
-    List<Credential> devices = snapshot.catalog().getCredentials().listDevices("", lastDeviceId, snapshot.asOf(), 1);
+    List<Credential> devices =
+        snapshot.catalog().getCredentials().listDevices("", lastDeviceId, snapshot.asOf(), 1);
     if (devices.isEmpty()) {
       return null;
     }
     lastDeviceId = devices.getFirst().getId();
-    List<String> memberIds = List.copyOf(snapshot.catalog().getSchedule().listCaseload(devices.getFirst().getClinicianId(), snapshot.asOf()).keySet());
-    List<List<Row>> states = snapshot.readRows(memberIds.stream().map(snapshot::planStateRead).toList());
+    List<String> memberIds =
+        List.copyOf(
+            snapshot
+                .catalog()
+                .getSchedule()
+                .listCaseload(devices.getFirst().getClinicianId(), snapshot.asOf())
+                .keySet());
+    List<List<Row>> states =
+        snapshot.readRows(memberIds.stream().map(snapshot::planStateRead).toList());
     var ids = new ArrayList<VersionId>();
     for (int index = 0; index < memberIds.size(); index++) {
-      ids.addAll(AdviceAssembler.listStandingIds(memberIds.get(index), Snapshot.parseState(states.get(index))));
+      ids.addAll(
+          AdviceAssembler.listStandingIds(
+              memberIds.get(index), Snapshot.parseState(states.get(index))));
     }
     ids.removeIf(needsContent.negate());
     return snapshot.readVersions(ids).values();

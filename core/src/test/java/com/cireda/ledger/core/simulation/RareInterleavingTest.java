@@ -15,9 +15,11 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Verdict.Reason;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
@@ -61,7 +63,8 @@ class RareInterleavingTest {
   private final Random random = new Random(0);
   private final SimulatedCluster cluster =
       new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME);
-  private final Ledger ledger = new Ledger(cluster.connectGateway(_ -> {}));
+  private final Cluster gateway = cluster.connectGateway(_ -> {});
+  private final Ledger ledger = new Ledger(gateway);
   private Principal clinic;
   private Principal device;
 
@@ -114,6 +117,19 @@ class RareInterleavingTest {
     }
     downloadPackage(device);
     assertOneRetractionReview();
+  }
+
+  @Test
+  void readsTheUncachedStandingVersionsOfEachDeviceOnce() {
+    downloadPackage(device);
+    ledger.getAccess().putDevice(ROOT, "second", "clinician");
+    downloadPackage(device);
+    var versions = new StandingVersions(gateway);
+    assertThat(versions.readNextDevice(_ -> true))
+        .map(version -> version.getRuleId())
+        .containsExactly("drug-allergy");
+    assertThat(versions.readNextDevice(_ -> false)).isEmpty();
+    assertThat(versions.readNextDevice(_ -> true)).isNull();
   }
 
   @Test

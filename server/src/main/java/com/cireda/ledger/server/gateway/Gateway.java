@@ -9,6 +9,8 @@ import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.ExchangeContext;
 import com.cireda.ledger.server.gateway.http.HttpsServer;
+import com.cireda.ledger.server.gateway.sync.VersionCache;
+import com.cireda.ledger.server.gateway.sync.VersionLoader;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -33,6 +35,7 @@ public final class Gateway implements AutoCloseable {
           Thread.ofPlatform().name("gateway-backfill-", 0).daemon().factory());
 
   private final HttpsServer server;
+  private final VersionLoader versionLoader;
 
   private Gateway(NodeConfig config, NodeRuntime runtime) throws IOException {
     Ledger ledger = new Ledger(runtime.getCluster());
@@ -46,6 +49,7 @@ public final class Gateway implements AutoCloseable {
     runtime.publishSyncWait(admission::getSyncWait);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     NodeMetrics.registerMeters(meters, runtime, admission);
+    VersionCache versionCache = new VersionCache(runtime::getDivergenceCount);
     server =
         new HttpsServer(
             new HttpsServer.Binding(
@@ -53,7 +57,8 @@ public final class Gateway implements AutoCloseable {
                 config.node().httpPort(),
                 config.tls().certFile(),
                 config.tls().keyFile()),
-            RoutingTable.createRoutes(config, runtime, ledger, tokens, meters, admission),
+            RoutingTable.createRoutes(
+                config, runtime, ledger, versionCache, tokens, meters, admission),
             new ExchangeContext(
                 tokens,
                 ledger.getAccess()::authenticatePrincipal,
@@ -61,6 +66,7 @@ public final class Gateway implements AutoCloseable {
                 admission,
                 priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
                 meters));
+    versionLoader = new VersionLoader(versionCache, runtime);
   }
 
   /** Returns once the port accepts connections; the node need not be ready yet. */
@@ -70,6 +76,7 @@ public final class Gateway implements AutoCloseable {
 
   @Override
   public void close() {
+    versionLoader.close();
     server.close();
     virtualThreads.shutdownNow();
     backfillThreads.shutdownNow();

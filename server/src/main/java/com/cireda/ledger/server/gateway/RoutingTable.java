@@ -36,11 +36,11 @@ final class RoutingTable {
       NodeConfig config,
       NodeRuntime runtime,
       Ledger ledger,
+      VersionCache versionCache,
       Tokens tokens,
       PrometheusMeterRegistry meters,
       Admission admission) {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
-    VersionCache versionCache = new VersionCache(runtime::getDivergenceCount);
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),

@@ -2,11 +2,17 @@ package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.github.luben.zstd.RecyclingBufferPool;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +27,11 @@ enum ContentCoding {
 
   /** RFC 9659 limits the window of the zstd content coding to 8 MiB. */
   private static final int MAX_ZSTD_WINDOW_LOG = 23;
+
+  /** A frame of a known size up to this needs no stream, which costs more to open than to read. */
+  private static final int MAX_ONE_SHOT_BYTES = 128 * 1024;
+
+  private static final Queue<ZstdDecompressCtx> IDLE_CONTEXTS = new ConcurrentLinkedQueue<>();
 
   private final String token = name().toLowerCase(Locale.ROOT);
 
@@ -58,12 +69,40 @@ enum ContentCoding {
     if (this == IDENTITY) {
       return encoded.length > maxBytes ? null : encoded;
     }
-    try (InputStream decoder = openDecoder(new ByteArrayInputStream(encoded))) {
-      byte[] decoded = decoder.readNBytes(maxBytes + 1);
+    try {
+      int frameBytes = this == ZSTD ? measureSmallFrame(encoded) : 0;
+      byte[] decoded =
+          frameBytes > 0 ? decodeFrame(encoded, frameBytes) : decodeStream(encoded, maxBytes + 1);
       return decoded.length > maxBytes ? null : decoded;
-    } catch (IOException e) {
+    } catch (IOException | ZstdException e) {
       throw Problem.INVALID_REQUEST.toException(
           "The body is not valid " + token + " data: " + e.getMessage());
+    }
+  }
+
+  /** Returns the content size if {@code encoded} is exactly one small frame, otherwise 0. */
+  private static int measureSmallFrame(byte[] encoded) {
+    long size = encoded.length == 0 ? 0 : Zstd.getFrameContentSize(encoded);
+    return size > 0
+            && size <= MAX_ONE_SHOT_BYTES
+            && Zstd.findFrameCompressedSize(encoded) == encoded.length
+        ? (int) size
+        : 0;
+  }
+
+  private static byte[] decodeFrame(byte[] frame, int contentBytes) {
+    ZstdDecompressCtx context =
+        Objects.requireNonNullElseGet(IDLE_CONTEXTS.poll(), ZstdDecompressCtx::new);
+    try {
+      return context.decompress(frame, contentBytes);
+    } finally {
+      IDLE_CONTEXTS.add(context);
+    }
+  }
+
+  private byte[] decodeStream(byte[] encoded, int maxBytes) throws IOException {
+    try (InputStream decoder = openDecoder(new ByteArrayInputStream(encoded))) {
+      return decoder.readNBytes(maxBytes);
     }
   }
 

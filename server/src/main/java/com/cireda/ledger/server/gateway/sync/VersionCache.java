@@ -2,14 +2,14 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
-import java.util.Collection;
-import java.util.function.Predicate;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * The rendered versions that replies share. A version is immutable, and most of a package's bytes

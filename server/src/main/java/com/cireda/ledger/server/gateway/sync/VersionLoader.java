@@ -1,14 +1,15 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import org.slf4j.LoggerFactory;
 import com.cireda.ledger.core.service.StandingVersions;
-import java.util.concurrent.CountDownLatch;
-import org.slf4j.Logger;
 import com.cireda.ledger.server.runtime.NodeRuntime;
-import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Fills the version cache while the node has little else to do, so that a device's first sync at a
  * gateway, as after a failover, reads no version from disk.
@@ -41,7 +42,9 @@ public final class VersionLoader implements AutoCloseable {
 
   private void runSweeps() {
     try {
-      for (int stepCount = 0; waitUnlessClosed(MIN_SWEEP_INTERVAL.plus(STEP.multipliedBy((long) stepCount * REST_FACTOR))); ) {
+      for (int stepCount = 0;
+          waitUnlessClosed(
+              MIN_SWEEP_INTERVAL.plus(STEP.multipliedBy((long) stepCount * REST_FACTOR))); ) {
         stepCount = sweepDevices();
       }
     } catch (InterruptedException e) {
@@ -93,6 +96,7 @@ public final class VersionLoader implements AutoCloseable {
   }
 
   private static Duration readCpuTime() {
-    return Duration.ofNanos(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
+    return Duration.ofNanos(
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime());
   }
 }
