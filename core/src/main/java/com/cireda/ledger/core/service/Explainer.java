@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.timeline.ChartChanges;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.ExplainedReview;
@@ -32,7 +33,7 @@ final class Explainer {
   private static final int MAX_CHANGE_COUNT = 20;
 
   /** Bounds one request. Past it, an explanation that needs a chart lists no changes. */
-  private static final int MAX_READ_RECORD_COUNT = 500_000;
+  private static final int MAX_READ_CHART_BYTES = 128 << 20;
 
   /** What a cited version is compared with. */
   private sealed interface Baseline {
@@ -52,7 +53,7 @@ final class Explainer {
   private record Subject(VersionId cited, long issuedAt, Baseline baseline) {}
 
   private final Snapshot snapshot;
-  private long readRecordCount;
+  private long readChartBytes;
 
   Explainer(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -191,19 +192,21 @@ final class Explainer {
    * facts that arrived after {@code arrivedAfter}.
    */
   private List<Fact> readFacts(String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
-    if (readRecordCount >= MAX_READ_RECORD_COUNT) {
+    if (readChartBytes >= MAX_READ_CHART_BYTES) {
       return cited;
     }
     Snapshot then = snapshot.rewindTo(asOf);
     RuleBundle rules = then.getEnvironment().rules();
     Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
-    return then.readTimeline(
+    Set<String> citedIds = cited.stream().map(Fact::getRecordId).collect(Collectors.toSet());
+    return then.readChart(
         then.catalog().getDirectory().resolveMerges(memberId, asOf),
-        timeline -> {
-          readRecordCount += timeline.getRecords().size();
-          return timeline.listEffective(fact ->
-              citedKeys.contains(RecordKey.of(fact))
-                  || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
+        chart -> {
+          readChartBytes += chart.segments().stream().mapToLong(segment -> segment.length).sum();
+          return ChartChanges.selectRecords(chart, citedIds, arrivedAfter, asOf)
+              .listEffective(fact ->
+                  citedKeys.contains(RecordKey.of(fact))
+                      || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
         });
   }
 }

@@ -1,19 +1,22 @@
 package com.cireda.ledger.core.timeline;
 
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FactOutline;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.storage.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
- * Rules out a change of a chart's relevant facts without building its {@link Timeline}. Most rows
- * are irrelevant, and so are the records that most corrections replace.
+ * Finds what changed in a chart without building its whole {@link Timeline}. Most rows are
+ * irrelevant, and so are the records that most corrections replace.
  */
 public final class ChartChanges {
   private static final Parser<FactOutline> OUTLINE_PARSER =
@@ -55,5 +58,42 @@ public final class ChartChanges {
             .filter(encoded ->
                 addedRecordIds.contains(Messages.parse(OUTLINE_PARSER, encoded).getRecordId()))
             .anyMatch(encoded -> isRelevant.test(Messages.parse(Fact.parser(), encoded)));
+  }
+
+  /**
+   * Returns as of {@code asOf} the records with one of {@code recordIds} or a revision after {@code
+   * earlierTime}.
+   */
+  public static Timeline selectRecords(
+      StoredChart chart, Set<String> recordIds, long earlierTime, long asOf) {
+    var selectedIds = new HashSet<ByteString>();
+    recordIds.forEach(id -> selectedIds.add(ByteString.copyFromUtf8(id)));
+    var newestFirst = new ArrayList<ChartBlock>();
+    for (byte[] segment : chart.segments().reversed()) {
+      for (ChartOutline.Block block : StoredChart.listBlocks(segment).reversed()) {
+        if (block.getSystemTime() <= asOf) {
+          newestFirst.add(selectFacts(block, selectedIds, block.getSystemTime() > earlierTime));
+        }
+      }
+    }
+    return Timeline.ofBlocks(newestFirst.reversed(), _ -> true);
+  }
+
+  private static ChartBlock selectFacts(
+      ChartOutline.Block block, Set<ByteString> selectedIds, boolean selectsAll) {
+    var selected = ChartBlock.newBuilder().setSystemTime(block.getSystemTime());
+    block
+        .getUnlinkedList()
+        .forEach(encoded -> selected.addUnlinked(Messages.parse(Identifier.parser(), encoded)));
+    for (ByteString encoded : block.getFactsList()) {
+      FactOutline outline = Messages.parse(OUTLINE_PARSER, encoded);
+      if (selectsAll) {
+        selectedIds.add(outline.getRecordId());
+      }
+      if (outline.getPrefix() || selectedIds.contains(outline.getRecordId())) {
+        selected.addFacts(Messages.parse(Fact.parser(), encoded));
+      }
+    }
+    return selected.build();
   }
 }

@@ -6,6 +6,8 @@ import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 class ChartChangesTest {
@@ -28,6 +30,22 @@ class ChartChangesTest {
       }
     }
     assertThat(ruledOutCount).isGreaterThan(1000);
+  }
+
+  @Test
+  void selectedRecordsHaveTheEffectiveFactsOfTheWholeTimeline() {
+    var random = new Random(2);
+    for (int round = 0; round < 5000; round++) {
+      StoredChart chart = generateChart(random);
+      int earlierTime = random.nextInt(BLOCK_COUNT);
+      int asOf = earlierTime + random.nextInt(3);
+      Predicate<Fact> isSelected =
+          fact -> fact.getRecordId().equals("r0") || fact.getSystemTime() > earlierTime;
+      assertThat(
+              ChartChanges.selectRecords(chart, Set.of("r0"), earlierTime, asOf)
+                  .listEffective(isSelected))
+          .isEqualTo(Timeline.of(chart, asOf).listEffective(isSelected));
+    }
   }
 
   private static boolean isRelevant(Fact fact) {
