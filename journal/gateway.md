@@ -1,0 +1,50 @@
+# The gateway's connection path
+
+## Problem
+
+Every sync is a new TLS connection. With Vert.x and a virtual thread per request, the connection, HTTP, the token check and the thread
+wake-ups cost 1.2 ms of CPU, against a budget of 1.0 ms in a whole sync of 2.2.
+
+## Method
+
+The product's server classes with one stub route: a 4 KB request with a device token, and a fixed 12 KB reply that another thread releases
+within 3 ms, as the log would. 1,200 connections/s with Poisson arrivals and the hybrid key exchange, four event loops, not pinned. Each variant is
+its own process, and they take turns of one second. CPU is the process's, less the compiler and that thread. The machine was a shared 32-core
+EPYC VM at a load average of 26 to 35. Medians and ranges of seven rounds.
+
+| Step, each on top of the last | µs | Own gain |
+|---|---|---|
+| Vert.x, a virtual thread per request | 1,225 (1,087 to 1,270) | |
+| Plain Netty, with the project's own router | 1,135 (1,025 to 1,280) | 90 |
+| The handler runs on the event loop | 1,003 (941 to 1,102) | 132 |
+| Each loop accepts its own connections (`SO_REUSEPORT`) | 926 (841 to 1,066) | 77 |
+| **`TCP_DEFER_ACCEPT`** | **910** (845 to 986) | 16, within the noise |
+
+Two later runs of the last row gave 955 and, at a load average of 12, 831.
+
+| Also tried | µs | Decision |
+|---|---|---|
+| Netty's default leak sampling, which Vert.x had switched off | 963 against 910 | Off |
+| The pooled instead of the adaptive allocator | 907 against 910 | Default kept |
+| Two loops; three | 765 against 910; 823 against 831 | One per core. Two sleep less often, but could not render the JSON form at capacity. |
+| Not answering the client's `close_notify` | 872 against 831 | Dropped. The profile had suggested a gain of 2%. |
+| The certificate in the native context, since Netty selects it anew in each handshake (5% of the profile) | Does not run | tcnative refuses that call on BoringSSL. Passing native key handles by hand would gain about 35 µs. |
+
+## What is left
+
+| Share of a loop's profile | |
+|---|---|
+| 37% | The handshake inside BoringSSL: ML-KEM-768, X25519 and one ECDSA signature |
+| 28% | System calls, of which a third is the loopback peer's receive path and a quarter `epoll_wait` |
+| 7% | Other native TLS: creating and freeing the session, key material, records |
+| 28% | Java, with no method above 1%. HTTP decoding, routing, the token and admission together are 7%. |
+
+On this CPU OpenSSL needs 22 µs for the signature and 37 for an X25519 exchange in a hot loop, and the earlier prototype measured 220 for
+ML-KEM. A vectorized ML-KEM in the TLS library is therefore the next gain; the project's own code has under 0.1 ms left to give.
+
+## Details that mattered
+
+- With `SO_REUSEPORT` a second node could share the port unnoticed, so the server first binds without it.
+- An event loop parses at most 256 KiB of decompressed body and signs at most 64 packages. Larger syncs move to a virtual thread.
+- Parsing now precedes the credential check, and at first a revoked token with a malformed body got 400. A failure to parse is now
+  answered only after that check.
