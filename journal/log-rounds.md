@@ -13,16 +13,17 @@ of the compiler. The disk's speed varied several times between runs, so the wait
 
 | Variant | µs per entry | p50, ms |
 |---|---|---|
-| Before | 858, 853 | 1.5, 6.1 |
-| Only: one group in flight per node, with no wake-up for a submission that joins it | 811, 794 | 1.9, 1.8 |
-| Only: a follower completes an append on the thread that synced it | 831, 786 | 6.1, 1.4 |
-| Only: commit notices get no reply | 803, 772 | 1.3, 1.3 |
-| All three | 708, 806 | 1.4, 2.7 |
-| All three, and the leader holds each batch until the last has committed | 789 | 9.5 |
-| All three, and groups 2 ms apart under load | 717 | 2.2 |
-| **All three, and groups 4 ms apart under load** | **547** | 3.6 |
+| Before | 858, 853, 856, 917, 883, 822 | 1.5 to 7.9 |
+| Only: one group in flight per node, with no wake-up for a submission that joins it | 811, 794, 817 | 1.8 to 2.1 |
+| Only: a follower completes an append on the thread that synced it | 831, 786, 797 | 1.4 to 6.1 |
+| Only: commit notices get no reply | 803, 772, 825 | 1.3 to 9.0 |
+| All three | 708, 806, 811 | 1.4 to 3.1 |
+| All three, and the leader holds each batch until the last has committed | 789, 636, 664 | 2.2 to 9.5 |
+| All three, and groups 2 ms apart under load | 717, 678, 733 | 2.2 to 2.9 |
+| **All three, and groups 4 ms apart under load** | **547, 864, 522, 775, 489, 553** | 3.3 to 11.0 |
 
-A node spaces its groups only after one that had several submissions, so a storm of 300 syncs/s rarely waits.
+A node spaces its groups only after one that had several submissions, so a storm of 300 syncs/s rarely waits. Holding every batch at the leader would
+delay it too, so that stays at eight uncommitted entries; it was not measured together with the spacing. The two high runs of the last row also had its longest waits.
 
 ## Wrong guesses
 

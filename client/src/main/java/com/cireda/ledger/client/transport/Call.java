@@ -166,7 +166,7 @@ final class Call {
 
   /** Returns how long a handshake may take on this link before a second gateway is tried. */
   private long getConnectDelayMillis() {
-    return hedgeDelayMillis / 10 + 2 * gateways.getPeakHandshakeMillis();
+    return hedgeDelayMillis / 10 + 2 * gateways.getUsualHandshakeMillis();
   }
 
   /** Returns when the attempts that have sent can no longer be filling the link. */

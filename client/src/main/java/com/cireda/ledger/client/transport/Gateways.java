@@ -1,4 +1,5 @@
 package com.cireda.ledger.client.transport;
+import java.util.ArrayDeque;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,12 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** Spreads requests over the gateways and records which of them failed recently. */
 final class Gateways {
 
-  private static final double PEAK_DECAY = 0.95;
+  private static final int HANDSHAKE_SAMPLE_COUNT = 15;
 
   private final AtomicInteger nextIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt());
   private final AtomicLongArray suspectUntilNanos;
   private final long suspectNanos;
-  private volatile double peakHandshakeMillis;
+  private final ArrayDeque<Long> handshakeMillis = new ArrayDeque<>();
 
   Gateways(TransportOptions options) {
     suspectNanos = options.failover().suspectDuration().toNanos();
@@ -53,14 +54,13 @@ final class Gateways {
     suspectUntilNanos.set(index, System.nanoTime() + suspectNanos);
   }
 
-  /**
-   * Returns a decaying maximum, so that a slow link or a busy cluster causes few extra handshakes.
-   */
-  long getPeakHandshakeMillis() {
-    return (long) peakHandshakeMillis;
+  /** Returns the recent median, which a slow link or a busy cluster raises, but not one slow gateway. */
+  synchronized long getUsualHandshakeMillis() {
+    return handshakeMillis.stream().sorted().skip(handshakeMillis.size() / 2).findFirst().orElse(0L);
   }
 
   synchronized void recordHandshake(long durationMillis) {
-    peakHandshakeMillis = Math.max((double) durationMillis, PEAK_DECAY * peakHandshakeMillis);
+    handshakeMillis.add(durationMillis);
+if (handshakeMillis.size() > HANDSHAKE_SAMPLE_COUNT) { handshakeMillis.remove(); }
   }
 }

@@ -223,6 +223,7 @@ public final class RaftSession implements AutoCloseable {
         .setAppliedIndex(committedLog.getLastIndex())
         .setFirstRetainedIndex(committedLog.getFirstIndex())
         .setLeader(leadership.isAccepting())
+        .setSyncNanos(syncDelay.getPeakNanos(System.nanoTime()))
         .setVotersCommitted(voters.getLogEntryIndex() <= committedLog.getLastIndex())
         .setVoters(
             VoterSet.newBuilder()

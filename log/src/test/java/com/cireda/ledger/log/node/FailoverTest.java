@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.log.CommittedEntry;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogTail;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.SubmitException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -108,6 +110,25 @@ class FailoverTest {
               cluster.getLog(0).submitBarrier().join().systemTimeMicros(), ChronoUnit.MICROS);
       assertThat(systemTime)
           .isBetween(Instant.now().minusSeconds(600), Instant.now().plusSeconds(600));
+    }
+  }
+
+  /** Ratis commits nothing that the leader has not synced, and its heartbeats continue. */
+  @Test
+  void followerTakesOverFromALeaderWhoseDiskStalls(@TempDir Path ownDirectory) throws Exception {
+    try (TestCluster cluster = new TestCluster(ownDirectory, 3, 3).startAll()) {
+      int stalled = cluster.findLeader();
+      ReplicatedLog follower = cluster.getLog((stalled + 1) % 3);
+
+      // Every sync of the log takes this lock.
+      synchronized (
+          TestCluster.readField(
+              cluster.getLog(stalled), "voter", "session", "stateMachine", "directorySync")) {
+        TestCluster.waitUntil(
+            "the slow disk is reported",
+            () -> follower.getMonitor().getHealth("n" + stalled) == Health.SLOW_DISK);
+        assertThat(follower.submitBarrier()).succeedsWithin(TestCluster.TIMEOUT);
+      }
     }
   }
 }

@@ -211,9 +211,7 @@ class RaftInboxTest {
   }
 
   private static RaftServer.Division getDivision(RaftSession session) throws Exception {
-    Field field = RaftSession.class.getDeclaredField("division");
-    field.setAccessible(true);
-    return (RaftServer.Division) field.get(session);
+    return (RaftServer.Division) TestCluster.readField(session, "division");
   }
 
   /** Encodes {@code entryCount} entries that follow {@code offset} others of the same term. */

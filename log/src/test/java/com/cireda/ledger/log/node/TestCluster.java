@@ -11,6 +11,7 @@ import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -62,6 +63,17 @@ final class TestCluster implements AutoCloseable {
 
   static void waitUntil(String description, BooleanSupplier condition) {
     new Polling(Duration.ofMillis(10), TIMEOUT).waitUntil(description, condition);
+  }
+
+  /** Follows a chain of private fields from {@code owner}. */
+  static Object readField(Object owner, String... names) throws ReflectiveOperationException {
+    Object value = owner;
+    for (String name : names) {
+      Field field = value.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      value = field.get(value);
+    }
+    return value;
   }
 
   LogConfig createConfig(int node) {
