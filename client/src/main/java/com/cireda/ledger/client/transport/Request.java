@@ -64,76 +64,44 @@ public record Request(
   }
 
   public Request withTag(Object tag) {
-    return new Request(
-        method,
-        path,
-        token,
-        contentType,
-        body,
-        idempotent,
-        tag,
-        affinityKey,
-        compressedBody,
-        splittable);
+    return withOptions(idempotent, tag, affinityKey, compressedBody, splittable);
   }
 
   public Request withAffinityKey(String affinityKey) {
-    return new Request(
-        method,
-        path,
-        token,
-        contentType,
-        body,
-        idempotent,
-        tag,
-        affinityKey,
-        compressedBody,
-        splittable);
+    return withOptions(idempotent, tag, affinityKey, compressedBody, splittable);
   }
 
   public Request withoutResend() {
-    return new Request(
-        method,
-        path,
-        token,
-        contentType,
-        body,
-        false,
-        tag,
-        affinityKey,
-        compressedBody,
-        splittable);
+    return withOptions(false, tag, affinityKey, compressedBody, splittable);
   }
 
   public Request withSplittable(boolean splittable) {
-    return new Request(
-        method,
-        path,
-        token,
-        contentType,
-        body,
-        idempotent,
-        tag,
-        affinityKey,
-        compressedBody,
-        splittable);
+    return withOptions(idempotent, tag, affinityKey, compressedBody, splittable);
   }
 
   /** Compresses the body on the caller's thread, unless it is small. */
   public Request withCompression() {
-    return body.length < COMPRESSED_BYTES_MIN
-        ? this
-        : new Request(
-            method,
-            path,
-            token,
-            contentType,
-            body,
-            idempotent,
-            tag,
-            affinityKey,
-            Zstd.compress(body),
-            splittable);
+    byte[] compressed = body.length < COMPRESSED_BYTES_MIN ? null : Zstd.compress(body);
+    return withOptions(idempotent, tag, affinityKey, compressed, splittable);
+  }
+
+  private Request withOptions(
+      boolean idempotent,
+      @Nullable Object tag,
+      @Nullable String affinityKey,
+      byte @Nullable [] compressedBody,
+      boolean splittable) {
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        idempotent,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable);
   }
 
   /** Returns the body as it is sent. */
