@@ -1,0 +1,23 @@
+# One budget for background work
+
+## Problem
+
+Four mechanisms decided how fast background work ran, each with its own inputs: bulk credit from apply lag and compaction debt, replica copies
+from those and CPU load, recomputation from a pause and a rate of appends, and idle threads from their elapsed and CPU time.
+
+## Decision
+
+One number, the *share*, falls from 1 to 0 as a majority's lag goes from 0 to 100 ms. A node's lag is the largest of its apply lag, its syncs'
+wait and its compaction debt. Bulk credit is proportional to the share. Recomputation and copies stretch each step by it, down to a tenth of their speed.
+
+| Removed | Why |
+|---|---|
+| CPU load, with two thresholds | It stood for the syncs' wait, which the reports now carry. |
+| The rate of appends that defined a bulk load | A sweep now waits for 200 ms without new marks, for at most 2 minutes. |
+| Idle priority for recomputation | With full CPUs it starved, and three replicas then evaluated inside syncs: 1.3 cores at 3,500 syncs/s. It would also hold a cached chart's lock. |
+| Two kinds of slow idle task, with five constants | A task that takes n times 100 ms suspends idle priority until n times its duration has passed. |
+
+Idle priority stays for bulk batches, drains and compaction. It acts within a scheduler tick, which no report can, and
+[lowered the storm's p99](sync-path.md#priorities) from 51 to 36 ms.
+
+The removals were not measured one by one.

@@ -1,0 +1,84 @@
+# Evaluation that costs what changed
+
+## Problem
+
+20,000 live rows a second took over 2 of the reference cluster's 12 cores. Once a sync became cheap, they were its largest cost:
+at 3,500 syncs/s a visited member is synced every 2 s, and a sync that finds it pending makes all three replicas evaluate it.
+
+About a third of the rows made a member pending, although 5% change a recommendation. Every drug was relevant, because the
+allergy rule may read it, and every correction might replace something relevant. And each evaluation loaded the whole chart, so
+20 rows a second on a chart of 30,000 facts raised its tablet's p99 to 148 ms.
+
+## Fewer pending members
+
+| Option | Verdict |
+|---|---|
+| The record directory remembers whether a record was relevant | Not built. It is free, but claims have no directory, each terminology update voids it, and it does nothing for drugs. |
+| A precise mark that is local to each replica | Not built. Clearing it takes an entry that all replicas apply alike. |
+| Evaluate only the rules that read the changed set | Not built. Rules are a fifth of an evaluation; the reads remain. |
+| **Each evaluation stores what it read** | Chosen. |
+
+Conditions short-circuit, so a member without metformin never reads an eGFR. An evaluation stores 64 bits for the value sets that
+it read, and two 64-bit Bloom filters of record ids. A row marks its member only if it is in a read set, may replace a relevant
+record, or may be a variant of a supporting one. As-of reads apply the same test, so `pendingRecompute` agrees.
+
+Three things were not in the first design:
+
+- The allergy rule always asks for the set of all drugs and allergies, which would have kept every drug read. That list now
+  counts as a read of drugs only when something looks at them.
+- Corrections were to be tested against the read records only. But the retraction of a result that an *earlier* version cited must
+  still send its actions to review, so the filter covers all relevant records. It saturates at about 100 of them.
+- Variants of a supporting record are contradicting evidence whatever their code, hence the second filter.
+
+The bits add 18 bytes to each event before compression. A table of 32 bytes a member spares the lookup; after a restart its misses were 3%
+of a node, so each miss now loads the next 256 rows as well.
+
+## Large charts
+
+| Option | Verdict |
+|---|---|
+| Store facts by value set | Not built. A later terminology reclassifies them, and a retraction has no code. |
+| Cache the whole timeline | Not built. 50 charts of 30,000 rows of 500 bytes are about 1.2 GB of objects. |
+| **Cache the relevant records, indexed by value set** | Chosen, within an eighth of the heap. Other records keep a 4-byte hash, and a hit reloads the chart. |
+
+An evaluation reads only the blocks after the cached ones. Selections such as `results()` are kept and updated with their set,
+and time windows are binary searches.
+
+## Result
+
+A quiet 32-core machine, a tenth of the standard population, 300 syncs/s, three alternating unchecked runs. The two scenarios ran at
+once, on 16 cores each. The commits are `c990359` and `ee59c73`; between them the client also became compact, which
+lowers every wait but not the rows marked †. One checked run of `large-chart` on another machine had no violation.
+
+| | Before | After |
+|---|---|---|
+| `large-chart`: its tablet's p99, ms | 165, 148, 112 | 16.6, 18.8, 21.7 |
+| Other tablets' p99 while it gets rows, against while it does not † | +45%, +50%, +57% | 0%, −11%, −4% |
+| 20,000 rows/s: cores of the recomputation drivers † | 0.39, 0.41, 0.35 | 0.24, 0.23, 0.20 |
+| Cores of the apply workers † | 0.78, 0.82, 0.69 | 0.43, 0.41, 0.35 |
+| Cores of drains † | 0.21, 0.18, 0.14 | 0.15, 0.12, 0.12 |
+| p99 until a row is reflected, s † | 17.7, 15.6, 17.2 | 4.0, 3.7, 3.8 |
+
+The earlier build put off members without a visit until the load had ended, so its CPU omits most of them; the later one's includes them.
+Read sets and the pipelined driver were not measured apart.
+
+## Smaller changes
+
+| Change | Its own gain |
+|---|---|
+| A drain sorts offsets into a copy of the ring, and creates no objects | 2.19, 1.52 and 2.32 µs a write became 2.01, 1.93 and 1.85, in a store-level test on a busy machine. We expected 0.9 less; this is within the noise. |
+| Tails are sampled every 64 KiB instead of 16 | A sample is a cold read of many merge operands. 2.2% of a node became 0.5%, one profile each. |
+| Replicas copy a record's directory entry without parsing it | The parsing was 0.4% of a node. |
+| A conflict's explanation parses only the records that it concerns | Not measured |
+
+## Roofline
+
+| Step, on all three nodes | Floor, µs a row | Measured at 20,000 rows/s |
+|---|---|---|
+| Gateway: JSON, link, directory lookup, encoding | 7 | about 18 |
+| Apply: two ring writes a replica, and memos | 4 | 20 |
+| Drain and flush | 12 | 11, with the syncs' events |
+| Evaluating the 5% that change something, at 100 µs | 5 | 11 |
+
+The floors are sums of warm, single-threaded step times. Most of the gap is cache misses and wake-ups: a batch of 200 rows is 64 slices
+of 3, each with its own commit. Closing it needs several entries per commit, or fewer stores than partitions.
