@@ -52,6 +52,12 @@ public final class RecomputeDriver {
   private final BackgroundBudget budget;
   private final RecomputeQueue queue = new RecomputeQueue();
 
+  /**
+   * The budget delays only sweeps: a visited member that waits costs three evaluations in its next
+   * sync.
+   */
+  private long sweepResumeNanos = System.nanoTime();
+
   public RecomputeDriver(
       String nodeId,
       Cluster cluster,
@@ -73,8 +79,12 @@ public final class RecomputeDriver {
     CompletableFuture<?> previousApplied = CompletableFuture.completedFuture(null);
     while (previous.isFull() && replicas.isCaughtUp()) {
       long startNanos = System.nanoTime();
-      Step step = prepareStep(findDrivenReplicas(), cluster.getCatalog(), previous);
+      boolean maySweep = startNanos - sweepResumeNanos >= 0;
+      Step step = prepareStep(findDrivenReplicas(), cluster.getCatalog(), previous, maySweep);
       long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
+      if (maySweep) {
+        sweepResumeNanos = startNanos + budget.scaleDuration(stepNanos);
+      }
       // One entry in flight: a slow replica slows the steps down instead of queueing them.
       completeStep(previous, previousApplied);
       if (step.candidates().isEmpty()) {
@@ -83,8 +93,9 @@ public final class RecomputeDriver {
       previous = step;
       previousApplied =
           CompletableFuture.runAsync(() -> applyStep(step), Thread::startVirtualThread);
-      if (step.isFull()) {
-        TimeUnit.NANOSECONDS.sleep(budget.scaleDuration(stepNanos) - stepNanos);
+      if (step.isFull() && !queue.hasVisitedMembers()) {
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(sweepResumeNanos - System.nanoTime(), STEP_DURATION.toNanos()));
       }
     }
     completeStep(previous, previousApplied);
@@ -137,7 +148,8 @@ public final class RecomputeDriver {
     return driven;
   }
 
-  private Step prepareStep(Map<Integer, PartitionReplica> driven, Catalog catalog, Step previous) {
+  private Step prepareStep(
+      Map<Integer, PartitionReplica> driven, Catalog catalog, Step previous, boolean maySweep) {
     queue.updatePartitions(List.copyOf(driven.values()), catalog);
     var proposal = new Proposal();
     var targets = new HashSet<PartitionReplica>();
@@ -146,7 +158,7 @@ public final class RecomputeDriver {
     int byteCount = 0;
     boolean isFull = false;
     RecomputeQueue.Candidate candidate;
-    while (!isFull && (candidate = queue.pollCandidate()) != null) {
+    while (!isFull && (candidate = queue.pollCandidate(maySweep)) != null) {
       // A visited member is also part of its partition's sweep.
       if (previous.candidates().containsKey(candidate.memberId())
           || step.putIfAbsent(candidate.memberId(), candidate) != null) {

@@ -100,10 +100,11 @@ final class RecomputeQueue {
   }
 
   /** Returns the next member of a driven partition, or null when none is ready. */
-  @Nullable Candidate pollCandidate() {
+  @Nullable Candidate pollCandidate(boolean maySweep) {
     while (true) {
       boolean prefersSweep = ++pollCount % SWEEP_SHARE == 0 || visited.isEmpty();
-      Candidate candidate = prefersSweep && fillSweep() ? sweep.remove() : visited.pollFirst();
+      Candidate candidate =
+          maySweep && prefersSweep && fillSweep() ? sweep.remove() : visited.pollFirst();
       if (candidate == null || isOutdated(candidate)) {
         return candidate;
       }
@@ -116,6 +117,10 @@ final class RecomputeQueue {
     if (backlog != null) {
       backlog.due.remove(candidate.memberId());
     }
+  }
+
+  boolean hasVisitedMembers() {
+    return !visited.isEmpty();
   }
 
   long countDueMembers() {
