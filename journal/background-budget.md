@@ -8,7 +8,10 @@ from those and CPU load, recomputation from a pause and a rate of appends, and i
 ## Decision
 
 One number, the *share*, falls from 1 to 0 as a majority's lag goes from 0 to 100 ms. A node's lag is the largest of its apply lag, its syncs'
-wait and its compaction debt. Bulk credit is proportional to the share. Recomputation and copies stretch each step by it, down to a tenth of their speed.
+wait and its compaction debt. Bulk credit is proportional to the share. Sweeps and copies stretch each step by it, down to a tenth of their speed.
+
+At first it paced all recomputation. That fed back: slow syncs lowered the share, and more members were then evaluated inside syncs, which in one
+profile cost as much as the driver. Members with a visit are now exempt.
 
 | Removed | Why |
 |---|---|

@@ -71,6 +71,21 @@ Read sets and the pipelined driver were not measured apart.
 | Replicas copy a record's directory entry without parsing it | The parsing was 0.4% of a node. |
 | A conflict's explanation parses only the records that it concerns | Not measured |
 
+## Compaction of charts
+
+It took 28% of a node during a backfill of 7M rows onto a tenth of the population. A store-level test appended a million rows to each of four
+stores and read visited charts meanwhile; two runs each, on a busy machine:
+
+| Runs that start a compaction | Size amplification | Least merge width, size ratio | Compaction, µs a row | Chart read, µs | MB a store at the end |
+|---|---|---|---|---|---|
+| 4 | 100% | 2, 1% | 2.80, 2.98 | 79, 79 | 21, 20 |
+| 4 | 300% | 2, 1% | 2.40, 2.56 | 79, 80 | 26, 24 |
+| 6 | 100% | 2, 1% | 2.26, 2.33 | 86, 86 | 23, 22 |
+| **5** | **300%** | **3, 20%** | 2.11, 2.07 | 81, 79 | 24, 24 |
+| 6 | 300% | 3, 20% | 1.96, 1.84 | 85, 83 | 23, 29 |
+
+Fewer compaction threads during a backfill were not tried: RocksDB would later start the others without idle priority.
+
 ## Roofline
 
 | Step, on all three nodes | Floor, µs a row | Measured at 20,000 rows/s |

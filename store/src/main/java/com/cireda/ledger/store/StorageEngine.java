@@ -35,7 +35,7 @@ import org.rocksdb.WriteBufferManager;
 /** Opens stores that share one memory budget and one set of background threads. */
 public final class StorageEngine implements AutoCloseable {
   /** Sorted runs at which a compaction starts, and at which RocksDB starts to delay writes. */
-  static final int COMPACTION_RUN_COUNT = 4;
+  static final int COMPACTION_RUN_COUNT = 5;
 
   static final int HISTORY_COMPACTION_RUN_COUNT = 10;
 
@@ -97,7 +97,13 @@ public final class StorageEngine implements AutoCloseable {
     bufferCharges = new LRUCache(memoryBudgetBytes / 2);
     writeBufferManager = new WriteBufferManager(memoryBudgetBytes / 2, bufferCharges);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    compactionOptions = new CompactionOptionsUniversal().setMaxSizeAmplificationPercent(100);
+    // Appends leave little to free, so full compactions can be rare
+    // (journal/incremental-evaluation.md).
+    compactionOptions =
+        new CompactionOptionsUniversal()
+            .setMaxSizeAmplificationPercent(300)
+            .setMinMergeWidth(3)
+            .setSizeRatio(20);
     historyCompactionOptions =
         new CompactionOptionsUniversal()
             .setMaxSizeAmplificationPercent(100_000)
