@@ -6,6 +6,7 @@ import com.cireda.ledger.log.format.proto.LogPosition;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -164,19 +165,23 @@ public final class RaftInbox {
     if (!gate.mayVoteFor(candidateLastEntry, request.getCandidateTerm(), request.getPreVote())) {
       throw new IOException("recovering; may not vote in term " + request.getCandidateTerm());
     }
+    boolean wasFollower = division.getInfo().isFollower();
     long termBefore = division.getInfo().getCurrentTerm();
     RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
-    if (reply.getServerReply().getSuccess()) {
+    boolean isGranted = reply.getServerReply().getSuccess();
+    if (isGranted || division.getInfo().getCurrentTerm() > termBefore) {
       lastRequestNanos = System.nanoTime();
-    } else if (division.getInfo().getCurrentTerm() > termBefore) {
-      // A candidate with a shorter log has ended the leader's term, so no silence need be awaited.
-      hasRefusedCandidate.set(true);
+      // If a candidate with a shorter log has ended the leader's term, no silence need be awaited.
+      hasRefusedCandidate.set(!isGranted && wasFollower);
     }
     // A candidate ignores the votes of voters that report an empty log. The gate has decided that.
     return reply.toBuilder().clearLastEntry().build().toByteArray();
   }
 
-  /** Returns when a current leader last sent a request, or a candidate got this node's vote. */
+  /**
+   * Returns when a current leader last sent a request, or a candidate got a vote or raised the
+   * term.
+   */
   long getLastRequestNanos() {
     return lastRequestNanos;
   }
@@ -186,8 +191,11 @@ public final class RaftInbox {
     return hasRefusedCandidate.getAndSet(false);
   }
 
-  synchronized void standForElection(boolean skipPreVote) {
-    if (gate.isRecovered()) {
+  /**
+   * Evaluates {@code isDue} after any request in progress, such as a vote for another candidate.
+   */
+  synchronized void standForElection(boolean skipPreVote, BooleanSupplier isDue) {
+    if (gate.isRecovered() && isDue.getAsBoolean()) {
       RatisInternals.startElection(division, skipPreVote);
     }
   }

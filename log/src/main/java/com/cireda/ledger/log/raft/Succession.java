@@ -6,6 +6,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.slf4j.Logger;
@@ -37,11 +38,13 @@ final class Succession {
 
   void replaceLeaderIfDue() {
     long nowNanos = System.nanoTime();
+    long term = division.getInfo().getCurrentTerm();
+    BooleanSupplier isSameTerm = () -> division.getInfo().getCurrentTerm() == term;
     RaftPeerId leader = division.getInfo().getLeaderId();
     String leaderId = leader == null ? "" : leader.toString();
-    boolean isSilent = nowNanos - inbox.getLastRequestNanos() > electionTimeoutNanos;
+    boolean isSilent = isLeaderSilent();
     if (inbox.pollRefusedCandidate() && leader == null && rankCandidates("").contains(selfId)) {
-      inbox.standForElection(true);
+      inbox.standForElection(true, isSameTerm);
     }
     if (!division.getInfo().isFollower() || !(isSilent || view.isPersistentlySlow(leaderId))) {
       leaderAcceptedNanos = nowNanos;
@@ -62,8 +65,12 @@ final class Succession {
             selfId);
       }
       // Voters that still hear the leader would refuse a pre-vote.
-      inbox.standForElection(!isSilent);
+      inbox.standForElection(!isSilent, isSilent ? this::isLeaderSilent : isSameTerm);
     }
+  }
+
+  private boolean isLeaderSilent() {
+    return System.nanoTime() - inbox.getLastRequestNanos() > electionTimeoutNanos;
   }
 
   private List<String> rankCandidates(String leaderId) {
