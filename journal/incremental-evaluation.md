@@ -42,7 +42,8 @@ of a node, so each miss now loads the next 256 rows as well.
 | **Cache the relevant records, indexed by value set** | Chosen, within an eighth of the heap. Other records keep a 4-byte hash, and a hit reloads the chart. |
 
 An evaluation reads only the blocks after the cached ones. Selections such as `results()` are kept and updated with their set,
-and time windows are binary searches.
+and time windows are binary searches. The first evaluation on each replica, and the first after an identity change, still loads the whole
+chart: 178 ms for a sync on 30,000 relevant facts.
 
 ## Result
 

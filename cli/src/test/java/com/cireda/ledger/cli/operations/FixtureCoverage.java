@@ -87,13 +87,24 @@ final class FixtureCoverage {
           "cireda.CatalogChange.restored_backup_time",
           "cireda.ReviewItem.Cause.RESTORE");
 
+  /** These take an upgraded cluster, or megabytes of input. */
+  private static final Set<String> LIMIT_ONLY_NAMES =
+      Set.of(
+          "LEGACY_CHARTS",
+          "NEARLY_FULL_CHARTS",
+          "QUARANTINED_FACTS",
+          "cireda.AppliedAction.omitted_count",
+          "cireda.ReviewItem.omitted_count",
+          "cireda.RecommendationVersion.supporting_omitted_count",
+          "cireda.RecommendationVersion.contradicting_omitted_count");
+
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();
 
   List<String> listMissing() {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
-        .filter(name -> !RESTORE_ONLY_NAMES.contains(name))
+        .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !LIMIT_ONLY_NAMES.contains(name))
         .toList();
   }
 

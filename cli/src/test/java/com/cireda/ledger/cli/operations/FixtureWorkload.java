@@ -72,6 +72,7 @@ final class FixtureWorkload {
     quarantineRows();
     sendUnknownRecords();
     describePatients();
+    writeLongHistories();
     changeCredentials();
     misuseDevice();
     sendFactsDuringLinkChanges();
@@ -135,6 +136,28 @@ final class FixtureWorkload {
         .forEach(id -> client.recordRead("/v1/members/" + id + "/facts?history=true"));
     client.recordRead("/v1/members/revised/facts");
     client.recordRead("/v1/members/split/actions");
+  }
+
+  /** Seals a chart segment and archives a member's earlier versions. */
+  private void writeLongHistories() {
+    enrollMembers(List.of("long"));
+    Instant enrolledAt = client.readSystemTime();
+    client.sendFacts(
+        "lab",
+        IntStream.range(0, 5)
+            .mapToObj(index ->
+                facts
+                    .createEgfrBuilder("long", "long-" + index, 1, 80)
+                    .display("d".repeat(16_000))
+                    .build())
+            .toArray(Observation[]::new));
+    for (int index = 0; index < 30; index++) {
+      admin.post(
+          "/v1/members",
+          Map.of("members", List.of(Map.of("memberId", "long", "name", "n".repeat(1000) + index))));
+    }
+    client.recordRead("/v1/members/long?asOf=" + enrolledAt);
+    client.recordRead("/v1/members/long/facts?asOf=" + client.readSystemTime());
   }
 
   private void describePatients() {
