@@ -1,6 +1,6 @@
 package com.cireda.ledger.client.transport;
-import java.util.ArrayDeque;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -54,13 +54,22 @@ final class Gateways {
     suspectUntilNanos.set(index, System.nanoTime() + suspectNanos);
   }
 
-  /** Returns the recent median, which a slow link or a busy cluster raises, but not one slow gateway. */
+  /**
+   * Returns the recent median, which a slow link or a busy cluster raises, but not one slow
+   * gateway.
+   */
   synchronized long getUsualHandshakeMillis() {
-    return handshakeMillis.stream().sorted().skip(handshakeMillis.size() / 2).findFirst().orElse(0L);
+    return handshakeMillis.stream()
+        .sorted()
+        .skip(handshakeMillis.size() / 2)
+        .findFirst()
+        .orElse(0L);
   }
 
   synchronized void recordHandshake(long durationMillis) {
     handshakeMillis.add(durationMillis);
-if (handshakeMillis.size() > HANDSHAKE_SAMPLE_COUNT) { handshakeMillis.remove(); }
+    if (handshakeMillis.size() > HANDSHAKE_SAMPLE_COUNT) {
+      handshakeMillis.remove();
+    }
   }
 }

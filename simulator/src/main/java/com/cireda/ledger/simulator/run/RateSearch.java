@@ -29,7 +29,7 @@ final class RateSearch {
     double rate = probeRate(initialRate, initialStep, precision, trial);
     for (double step = precision;
         rate >= MIN_SYNCS_PER_SECOND && !trial.isSustained(rate, false);
-        step *= 2) {
+        step *= 1.4) {
       rate *= Math.max(0.5, 1 - step);
     }
     return rate < MIN_SYNCS_PER_SECOND ? 0 : rate;

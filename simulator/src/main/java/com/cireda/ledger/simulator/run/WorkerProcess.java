@@ -30,15 +30,6 @@ final class WorkerProcess implements WorkerHandle {
 
   private static final List<String> LOW_CPU_OPTIONS =
       List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
-  private static final List<String> LOW_LATENCY_OPTIONS =
-      List.of(
-          // By default, code that runs once per sync is optimized only after 15,000 syncs.
-          "-XX:CompileThresholdScaling=0.2",
-          // Collector pauses would count as waits.
-          "-XX:+UseZGC",
-          // ZGC otherwise fills a quarter of the memory per worker, and the machine runs out.
-          // A heap that still grows in the timed part also adds page faults to the waits.
-          "-XX:SoftMaxHeapSize=" + Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30));
 
   private final WorkerTask task;
   private final Process process;
@@ -49,7 +40,7 @@ final class WorkerProcess implements WorkerHandle {
     jvmOptions.addAll(
         Runtime.getRuntime().availableProcessors() < MIN_LOW_LATENCY_CPU_COUNT
             ? LOW_CPU_OPTIONS
-            : LOW_LATENCY_OPTIONS);
+            : listLowLatencyOptions(task));
     ProcessBuilder builder = launcher.createBuilder(jvmOptions, List.of("simulate-worker"));
     if (cpus.loadCpus() != null) {
       builder.command().addAll(0, List.of("taskset", "--cpu-list", cpus.loadCpus()));
@@ -59,6 +50,20 @@ final class WorkerProcess implements WorkerHandle {
         .daemon()
         .start(() -> process.errorReader(UTF_8).lines().forEach(System.err::println));
     WorkerMain.writeLine(task, process.getOutputStream());
+  }
+
+  /**
+   * Collector pauses would count as waits. Without a soft limit, each ZGC heap fills a quarter of
+   * the memory.
+   */
+  private static List<String> listLowLatencyOptions(WorkerTask task) {
+    // A heap that still grows in the timed part adds page faults to the waits, so only a warm-up
+    // allows a large one.
+    boolean allowsLargeHeap =
+        task.feedName() == null && task.plan().scenario().syncs().warmupSeconds() > 0;
+    long softLimitBytes =
+        Math.min(Runtime.getRuntime().maxMemory() / 4, (allowsLargeHeap ? 6L : 2L) << 30);
+    return List.of("-XX:+UseZGC", "-XX:SoftMaxHeapSize=" + softLimitBytes);
   }
 
   ProcessHandle getProcess() {
