@@ -18,7 +18,7 @@ profile cost as much as the driver. Members with a visit are now exempt.
 | CPU load, with two thresholds | It stood for the syncs' wait, which the reports now carry. |
 | The rate of appends that defined a bulk load | A sweep now waits for 200 ms without new marks, for at most 2 minutes. |
 | Idle priority for recomputation | With full CPUs it starved, and three replicas then evaluated inside syncs: 1.3 cores at 3,500 syncs/s. It would also hold a cached chart's lock. |
-| Two kinds of slow idle task, with five constants | A task that takes n times 100 ms suspends idle priority until n times its duration has passed. |
+| Two kinds of slow idle task, with five constants | A task that takes n times 250 ms suspends idle priority until n² times its duration has passed. With 100 ms, a storm on a busy machine ran its backfill at normal priority. |
 
 Idle priority stays for bulk batches, drains and compaction. It acts within a scheduler tick, which no report can, and
 [lowered the storm's p99](sync-path.md#priorities) from 51 to 36 ms.

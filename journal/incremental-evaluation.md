@@ -63,6 +63,9 @@ lowers every wait but not the rows marked †. One checked run of `large-chart` 
 The earlier build put off members without a visit until the load had ended, so its CPU omits most of them; the later one's includes them.
 Read sets and the pipelined driver were not measured apart.
 
+A storm with the whole backfill, on a quarter of the population and a busy machine, saved it in 16.9 s and reflected it in 22.5 s. The driver was limited
+by its round trips, and syncs evaluated as many members as it did. A step now takes visited members until its predecessor is applied.
+
 ## Smaller changes
 
 | Change | Its own gain |

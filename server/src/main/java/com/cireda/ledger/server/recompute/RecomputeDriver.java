@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
  * harmless and two drivers may overlap. For one thread.
  */
 public final class RecomputeDriver {
-  private static final int STEP_BYTES = 128 << 10;
+  private static final int STEP_BYTES = 256 << 10;
 
   /** A member without a memo costs every replica an evaluation, and may raise many reviews. */
   private static final int UNPREPARED_BYTES = STEP_BYTES / 32;
@@ -80,7 +80,9 @@ public final class RecomputeDriver {
     while (previous.isFull() && replicas.isCaughtUp()) {
       long startNanos = System.nanoTime();
       boolean maySweep = startNanos - sweepResumeNanos >= 0;
-      Step step = prepareStep(findDrivenReplicas(), cluster.getCatalog(), previous, maySweep);
+      Step step =
+          prepareStep(
+              findDrivenReplicas(), cluster.getCatalog(), previous, previousApplied, maySweep);
       long stepNanos = Math.min(System.nanoTime() - startNanos, STEP_DURATION.toNanos());
       if (maySweep) {
         sweepResumeNanos = startNanos + budget.scaleDuration(stepNanos);
@@ -149,7 +151,11 @@ public final class RecomputeDriver {
   }
 
   private Step prepareStep(
-      Map<Integer, PartitionReplica> driven, Catalog catalog, Step previous, boolean maySweep) {
+      Map<Integer, PartitionReplica> driven,
+      Catalog catalog,
+      Step previous,
+      CompletableFuture<?> previousApplied,
+      boolean maySweep) {
     queue.updatePartitions(List.copyOf(driven.values()), catalog);
     var proposal = new Proposal();
     var targets = new HashSet<PartitionReplica>();
@@ -175,7 +181,11 @@ public final class RecomputeDriver {
       targets.add(replica);
       byteCount +=
           recomputation.getPreparedAt() == 0 ? UNPREPARED_BYTES : recomputation.getSerializedSize();
-      isFull = byteCount >= STEP_BYTES || System.nanoTime() - deadlineNanos >= 0;
+      // Visited members go on while the step cannot be submitted anyway.
+      isFull =
+          byteCount >= STEP_BYTES
+              || (System.nanoTime() - deadlineNanos >= 0
+                  && (previousApplied.isDone() || !queue.hasVisitedMembers()));
     }
     return new Step(proposal, targets, step, isFull);
   }

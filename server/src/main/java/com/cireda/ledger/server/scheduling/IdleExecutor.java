@@ -12,14 +12,14 @@ import java.util.function.Supplier;
 /**
  * Runs short computations on {@link IdleThreads}, whose rules they must follow. A machine without
  * idle time would starve them, and a starved thread delays every safepoint. So after a task that
- * took n times the tolerated duration, tasks run on their caller's thread until n times its
+ * took n times the tolerated duration, tasks run on their caller's thread until n squared times its
  * duration has passed.
  */
 public final class IdleExecutor {
-  static final Duration TOLERATED_DURATION = Duration.ofMillis(100);
+  static final Duration TOLERATED_DURATION = Duration.ofMillis(250);
 
   /** A longer task has met a pause of the process, not a lack of idle time. */
-  private static final int MAX_SLOWDOWN = 30;
+  private static final int MAX_SLOWDOWN = 5;
 
   private final Executor idleThreads;
   private final LongSupplier nanoClock;
@@ -55,7 +55,7 @@ public final class IdleExecutor {
       long elapsedNanos = nanoClock.getAsLong() - startNanos;
       long slowdown = Math.min(elapsedNanos / TOLERATED_DURATION.toNanos(), MAX_SLOWDOWN);
       bypassedUntilNanos.accumulateAndGet(
-          startNanos + slowdown * elapsedNanos,
+          startNanos + slowdown * slowdown * elapsedNanos,
           (current, next) -> next - current > 0 ? next : current);
     }
   }

@@ -24,10 +24,10 @@ class IdleExecutorTest {
     assertThat(executor.runTask(Thread::currentThread).getName()).isEqualTo("idle");
 
     executor.runTask(() -> nanos.addAndGet(2 * toleratedNanos));
-    assertBypassedFor(2 * toleratedNanos);
+    assertBypassedFor(6 * toleratedNanos);
 
     executor.runTask(() -> nanos.addAndGet(10 * toleratedNanos));
-    assertBypassedFor(90 * toleratedNanos);
+    assertBypassedFor(240 * toleratedNanos);
   }
 
   private void assertBypassedFor(long expectedNanos) {
