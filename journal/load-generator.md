@@ -54,3 +54,48 @@ p99, and add workers or load machines.
   invalid actions under `chaos`. They now have no client faults; the expected count is unchanged.
 - `bytesPerFact` read 1.9 on a small cluster whose facts were still in memtables. It is now reported
   only after a compaction.
+
+## 6,000 checked syncs a second
+
+Six minutes at three times the peer's rate are about 1.5M syncs and 300M verdicts. The generator spent 3 ms a sync, recorded each
+43 KB request, and the checker shuffled every action as JSON.
+
+- Each attempt is recorded as varints with a string table, without notes or device times, on which no verdict depends. A reply
+  outside the 5% sample is recorded the same way. With the sample and the rows, that is about 3 KB a sync. The cost: the history of a
+  simulated device no longer has its request as sent. An encoder's bug still shows as a wrong verdict.
+- The checker shuffles in that format, and skips an evaluation that repeats one that changed nothing.
+- One tablet process replaces four, because each compiles the same code again. At 600 syncs/s over three processes, C2 still took
+  1.1 of 5.7 ms a sync after 25 s.
+
+Against a throwaway TLS server with one recorded reply, on 12 CPUs of the 32-CPU machine that other work shared. One run each, 6,000/s
+offered for 15 s; the first two had a profiler attached for 5 s. The histories were recorded, but cannot be checked.
+
+| | Load average | CPU per sync, ms | Of that: event loops; encoding and decoding; collector | Completed/s | Lateness p99; wait p99, ms |
+|---|---|---|---|---|---|
+| JSON | 22 | 2.14 | 0.98; 0.89; 0.23 | 4,319 | 1,442; 8,585 |
+| Compact, and one-shot zstd decoding | 28 | 1.77 | 0.97; 0.51; 0.27 | 5,999 | 6; 126 |
+| Also a soft heap limit of 6 GiB instead of 2 | 51 | 1.57 | 0.88; 0.49; 0.18 | 5,999 | 9; 195 |
+
+Only the collector's part of the last gain is the heap's. **Not shown:** a p99 under 100 ms at that rate, where the generator's CPUs are 80% busy.
+The TLS library is 28% of the samples. At lower rates a sync costs more: 2.1 ms at 1,200/s against real nodes on an idle machine, with a lateness of 1.3 ms.
+
+On that machine the check took 34 s for 22M verdicts without the skipped evaluations and 20 s for 29M with them. The first history
+also had far more rows and fully checked packages, so the gain is not separated. No history of 300M verdicts has been checked.
+
+### Changes of method
+
+No figure was measured under both methods.
+
+| Change | Favours |
+|---|---|
+| A skipped sync counts as one above the latency limit; before, one skip failed the trial | The ledger, slightly |
+| A failed probe is tried once more, after a 25 s warm-up at load. The hold has one try at each rate. | The ledger: a cold JVM failed 1,800/s with a p99 of 3 s, and had 83 ms in the next probe |
+| `failover` and `overload` run beside 20,000 rows/s instead of the backfill; `overload` lasts one minute instead of two | Not known |
+| `morning` omits nine tenths of the versions, drawn at random | Bytes: 4.8 KB, against 10.8 for a full sync with all |
+
+### More wrong guesses
+
+- `normalSeconds` first ran until all nodes served again, so a slow second at a node's return counted as a 26 s failover.
+- A check reported 4M violations, because the simulator was rebuilt after the run with a schema that had lost a field. The same scenario on one build had none.
+- The varied population had 3.0 recommendations a package instead of 3.26, and no violation: a display text made inpatient stays lose their discharge time.
+- Its lab codes are not from a LOINC release, which we do not have: they are numbers 9000 to 11999 with correct check digits. The drugs are real RxNorm products.

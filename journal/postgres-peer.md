@@ -54,3 +54,17 @@ ratios within one series mean anything. The ledger's backfill ratio rose from 1.
 ## What limits it
 
 Only the primary's 4 CPUs do the work; the standbys replay. Not tried: huge pages, which need a kernel setting; `commit_delay`; sharding over three primaries, which loses the atomic sync; and `COPY` without a unique index, which is faster but stores every redelivered row.
+
+## Compact bodies, and the highest rate
+
+Against the compact representation the peer stores and returns bodies of a twentieth of our compressed reply. Both sizes run on one load, the
+compact one first, as on the ledger. Full size, idle machine, the peer of commit `efe2a76`, **one run**. The bodies were then 600 bytes; they are now 500, since replies fell to 10 KB.
+
+| Body | Storm p99, ms; backfill saved, s | 5 s probes at 8, 12, 16, 24, 48 connections | Best of two for 20 s |
+|---|---|---|---|
+| 600 bytes | 25.7; 22.7 | 1,319, 1,384, 1,519, 1,306, 1,202 | **1,395** syncs/s |
+| 8,000 bytes | 28.0; 17.7 | 1,139, 1,202, 1,122, 964, 889 | **1,085** |
+| 600 bytes, `commit_delay=200`, another load | | 1,258, 1,247, 1,243, 1,181, 1,250 | 1,355 |
+
+The backfill alone ran at 243,000 rows/s. The earlier counts, 12 and 24, would have missed the best one. `commit_delay` gains nothing. The storm with one writer
+is no longer run, because it never saved the backfill in time.

@@ -44,7 +44,9 @@ record Finding(Concept concept, double minValue, double maxValue, int minAgeDays
         generateValue(random),
         concept.kind() == SourceKind.PHARMACY ? DAYS_SUPPLY : null,
         validFrom,
-        concept.equals(Concept.INPATIENT_STAY) ? validFrom.plus(LENGTH_OF_STAY) : null);
+        concept.code().equals(Concept.INPATIENT_STAY.code())
+            ? validFrom.plus(LENGTH_OF_STAY)
+            : null);
   }
 
   private @Nullable Double generateValue(RandomGenerator random) {

@@ -94,6 +94,10 @@ class PopulationTest {
 
     assertThat(codesBySystem.get(Concept.RXNORM)).hasSizeGreaterThan(1000);
     assertThat(codesBySystem.get(Concept.LOINC)).hasSizeGreaterThan(2000);
+    assertThat(facts)
+        .filteredOn(fact -> fact.concept().code().equals("IMP"))
+        .isNotEmpty()
+        .allMatch(stay -> stay.validTo() != null);
     assertThat(varied.generateFacts(900)).hasSize(30_000);
     assertThat(facts.stream().map(Fact::recordId).distinct().count()).isEqualTo(facts.size());
     assertThat(VariedCodes.formatLoinc(2823)).isEqualTo("2823-3");
