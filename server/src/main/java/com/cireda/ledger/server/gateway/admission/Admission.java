@@ -31,6 +31,9 @@ public final class Admission {
   /** A shorter wait is a burst or a pause, and says nothing about load. */
   static final Duration TOLERATED_DELAY = Duration.ofMillis(50);
 
+  /** A node's rate can triple when an overload ends, so a longer estimate would leave it idle. */
+  static final Duration MAX_RETRY_AFTER = Duration.ofSeconds(4);
+
   static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
   /** An upload that takes longer must reserve its whole body, and is then never refused memory. */
@@ -284,10 +287,7 @@ public final class Admission {
     return Problem.QUEUE_FULL
         .toException(detail)
         .withRetryAfter(
-            Math.clamp(
-                TimeUnit.NANOSECONDS.toSeconds(delayNanos),
-                1,
-                TurnQueue.MAX_RETRY_AFTER.toSeconds()));
+            Math.clamp(TimeUnit.NANOSECONDS.toSeconds(delayNanos), 1, MAX_RETRY_AFTER.toSeconds()));
   }
 
   private void revokeTicket(Ticket ticket, ProblemException problem) {

@@ -17,8 +17,7 @@ import org.jspecify.annotations.Nullable;
  * across refusals; a client that is served and has further tickets gets a new one. Not thread-safe.
  */
 final class TurnQueue {
-  static final Duration MAX_RETRY_AFTER = Duration.ofMinutes(1);
-  static final Duration REFUSAL_RETENTION = MAX_RETRY_AFTER.multipliedBy(2);
+  static final Duration REFUSAL_RETENTION = Duration.ofSeconds(10);
 
   private record Waiter(long turnNanos, long sequence, SequencedSet<Ticket> tickets) {}
 

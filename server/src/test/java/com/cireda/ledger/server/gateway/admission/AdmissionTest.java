@@ -12,7 +12,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
@@ -152,9 +151,8 @@ class AdmissionTest {
 
   /** Every device syncs again at once, so first come, first served takes the same time for each. */
   @ParameterizedTest
-  @CsvSource({"100, 3.5", "400, 1.2", "1000, 1.2"})
-  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(
-      int syncsPerSecond, double maxRefusalsPerSync) {
+  @ValueSource(ints = {100, 400, 1000})
+  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(int syncsPerSecond) {
     int deviceCount = 2700;
     long seconds = 120;
     var random = new Random(syncsPerSecond);
@@ -191,7 +189,9 @@ class AdmissionTest {
     }
 
     assertThat(servedCount).isGreaterThan(syncsPerSecond * seconds * 98L / 100);
-    assertThat((double) refusedCount / servedCount).isLessThan(maxRefusalsPerSync);
+    assertThat((double) refusedCount / servedCount)
+        .isLessThan(
+            0.5 + (double) deviceCount / syncsPerSecond / Admission.MAX_RETRY_AFTER.toSeconds());
     assertThat(maxWaitNanos / 1e9).isLessThan(1 + 1.5 * deviceCount / syncsPerSecond);
   }
 
