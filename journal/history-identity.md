@@ -62,4 +62,6 @@ disk interrupts each change under writes.
 | Seed | Changes | Build | Result |
 |---|---|---|---|
 | 1 | 12 | 78080cb | Every fact on every node, and a leader, after each |
-| 2 | 15 | 3050ac7 | The same |
+| 2, 3, 4 | 15 each | 3050ac7, 00a8b82, 56c9921 | The same |
+
+The new cases of `ReturningVoterTest` (former sole voter, four kinds of damage) and `RaftInboxTest` (stale requests, closing) were also run on 0.1.0, where all seven fail.

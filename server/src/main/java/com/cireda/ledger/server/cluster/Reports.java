@@ -94,11 +94,6 @@ public final class Reports implements Liveness {
     return findCurrent(nodeId) != null;
   }
 
-  public boolean hasReportedWithin(String nodeId, Duration interval) {
-    Contact contact = contacts.get(nodeId);
-    return contact != null && contact.connected() && getSilenceNanos(contact) < interval.toNanos();
-  }
-
   @Override
   public boolean isDead(String nodeId) {
     Contact contact = contacts.get(nodeId);

@@ -1,0 +1,59 @@
+# One failure detector
+
+## Problem
+
+On three machines at 450 syncs/s, a leader with 200 ms of delay kept leading, waits reached 33 s, and every node reported ready. A leader's power loss cost
+5 to 26 s. Health was judged in five places: two status pollers, adaptive hedges for tails and for reads, and the leader's check of its own disk.
+
+## Design
+
+The log's status polls measure round trips and carry the server's reports. Every node publishes its round trips and its sync delay, and judges all nodes from the same data.
+The alternatives below were rejected by reasoning, not built.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| The peak of the last 500 ms | A mean | With 20% loss the mean round trip is about 66 ms, below any safe limit. |
+| Round trip to a majority, against the median voter's | The leader's commit latency | Overload would degrade each leader in turn. One slow path would make two nodes depose each other. |
+| A follower stands without a pre-vote | A handover | It must first drain the backlog over the slow link. |
+| Reads and tails retry after a fixed timeout | Hedging at a measured percentile | Its gain had never been separated. Its removal was measured on three nodes only. |
+
+Two hedging loops and one poller are gone, but the goal of fewer lines is missed: the classes involved grew from 998 to 1,330 lines, because they now also detect and replace a degraded leader.
+
+A tablet remembers nothing between syncs, so a silent gateway cost a third of all syncs the 900 ms hedge for as long as it was away. The Java client now opens
+a second connection after a tenth of that plus two usual handshakes. Under overload this can add one handshake per sync, a cost that was not isolated.
+
+## Trials on separate machines
+
+Three VMs of 4 AMD EPYC cores, whose network tunnel took about 0.3 of a core each; 240,000 members, 8,000 devices and 20,000 rows/s. They saturated at 580 JSON syncs/s; their
+`capacity` was not searched. Faults lasted 8 to 13 s. A cell is the worst wait, then for how long the p99 was above 250 ms, both in seconds. L hit the leader and F a follower.
+
+| Fault | A: 3050ac7, 450/s, JSON | B: 480/s, races from the *peak* handshake | C: 49e3255, Java client, 200/s | C: plain client, 200/s at the same time |
+|---|---|---|---|---|
+| 200 ms of delay | L 2.9; 23 | L 3.7; 20. F 1.1; 14. L 1.6; 14 | F 0.3; 1. F no slow second, twice | F 1.1; 2, three times |
+| 20% loss | L 2.8; 14 | L 1.1; 17. F 1.2; 14. L 1.2; 13 | F 0.9; 12. F 0.9; 11 | F 2.3; 2. F 2.2; 3 |
+| 10 Mbit/s | L 2.5; 19 | F within the third disk trial. F 5.1; 16. L 1.8; 20 | F 1.0; 1, after its end. F 1.7; 6 | F 4.1; 1. F 5.5; 4 |
+| 20 disk operations/s | 0.3; 1 | L 10.2; 24. F within the first. L 17.0; 39 | L 2.9; 10. F 0.3; 1. F no slow second | L 6.6; 10. F 0.4; 1. F 0.3; 1 |
+| Cut off | | | L 1.0; 3. L 1.3; 2 | L 2.4; 3. L 2.2; 2 |
+| Power loss, connections left open | 1.5; 41 | L 1.1; 3, then about 250 ms. The next two overlapped a node's restart: 119 | F 1.0; 4 | F 2.3; 1 |
+
+Only C was checked: 27M verdicts, no violation. B exposed two bugs. The status omitted the sync delay, which the detector's unit test could not notice, so a slow disk kept leading.
+And a slow gateway raised the peak handshake until no race began; the median does not. In C's disk trial the election took 2 s and came from silence; why it took so long is unknown.
+
+## Trials on one machine
+
+56c9921, a tenth of the population, 200 syncs/s of the Java client and 4,000 rows/s, unpinned at a load average of 40, which is far below 60% of `capacity`. Every fault hit the leader, and links
+went through the simulator's proxy. 17M verdicts, no violation.
+
+| Fault | Worst wait, s | Until p99 ≤ 250 ms, s | Goal |
+|---|---|---|---|
+| Pause | 0.92, 0.92, 0.92 | 1, 1, 1 | Met |
+| Pause, then kill | 0.92, 0.92, 0.92 | 1, 1, 1 | Met |
+| 200 ms of delay | 1.1, 1.0, 1.1 | 2, 2, 2 | Met |
+| 20% loss | 3.2, 1.8, 1.2 | 9, 12, 12 | Missed. Probably a refusal from that gateway is itself retransmitted. |
+| 10 Mbit/s | 4.2, 4.3, 4.1 | 5, 6, 5 | Worst wait missed; cause not found |
+
+## Why throughput falls after a failover
+
+Thread times in B show a lack of CPU, not a fault of the log. Each node applies every entry, so a lost node frees nothing, and its gateway work moves to the other two: a survivor went from
+1.8 to 2.3 cores at once, and to 2.7 with compaction, of about 2.9 that it could get. Past that point retries multiply the work. With one gateway left, its event loops took 1.1 cores instead
+of 0.5, while its apply loop got less than before, and the run averaged 3.7 attempts per sync. The restarted node was still not serving after 48 s, so the shortage outlasted the fault.
