@@ -74,3 +74,5 @@ Each identifier has a lower limit than the chart, so that a faulty scale cannot 
 | 300 quarantine items of 1 MiB | 522 |
 | 10,000 reissues | 106 |
 | 150 random steps | 2,241 |
+
+The audit found two more: a version could cite a whole chart, and one batch could resolve 10,000 quarantine items of 1 MiB, which every catalog would load.

@@ -64,7 +64,9 @@ The earlier build put off members without a visit until the load had ended, so i
 Read sets and the pipelined driver were not measured apart.
 
 A storm with the whole backfill, on a quarter of the population and a busy machine, saved it in 16.9 s and reflected it in 22.5 s. The driver was limited
-by its round trips, and syncs evaluated as many members as it did. A step now takes visited members until its predecessor is applied.
+by its round trips, and syncs evaluated as many members as it did. A step now takes visited members until its predecessor is applied. With that
+and a later fallback from idle priority, a second run took 17.9 and 23.8 s, and the syncs' p99 went from 93 to 72 ms; the machine's own noise is as large. The goal of
+12 s is missed because all cores are full: compaction takes 15% of them, the JIT 13%, the apply workers 16% and the log 12%.
 
 ## Smaller changes
 
