@@ -24,9 +24,13 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Decides whether the node is ready, and describes it and the cluster. */
 final class NodeHealth {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeHealth.class);
+
   /** A gateway whose catalog is further behind would only make its clients wait. */
   private static final Duration MAX_DISPATCH_LAG = Duration.ofSeconds(2);
 
@@ -66,6 +70,7 @@ final class NodeHealth {
   }
 
   void updateReadiness(long dispatchLagNanos) {
+    boolean wasReady = ready;
     ready =
         started
             && dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
@@ -73,6 +78,9 @@ final class NodeHealth {
             && replicas.isReceivingEntries()
             && !isCutOff()
             && isMember();
+    if (ready != wasReady) {
+ LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
+}
   }
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */

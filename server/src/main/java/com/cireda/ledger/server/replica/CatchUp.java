@@ -3,17 +3,22 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.topology.PartitionNames;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replays the log into newly opened replicas from a tail of its own, so that serving replicas do
  * not wait, and passes each one to the apply loop when it is near the head.
  */
 final class CatchUp implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(CatchUp.class);
+
   /** The most entries that are routed while the apply loop is paused for a hand-over. */
   private static final int MAX_HAND_OVER_GAP = 256;
 
@@ -37,6 +42,8 @@ final class CatchUp implements Runnable {
   @Override
   public void run() {
     var partitions = replicas.stream().map(Replica::getStoreId).collect(Collectors.toSet());
+    String names = PartitionNames.formatRanges(partitions);
+    LOG.info("Replaying {} from index {} of {}", names, router.getPosition().index(), getHead().index());
     try (var follower = new LogFollower(log, partitions, null, router, "")) {
       while (!replicas.isEmpty()) {
         // Partitions read the catalog as of their entry, so they must not pass the apply loop.
@@ -49,6 +56,7 @@ final class CatchUp implements Runnable {
           Thread.sleep(RETRY_INTERVAL);
         }
       }
+      LOG.info("Replayed {} through index {}", names, router.getPosition().index());
     } catch (LogTruncatedException e) {
       // The others are opened again, without the replicas that are too old.
       for (PartitionReplica replica : replicas) {

@@ -15,6 +15,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the open replicas equal to those that the topology assigns to this node: opens missing
@@ -22,6 +25,8 @@ import java.util.concurrent.Executors;
  * repeatedly.
  */
 public final class ReplicaSupervisor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
+
   /** Opening and closing a store mostly waits for fsync. */
   private static final int FILE_THREAD_COUNT = 8;
 
@@ -32,6 +37,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final StoreRecovery recovery;
   private final ExecutorService catchUpThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).daemon().factory());
+  private boolean hasOpenedStores;
 
   public ReplicaSupervisor(
       String nodeId,
@@ -49,6 +55,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
 
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */
   public void reconcileReplicas() throws IOException, InterruptedException, ExecutionException {
+    if (!hasOpenedStores) {
+ hasOpenedStores = true;
+ openStoresAhead();
+}
     ApplyLoop applyLoop = replicas.getApplyLoop();
     if (applyLoop == null) {
       openCatalog();
@@ -58,6 +68,14 @@ public final class ReplicaSupervisor implements AutoCloseable {
       // An earlier topology could name this node for other partitions than the current one.
       recovery.clearFault(Replica.CATALOG_ID);
       reconcilePartitions(applyLoop);
+    }
+  }
+
+  /** Uses the time that the log takes to recover and to elect a leader. */
+  private void openStoresAhead() {
+    try (ExecutorService fileThreads = Executors.newFixedThreadPool(FILE_THREAD_COUNT)) {
+      IntStream.range(Replica.CATALOG_ID, context.partitionCount())
+          .forEach(storeId -> fileThreads.execute(() -> recovery.openStoreAhead(storeId)));
     }
   }
 
@@ -75,6 +93,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             headIndex,
             store -> new CatalogReplica(store, context.partitionCount(), context.ruleCompiler()));
     if (catalog != null) {
+      LOG.info("Opened the catalog at index {} of {}", catalog.getProgress().index(), headIndex);
       var applyLoop = new ApplyLoop(log, nodeId, catalog, headIndex, context.rowSink());
       replicas.setApplyLoop(applyLoop);
       applyLoop.start();

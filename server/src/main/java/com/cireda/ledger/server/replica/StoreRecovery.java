@@ -8,6 +8,7 @@ import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -31,6 +32,7 @@ final class StoreRecovery implements AutoCloseable {
   private final CheckpointSource checkpoints;
   private final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
   private final Set<Integer> copying = ConcurrentHashMap.newKeySet();
+  private final Map<Integer, Store> openedAhead = new ConcurrentHashMap<>();
   private final ExecutorService copier =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("copier").daemon().factory());
 
@@ -113,6 +115,17 @@ final class StoreRecovery implements AutoCloseable {
     faults.computeIfPresent(storeId, (_, fault) -> fault.withRecoveryAction(recoveryAction));
   }
 
+  /** Opens a store's files, if there are any, for a later {@link #openReplica}. Needs no log. */
+  void openStoreAhead(int storeId) {
+    try {
+      if (directory.contains(storeId)) {
+        openedAhead.put(storeId, directory.openStore(storeId));
+      }
+    } catch (StoreException _) {
+      // openReplica fails in the same way, and records the fault.
+    }
+  }
+
   /**
    * Opens a prepared store and builds its replica, or records the fault and returns null.
    *
@@ -122,7 +135,8 @@ final class StoreRecovery implements AutoCloseable {
       int storeId, long headIndex, Function<Store, T> factory) {
     Store store = null;
     try {
-      store = directory.openOrCreate(storeId);
+      store = openedAhead.remove(storeId);
+      store = store == null ? directory.openOrCreate(storeId) : store;
       requireEntryOfLog(store.getState().position(), headIndex);
       return factory.apply(store);
     } catch (IOException | LogTruncatedException | RuntimeException e) {
@@ -148,6 +162,7 @@ final class StoreRecovery implements AutoCloseable {
   /** Deletes a closed store that this node no longer needs. */
   void deleteStore(int storeId) throws IOException {
     if (!copying.contains(storeId)) {
+      Optional.ofNullable(openedAhead.remove(storeId)).ifPresent(Store::close);
       directory.deleteStore(storeId);
       faults.remove(storeId);
     }
@@ -180,5 +195,6 @@ final class StoreRecovery implements AutoCloseable {
   public void close() {
     copier.shutdownNow();
     copier.close();
+    openedAhead.values().forEach(Store::close);
   }
 }
