@@ -19,6 +19,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    ClassArchive.scheduleCreation();
     Node node = Node.start(NodeConfig.read(configFile));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     node.awaitTermination();

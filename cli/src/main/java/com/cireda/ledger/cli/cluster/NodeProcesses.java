@@ -42,6 +42,7 @@ record NodeProcesses(ClusterDirectory directory, LocalSettings settings) {
 
   Process launchNode(NodeAddress node) throws IOException {
     List<String> jvmOptions = new ArrayList<>(JavaProcesses.readOptions("node-jvm.options"));
+    ClassArchive.findJvmOption().ifPresent(jvmOptions::add);
     jvmOptions.addAll(settings.getNodeJvmOptions());
     ProcessBuilder builder = JavaProcesses.createBuilder(jvmOptions, getArguments(node));
     builder.command().addAll(0, settings.getPinningCommand(node));
