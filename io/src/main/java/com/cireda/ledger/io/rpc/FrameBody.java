@@ -5,7 +5,7 @@ import java.util.function.Consumer;
 
 /** A frame's body, which the I/O thread writes straight into the outgoing buffer. */
 public record FrameBody(int byteCount, Consumer<ByteBuffer> writer) {
-  static FrameBody of(byte[] bytes) {
+  public static FrameBody of(byte[] bytes) {
     return new FrameBody(bytes.length, buffer -> buffer.put(bytes));
   }
 }

@@ -49,15 +49,13 @@ public final class SyncRowPublisher implements SyncRowSink {
       batches = batchesByGateway;
       batchesByGateway = new HashMap<>();
     }
+    // A gateway reads the rows that do not arrive.
     batches.forEach((gatewayId, batch) ->
         replicas
             .getTopology()
             .findMember(gatewayId)
-            .ifPresent(gateway -> {
-              // A gateway reads the rows that do not arrive.
-              var _ =
-                  transport.sendRequest(
-                      gateway.address(), PeerRequest.newBuilder().setSyncRows(batch), _ -> true);
-            }));
+            .ifPresent(gateway ->
+                transport.sendMessage(
+                    gateway.address(), PeerRequest.newBuilder().setSyncRows(batch))));
   }
 }

@@ -1,7 +1,9 @@
 package com.cireda.ledger.server.transport;
 
 import com.cireda.ledger.io.rpc.ConnectionPool;
+import com.cireda.ledger.io.rpc.FrameBody;
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
 import com.cireda.ledger.io.rpc.RpcConnection.Decoder;
 import com.cireda.ledger.io.rpc.RpcMethod;
 import com.cireda.ledger.io.rpc.RpcTransport;
@@ -10,7 +12,9 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 
@@ -21,12 +25,14 @@ public final class PeerTransport implements AutoCloseable {
 
   private static final Duration BULK_TIMEOUT = Duration.ofSeconds(20);
 
+  private static final Duration ACKNOWLEDGEMENT_INTERVAL = Duration.ofMillis(100);
   private static final RpcMethod PEER_REQUEST = () -> 1;
 
   private final NodeConfig config;
   private final RpcTransport transport;
   private final ConnectionPool connections;
   private final ConnectionPool bulkConnections;
+  private final Map<String, Long> acknowledgedSendNanos = new ConcurrentHashMap<>();
 
   public PeerTransport(NodeConfig config) throws IOException {
     this.config = config;
@@ -52,6 +58,22 @@ public final class PeerTransport implements AutoCloseable {
     return sendRequest(connections, node, request, decoder);
   }
 
+  /**
+   * Sends a request that may be lost. Only one per {@link #ACKNOWLEDGEMENT_INTERVAL} and node gets
+   * a reply, whose absence reveals a broken connection.
+   */
+  public void sendMessage(NodeAddress node, PeerRequest.Builder request) {
+    long nowNanos = System.nanoTime();
+    Long lastNanos = acknowledgedSendNanos.get(node.id());
+    if (lastNanos == null || nowNanos - lastNanos > ACKNOWLEDGEMENT_INTERVAL.toNanos()) {
+      acknowledgedSendNanos.put(node.id(), nowNanos);
+      var _ = sendRequest(node, request, _ -> true);
+    } else {
+      getConnection(connections, node)
+          .sendOneWay(PEER_REQUEST, FrameBody.of(request.build().toByteArray()));
+    }
+  }
+
   /** Blocks for a bulk request, which has its own connection so that it delays no read. */
   public <T> T callBulk(NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder)
       throws IOException, InterruptedException {
@@ -64,8 +86,11 @@ public final class PeerTransport implements AutoCloseable {
 
   private static <T> CompletableFuture<T> sendRequest(
       ConnectionPool pool, NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder) {
-    return pool.getConnection(new Peer(node.id(), node.host(), node.peerPort()))
-        .call(PEER_REQUEST, decoder, request.build().toByteArray());
+    return getConnection(pool, node).call(PEER_REQUEST, decoder, request.build().toByteArray());
+  }
+
+  private static RpcConnection getConnection(ConnectionPool pool, NodeAddress node) {
+    return pool.getConnection(new Peer(node.id(), node.host(), node.peerPort()));
   }
 
   @Override
