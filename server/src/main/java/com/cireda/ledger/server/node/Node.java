@@ -10,6 +10,7 @@ import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,9 +47,11 @@ public final class Node implements AutoCloseable {
 
   private void openComponents(NodeConfig config) throws IOException {
     DataDirectory data = lockDataDirectory(config.dataDir());
-    loadNativeLibraries();
+    DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
+    var nativeLibraries = CompletableFuture.runAsync(Node::loadNativeLibraries);
     ReplicatedLog log = resources.add(NodeHistory.openLog(config, data));
     NodeServices services = new NodeServices(config, data, log, resources);
+    nativeLibraries.join();
     resources.add(Gateway.start(config, services));
     LOG.info("Node {} listens at {}", config.node().id(), config.node().toUrl());
   }
@@ -65,8 +68,7 @@ public final class Node implements AutoCloseable {
   }
 
   /** They would be extracted at their first use, and a failure then lasts until a restart. */
-  private static void loadNativeLibraries() throws IOException {
-    DiskSpace.awaitUsableBytes(Path.of(System.getProperty("java.io.tmpdir")), MIN_TEMPORARY_BYTES);
+  private static void loadNativeLibraries() {
     Native.load();
     // The provider records a failure to load its library, and does not throw it.
     AmazonCorrettoCryptoProvider.INSTANCE.assertHealthy();
