@@ -14,6 +14,7 @@ public final class StorageMaintenance {
   private final LocalReplicas replicas;
   private final StoreDirectory directory;
   private final long flushIntervalBytes;
+  private final FlushClock flushClock;
   private final Map<Replica, Long> nextFlushOffsets = new WeakHashMap<>();
   private volatile double compactionDebt;
   private volatile boolean diskNearlyFull;
@@ -23,14 +24,15 @@ public final class StorageMaintenance {
     this.replicas = replicas;
     this.directory = directory;
     this.flushIntervalBytes = flushIntervalBytes;
+    flushClock = new FlushClock(flushIntervalBytes, System.nanoTime());
   }
 
   /** Flushes, one at a time, the replicas that are due. For one thread. */
   public void flushDueReplicas() {
-    List<Replica> open = replicas.listReplicas();
+    List<Replica> open = replicas.listReplicas().stream().filter(Replica::isCaughtUp).toList();
+    long offset = flushClock.advanceOffset(replicas.getLogOffset(), System.nanoTime());
     for (int i = 0; i < open.size(); i++) {
       Replica replica = open.get(i);
-      long offset = replicas.getLogOffset();
       // Staggering the first flushes spreads all later ones over the interval.
       long firstOffset = offset + flushIntervalBytes * (i + 1) / open.size();
       if (offset >= nextFlushOffsets.computeIfAbsent(replica, _ -> firstOffset)) {
