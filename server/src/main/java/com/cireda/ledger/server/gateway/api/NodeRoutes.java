@@ -42,7 +42,7 @@ public final class NodeRoutes {
   private Reply getReadiness() {
     if (admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
-          "Syncs wait much longer on this node than on the others");
+          "Other nodes should get the traffic: this one is slow, or a busy voter");
     }
     return Reply.ofJson(json -> json.put("ready", true));
   }
