@@ -28,7 +28,8 @@ final class FlushClock {
     long grownBytes = Math.max(0, logOffset - lastLogOffset);
     double intervalShare = (double) (nowNanos - lastNanos) / MAX_BUSY_INTERVAL.toNanos();
     weightedOffset +=
-        Math.clamp((long) (intervalShare * flushIntervalBytes), grownBytes, MAX_WEIGHT * grownBytes);
+        Math.clamp(
+            (long) (intervalShare * flushIntervalBytes), grownBytes, MAX_WEIGHT * grownBytes);
     lastLogOffset = logOffset;
     lastNanos = nowNanos;
     return weightedOffset;

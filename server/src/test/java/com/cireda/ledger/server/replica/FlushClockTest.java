@@ -26,7 +26,8 @@ class FlushClockTest {
   private static int countIntervalSeconds(long bytesPerSecond) {
     var clock = new FlushClock(INTERVAL_BYTES, 0);
     int seconds = 1;
-    while (clock.advanceOffset(seconds * bytesPerSecond, TimeUnit.SECONDS.toNanos(seconds)) < INTERVAL_BYTES) {
+    while (clock.advanceOffset(seconds * bytesPerSecond, TimeUnit.SECONDS.toNanos(seconds))
+        < INTERVAL_BYTES) {
       seconds++;
     }
     return seconds;
