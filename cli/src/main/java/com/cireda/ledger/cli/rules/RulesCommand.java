@@ -3,7 +3,9 @@ package com.cireda.ledger.cli.rules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,9 +32,18 @@ public final class RulesCommand {
   }
 
   @Command(name = "activate", description = "Activate a bundle.")
-  void activateBundle(@Mixin ClusterOption cluster, @Parameters(paramLabel = "FILE") Path file)
+  void activateBundle(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--replaces",
+              paramLabel = "TIME",
+              description =
+                  "When the bundle that FILE edits was activated. Fails if another is active by now.")
+          @Nullable Instant baseTime,
+      @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
-    sendActivation(cluster, "/v1/rules/activate", Files.readAllBytes(file));
+    String query = baseTime == null ? "" : "?replaces=" + baseTime;
+    sendActivation(cluster, "/v1/rules/activate" + query, Files.readAllBytes(file));
   }
 
   @Command(name = "upgrade", description = "Activate this release's rules and their terminology.")

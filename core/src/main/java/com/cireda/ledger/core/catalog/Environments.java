@@ -19,13 +19,16 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -141,6 +144,34 @@ public final class Environments {
       activatedAt = findActivationTime(activatedAt - 1);
     }
     return latest;
+  }
+
+  /**
+   * Returns the time of the last activation up to {@code asOf} that added or removed each of {@code
+   * ruleIds}. A rule that was never active has no entry.
+   */
+  public Map<String, Long> findMembershipChangeTimes(Set<String> ruleIds, long asOf) {
+    var changeTimes = new TreeMap<String, Long>();
+    long activatedAt = findActivationTime(asOf);
+    while (activatedAt != 0 && changeTimes.size() < ruleIds.size()) {
+      long previousTime = findActivationTime(activatedAt - 1);
+      String text = getBundleText(activatedAt);
+      String previousText = getBundleText(previousTime);
+      if (!text.equals(previousText)) {
+        for (String ruleId :
+            Sets.symmetricDifference(parseRuleIds(text), parseRuleIds(previousText))) {
+          if (ruleIds.contains(ruleId)) {
+            changeTimes.putIfAbsent(ruleId, activatedAt);
+          }
+        }
+      }
+      activatedAt = previousTime;
+    }
+    return changeTimes;
+  }
+
+  private static Set<String> parseRuleIds(String text) {
+    return text.isEmpty() ? Set.of() : Set.copyOf(RuleBundles.parseRuleIds(text));
   }
 
   /** Returns the time of the last activation up to {@code asOf}, or zero. */

@@ -164,6 +164,13 @@ class LostUpdateTest {
     assertThat(active.getText("/bundle")).isEqualTo(extended);
     assertThat(node.send("POST", path + active.getText("/activatedAt"), ADMIN, bundle).status())
         .isEqualTo(200);
+
+    // The other user's own later activation does not hide the removal.
+    assertThat(node.send("POST", "/v1/rules/activate", other, bundle + "# A comment\n").status())
+        .isEqualTo(200);
+    Response refusal = node.send("POST", "/v1/rules/activate", other, extended);
+    refusal.assertProblem(409, "rulesChanged");
+    assertThat(refusal.getText("/detail")).contains("restores the rule added");
   }
 
   @Test

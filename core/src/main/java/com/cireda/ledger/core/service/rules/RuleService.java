@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.rules;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.StagedRules;
@@ -24,9 +25,11 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RuleChange;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Validates, previews and activates rule bundles. */
@@ -119,7 +122,7 @@ public final class RuleService {
       Snapshot snapshot, Principal admin, String text, OptionalLong baseTime) {
     String active = getActiveText(snapshot);
     if (baseTime.isEmpty()) {
-      checkRemovals(snapshot, admin, text);
+      checkRuleIds(snapshot, admin, text);
     } else if (!active.equals(text)
         && (baseTime.getAsLong() > snapshot.asOf()
             || !active.equals(getActiveText(snapshot.rewindTo(baseTime.getAsLong()))))) {
@@ -131,31 +134,42 @@ public final class RuleService {
     }
   }
 
-  /** Versions never fall, so an outdated bundle can undo a change only by lacking a new rule. */
-  private static void checkRemovals(Snapshot snapshot, Principal admin, String text) {
+  /**
+   * Versions never fall, so an outdated bundle can undo a change only by lacking an added rule or
+   * by having a removed one.
+   */
+  private static void checkRuleIds(Snapshot snapshot, Principal admin, String text) {
     Environment environment = snapshot.getEnvironment();
-    var removedIds = new TreeSet<String>();
-    environment.rules().getRules().forEach(rule -> removedIds.add(rule.id()));
-    compileBundle(snapshot, text).getRules().forEach(rule -> removedIds.remove(rule.id()));
-    if (removedIds.isEmpty()) {
-      return;
-    }
-    Read read =
-        new Read.Get(
-            snapshot.catalog().getPartition(""),
-            Table.AUDIT,
-            Keys.encode(environment.rulesActivatedAt()));
-    AuditRecord lastChange = Messages.parseFirst(AuditRecord.parser(), snapshot.readRows(read));
-    if (lastChange != null && !lastChange.getActor().equals(admin.formatActor())) {
-      throw new LedgerException(
-          Code.RULES_CHANGED,
-          "the bundle lacks the active rules "
-              + removedIds
-              + ", and "
-              + lastChange.getActor()
-              + " made the last change; to remove them, add replaces="
-              + Transactions.formatTime(environment.rulesActivatedAt()));
-    }
+    Environments environments = snapshot.catalog().getEnvironments();
+    var activeIds = new TreeSet<String>();
+    environment.rules().getRules().forEach(rule -> activeIds.add(rule.id()));
+    var proposedIds = new TreeSet<String>();
+    compileBundle(snapshot, text).getRules().forEach(rule -> proposedIds.add(rule.id()));
+    BiConsumer<String, Long> checkActor =
+        (ruleId, changedAt) -> {
+          Read read =
+              new Read.Get(
+                  snapshot.catalog().getPartition(""), Table.AUDIT, Keys.encode(changedAt));
+          AuditRecord change = Messages.parseFirst(AuditRecord.parser(), snapshot.readRows(read));
+          if (change != null && !change.getActor().equals(admin.formatActor())) {
+            throw new LedgerException(
+                Code.RULES_CHANGED,
+                "the bundle %s the rule %s, which may undo the change by %s at %s; if that is intended, pass replaces=%s"
+                    .formatted(
+                        activeIds.contains(ruleId) ? "removes" : "restores",
+                        ruleId,
+                        change.getActor(),
+                        Transactions.formatTime(changedAt),
+                        Transactions.formatTime(environment.rulesActivatedAt())));
+          }
+        };
+    environments
+        .findMembershipChangeTimes(
+            Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf())
+        .forEach(checkActor);
+    // The last activation may have edited a rule that this one removes.
+    Sets.difference(activeIds, proposedIds)
+        .forEach(ruleId -> checkActor.accept(ruleId, environment.rulesActivatedAt()));
   }
 
   private static Proposal planActivation(Snapshot snapshot, String text, RuleStaging staging) {
