@@ -781,7 +781,7 @@ paths:
           in: query
           description: >-
             The activatedAt of the bundle that was edited; 409 rulesChanged if another one is active by now.
-            Required to remove a rule when another user made the last change.
+            Required to remove a rule after another user's change, or to restore one that another user removed.
           schema: {$ref: "#/components/schemas/Time"}
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {$ref: "#/components/requestBodies/RuleBundle"}
@@ -1634,6 +1634,7 @@ components:
       properties:
         changes: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/FactChange"}}
         changesOmitted: {type: integer}
+        changesUnknown: {type: boolean, description: "The request had read 128 MiB of charts, so `changes` is empty. A smaller page of reviews lists them."}
     FactChange:
       type: object
       required: [change]

@@ -26,7 +26,14 @@ function FactText({ fact }: { fact: Schemas["Fact"] }) {
 }
 
 /** Lists the facts that changed under a decision, from what to what. */
-export function FactChanges({ changes = [], changesOmitted }: Schemas["FactChanges"]) {
+export function FactChanges({
+  changes = [],
+  changesOmitted,
+  changesUnknown,
+}: Schemas["FactChanges"]) {
+  if (changesUnknown) {
+    return <p>The changed facts are not listed here. The member's history shows them.</p>;
+  }
   return changes.length === 0 ? null : (
     <ul class="facts">
       {changes.map((item) => (

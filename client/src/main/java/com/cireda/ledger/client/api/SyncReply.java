@@ -29,7 +29,8 @@ public record SyncReply(
       @Nullable Replacement replacement,
       @Nullable String detail,
       List<FactChange> changes,
-      int changesOmitted) {
+      int changesOmitted,
+      boolean changesUnknown) {
     public Result {
       changes = Json.getOrEmpty(changes);
     }
@@ -52,7 +53,8 @@ public record SyncReply(
       String cause,
       Instant systemTime,
       List<FactChange> changes,
-      int changesOmitted) {
+      int changesOmitted,
+      boolean changesUnknown) {
     public Notice {
       changes = Json.getOrEmpty(changes);
     }

@@ -27,12 +27,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Derives from history which facts changed under a decision, so nothing is stored for it. */
 final class Explainer {
   private static final int MAX_CHANGE_COUNT = 20;
 
-  /** Bounds one request. Past it, an explanation that needs a chart lists no changes. */
+  /** Bounds one request. Past it, the changes of an explanation that needs a chart are unknown. */
   private static final int MAX_READ_CHART_BYTES = 128 << 20;
 
   /** What a cited version is compared with. */
@@ -111,7 +112,8 @@ final class Explainer {
         member == null ? Demographics.getDefaultInstance() : member.getDemographics(),
         cited.build(),
         List.of(),
-        0);
+        0,
+        /* areChangesUnknown= */ false);
   }
 
   private static Subject getSubject(ReviewView review) {
@@ -174,8 +176,10 @@ final class Explainer {
           case Baseline.Unchanged _ -> before;
         };
     List<FactChange> changes =
-        EvidenceDiff.listChanges(
-            before, after, subject.baseline() instanceof Baseline.WithdrawalChart);
+        after == null
+            ? List.of()
+            : EvidenceDiff.listChanges(
+                before, after, subject.baseline() instanceof Baseline.WithdrawalChart);
     int shownCount = Math.min(changes.size(), MAX_CHANGE_COUNT);
     Snapshot issued = snapshot.rewindTo(subject.issuedAt());
     RuleBundle rules = issued.getEnvironment().rules();
@@ -184,16 +188,18 @@ final class Explainer {
         member.getDemographics(),
         cited,
         changes.stream().limit(shownCount).map(change -> change.withCodeNames(rules)).toList(),
-        changes.size() - shownCount);
+        changes.size() - shownCount,
+        after == null);
   }
 
   /**
    * Reads as of {@code asOf} the effective revisions of the {@code cited} records, and the relevant
-   * facts that arrived after {@code arrivedAfter}.
+   * facts that arrived after {@code arrivedAfter}. Returns null past the read limit.
    */
-  private List<Fact> readFacts(String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
+  private @Nullable List<Fact> readFacts(
+      String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
     if (readChartBytes >= MAX_READ_CHART_BYTES) {
-      return cited;
+      return null;
     }
     Snapshot then = snapshot.rewindTo(asOf);
     RuleBundle rules = then.getEnvironment().rules();

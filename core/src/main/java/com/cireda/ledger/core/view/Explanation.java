@@ -10,6 +10,11 @@ import java.util.List;
  * @param member the demographics that the clinician's package showed
  * @param cited the version that the clinician decided
  * @param omittedCount the changes that {@code changes} leaves out
+ * @param areChangesUnknown whether the request reached its read limit before the comparison
  */
 public record Explanation(
-    Demographics member, RecommendationVersion cited, List<FactChange> changes, int omittedCount) {}
+    Demographics member,
+    RecommendationVersion cited,
+    List<FactChange> changes,
+    int omittedCount,
+    boolean areChangesUnknown) {}

@@ -83,22 +83,7 @@ class BoundedWorkTest {
   void reviewsOfManyActionsAreBoundedAndCountEveryAction(boolean mergesFirst) {
     Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
     ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
-    String packageId =
-        ledger
-            .getSync()
-            .syncDevice(device, new SyncService.Request(List.of(), List.of(), true))
-            .packages()
-            .getFirst()
-            .issued()
-            .getPackageId();
-    var action =
-        Action.newBuilder()
-            .setMemberId("a")
-            .setPackageId(packageId)
-            .setRecommendationId("a:drug-allergy")
-            .setRecommendationVersion(1)
-            .setKind(Action.Kind.ACCEPT)
-            .setNote("n".repeat(8000));
+    var action = createAcceptance(device).setNote("n".repeat(8000));
     for (int sync = 0; sync < 10; sync++) {
       List<Action> actions =
           Stream.generate(() -> action.setSequence(action.getSequence() + 1).build())
@@ -151,6 +136,37 @@ class BoundedWorkTest {
                 selectList(
                     ledger.getExplanations().getChanges(ROOT, "a", START_TIME, page),
                     Changes::actions)));
+  }
+
+  @Test
+  void explanationsPastTheReadLimitSayThatTheirChangesAreUnknown() {
+    Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
+    ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
+    List<Action> actions =
+        IntStream.rangeClosed(1, 40)
+            .mapToObj(sequence -> createAcceptance(device).setSequence(sequence).build())
+            .toList();
+    // Each action cites another package, so each explanation reads this chart of 4.8 MB.
+    ingestFacts(
+        300,
+        index ->
+            ALLERGY.toBuilder()
+                .setRecordId("r" + index)
+                .setType(Fact.Type.PROCEDURE)
+                .setDisplay("d".repeat(16_000)));
+    ingestFacts(1, _ -> ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED));
+
+    var explanations =
+        ledger
+            .getSync()
+            .syncDevice(device, new SyncService.Request(actions, List.of(), false))
+            .explanations();
+
+    assertThat(explanations.get(1L).areChangesUnknown()).isFalse();
+    assertThat(explanations.get(40L).areChangesUnknown()).isTrue();
+    assertThat(explanations.values())
+        .allMatch(
+            explanation -> explanation.areChangesUnknown() == explanation.changes().isEmpty());
   }
 
   @Test
@@ -267,6 +283,24 @@ class BoundedWorkTest {
         .filteredOn(row -> row.startsWith("MEMBERS "))
         .singleElement()
         .matches(row -> row.length() < 64 << 10);
+  }
+
+  /** Syncs, and accepts the alert in the new package. */
+  private Action.Builder createAcceptance(Principal device) {
+    String packageId =
+        ledger
+            .getSync()
+            .syncDevice(device, new SyncService.Request(List.of(), List.of(), true))
+            .packages()
+            .getFirst()
+            .issued()
+            .getPackageId();
+    return Action.newBuilder()
+        .setMemberId("a")
+        .setPackageId(packageId)
+        .setRecommendationId("a:drug-allergy")
+        .setRecommendationVersion(1)
+        .setKind(Action.Kind.ACCEPT);
   }
 
   private long enrollMember(String memberId, String name) {

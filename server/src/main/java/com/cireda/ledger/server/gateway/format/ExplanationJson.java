@@ -38,6 +38,9 @@ public final class ExplanationJson {
     if (explanation.omittedCount() > 0) {
       json.put("changesOmitted", explanation.omittedCount());
     }
+    if (explanation.areChangesUnknown()) {
+      json.put("changesUnknown", true);
+    }
   }
 
   private static void writeChange(JsonWriter json, FactChange change) throws IOException {

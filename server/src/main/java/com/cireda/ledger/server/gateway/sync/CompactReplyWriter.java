@@ -70,6 +70,9 @@ final class CompactReplyWriter {
     if (explanation != null) {
       wire.addAllChanges(encodeChanges(explanation));
       setIfPositive(explanation.omittedCount(), wire::setChangesOmitted);
+      if (explanation.areChangesUnknown()) {
+        wire.setChangesUnknown(true);
+      }
     }
     return wire;
   }
@@ -115,6 +118,9 @@ final class CompactReplyWriter {
             .setSummary(explanation.cited().getSummary())
             .addAllChanges(encodeChanges(explanation));
     setIfPositive(explanation.omittedCount(), wire::setChangesOmitted);
+    if (explanation.areChangesUnknown()) {
+      wire.setChangesUnknown(true);
+    }
     return wire;
   }
 

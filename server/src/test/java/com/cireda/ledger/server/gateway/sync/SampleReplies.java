@@ -88,7 +88,8 @@ final class SampleReplies {
             List.of(
                 new FactChange(FactChange.Kind.CORRECTED, LAB_RESULT, facts.getFirst()),
                 new FactChange(FactChange.Kind.ADDED, null, facts.getLast())),
-            3);
+            3,
+            true);
     var results = new ArrayList<ActionView>();
     results.add(createResult(40, NOW - HOUR, Verdict.Reason.APPLIED));
     for (Verdict.Reason reason : EnumSet.complementOf(EnumSet.of(Verdict.Reason.UNRECOGNIZED))) {
