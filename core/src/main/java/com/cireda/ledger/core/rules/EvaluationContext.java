@@ -107,11 +107,7 @@ final class EvaluationContext {
       if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
         facts = new DrugsAndAllergies(facts, this);
       }
-      // Only a marker's membership in the predefined set is uncertain.
-      List<Candidate> candidates =
-          valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX
-              ? FactList.selectItems(unknownFacts, Candidate::isWildcard)
-              : unknownFacts;
+      List<Candidate> candidates = selectCandidates(valueSet);
       // In format 1, a set without facts passes no units on to a union.
       boolean hasUnits = set != null || format.usesTerminology();
       visible =
@@ -124,6 +120,19 @@ final class EvaluationContext {
       visibleFactsBySet[valueSet.index()] = visible;
     }
     return visible;
+  }
+
+  private List<Candidate> selectCandidates(ValueSet valueSet) {
+    if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
+      // Only a marker's membership in the predefined set is uncertain.
+      return FactList.selectItems(unknownFacts, Candidate::isWildcard);
+    }
+    List<Candidate> withoutConditions =
+        FactList.selectItems(
+            unknownFacts, item -> item.fact().fact().getType() != Fact.Type.CONDITION);
+    return withoutConditions.size() == unknownFacts.size() || valueSet.listsDiagnoses()
+        ? unknownFacts
+        : withoutConditions;
   }
 
   /** Returns an unknown from which {@link #listCandidates} recovers {@code candidates}. */

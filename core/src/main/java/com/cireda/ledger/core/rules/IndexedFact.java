@@ -98,7 +98,9 @@ record IndexedFact(
    * Returns whether {@code fact} is unknown, rather than unrelated, if its code is unclassified.
    */
   static boolean needsClassification(Fact fact) {
-    return ValueSet.isDrugOrAllergy(fact) || isResult(fact.getType());
+    return ValueSet.isDrugOrAllergy(fact)
+        || isResult(fact.getType())
+        || fact.getType() == Fact.Type.CONDITION;
   }
 
   static boolean isResult(Fact.Type type) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.terminology.Code;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
@@ -48,6 +49,11 @@ record ValueSet(
    * @param isDistinctive whether a result in this unit is unclassified if no value set has its code
    */
   record Unit(String name, double factor, double offset, boolean isDistinctive) {}
+
+  /** Returns whether a condition with an unclassified code may belong to the set. */
+  boolean listsDiagnoses() {
+    return patterns.stream().anyMatch(pattern -> pattern.system().equals(Code.ICD_10));
+  }
 
   static boolean isDrugOrAllergy(Fact fact) {
     return IndexedFact.isMedication(fact.getType()) || fact.getType() == Fact.Type.ALLERGY;

@@ -45,7 +45,7 @@ final class CareGapRules {
             .and(latest.meetsThreshold(value -> value >= 8));
     return Outcome.of(
         terms
-            .containsAny(diagnoses)
+            .containsDiagnosis(diagnoses, terms::isActive)
             .and(latest.selectWithinDays(180).containsAny().not().or(overdueWhileUncontrolled)),
         () ->
             createFinding(
@@ -73,7 +73,7 @@ final class CareGapRules {
             && terms.selectDiagnoses(ValueSet.DIALYSIS).isEmpty();
     return Outcome.of(
         Truth.of(isEligible)
-            .and(terms.containsAny(diagnoses))
+            .and(terms.containsDiagnosis(diagnoses, terms::isActive))
             .and(terms.isTaking(ValueSet.STATIN).not()),
         () ->
             createFinding(

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.DoublePredicate;
+import java.util.stream.Stream;
 
 /** The rules that fire on the presence of facts. */
 final class SafetyRules {
@@ -127,7 +128,7 @@ final class SafetyRules {
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.FALL_RISK_DRUG);
     return Outcome.of(
         Truth.of(terms.hasReachedAge(65) && terms.selectPalliativeCare().isEmpty())
-            .and(terms.containsAny(falls))
+            .and(terms.containsDiagnosis(falls, fact -> terms.isWithin(365, fact)))
             .and(terms.isTaking(ValueSet.FALL_RISK_DRUG)),
         () ->
             createFinding(
@@ -162,7 +163,7 @@ final class SafetyRules {
         (earlier.isEmpty() ? terms.containsAny(earlier) : Truth.of(!baselines.isEmpty()))
             .or(terms.markUnknown(mayHaveGained));
     return Outcome.of(
-        terms.containsAny(diagnoses).and(gain),
+        terms.containsDiagnosis(diagnoses, terms::isActive).and(gain),
         () ->
             createFinding(
                 "warning",
@@ -206,7 +207,22 @@ final class SafetyRules {
         (allergens, isOpioid) ->
             !terms.selectAllergies(allergens).isEmpty()
                 && unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, isOpioid, 0));
-    return (!terms.selectAllergies(unclassified).isEmpty()
+    // A condition may state an allergy to the classes that have a diagnosis code for it.
+    boolean mayMatchCondition =
+        terms.hasUnclassifiedCondition(terms::isActive)
+            && (unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, false, 0))
+                || Stream.of(
+                        ValueSet.PENICILLIN,
+                        ValueSet.SULFONAMIDE,
+                        ValueSet.NSAID_OR_ASPIRIN,
+                        ValueSet.OPIOID)
+                    .anyMatch(set ->
+                        terms.getFacts(set).stream()
+                            .anyMatch(fact -> terms.isCurrent(fact, set == ValueSet.OPIOID, 0))));
+    return mayMatchCondition
+        || (!terms
+                .selectAllergies(filterFacts(unclassified, fact -> fact.type().equals("allergy")))
+                .isEmpty()
             && allFacts.stream()
                 .anyMatch(fact ->
                     terms.isCurrent(fact, ValueSet.findAll(fact).contains(ValueSet.OPIOID), 0)))

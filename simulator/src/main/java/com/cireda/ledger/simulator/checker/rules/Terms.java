@@ -88,6 +88,17 @@ final class Terms {
     return hasUnknownRecord;
   }
 
+  /** As {@link #containsAny}, but an unclassified condition that {@code mayCount} could be one. */
+  Truth containsDiagnosis(List<Fact> diagnoses, Predicate<Fact> mayCount) {
+    return containsAny(diagnoses)
+        .or(markUnknown(diagnoses.isEmpty() && hasUnclassifiedCondition(mayCount)));
+  }
+
+  boolean hasUnclassifiedCondition(Predicate<Fact> predicate) {
+    return !selectUnclassified(fact -> fact.type().equals("condition") && predicate.test(fact))
+        .isEmpty();
+  }
+
   Truth isTaking(ValueSet set) {
     return wasTaking(set, 0);
   }
@@ -292,7 +303,7 @@ final class Terms {
     return drug.isDispense() && retainedDispenses.stream().anyMatch(drug::isRevisionOf);
   }
 
-  private boolean isWithin(int days, Fact fact) {
+  boolean isWithin(int days, Fact fact) {
     return !hasReached(fact.validFrom() + days * DAY);
   }
 
@@ -301,7 +312,7 @@ final class Terms {
         candidates, fact -> fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
   }
 
-  private static boolean isAllergyOrCondition(Fact fact) {
+  static boolean isAllergyOrCondition(Fact fact) {
     return fact.type().equals("allergy") || fact.type().equals("condition");
   }
 

@@ -92,7 +92,7 @@ enum ValueSet {
 
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
-    return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
+    return (fact.isMedication() || fact.isTest() || Terms.isAllergyOrCondition(fact))
         && !List.of("RxNorm", "NDC", "LOINC").contains(SYSTEM_NAMES.getOrDefault(fact.system(), ""))
         && findAll(fact).isEmpty();
   }
