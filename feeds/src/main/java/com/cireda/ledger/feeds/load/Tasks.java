@@ -1,18 +1,14 @@
 package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.transport.ApiException;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /** Runs blocking requests on virtual threads. */
 final class Tasks {
-  private static final int CONCURRENCY = 32;
 
   private Tasks() {}
 
@@ -27,10 +23,6 @@ final class Tasks {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  static <T, R> List<R> mapConcurrently(Collection<T> inputs, Function<T, R> function) {
-    return inputs.stream().gather(Gatherers.mapConcurrent(CONCURRENCY, function)).toList();
   }
 
   /**
