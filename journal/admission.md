@@ -1,5 +1,7 @@
 # Admission
 
+The sections up to [Restart](#restart) describe release 0.1.0. [Priorities and turns](#priorities-and-turns) replaced its mechanisms.
+
 ## Problem
 
 What the log orders must be applied, so a request can be refused only before it is submitted. In the
@@ -158,3 +160,69 @@ the JIT compiler took a quarter of the CPU. Under the load above it took 41.6 s,
 The first two rows are different nodes of one run, so the cost, 2 to 3% of a node, is rough. The remaining 10 s are the JVM's
 start (4 to 5 s), the election and the log's own replay. Waiting for a peer to confirm the digests added 0.5 s, or up to 10 s
 when all the peers were still replaying.
+
+## Priorities and turns
+
+The lanes had grown a shedder, a retry schedule and three deferral timers, and still failed in three ways. Slow uploads evicted each other
+after 2 s, oldest first, so the one nearest to done always lost. A refused client lost its position. And unscheduled access yielded to syncs.
+
+| Question | Rule |
+|---|---|
+| May it start? | While fewer requests of its own and higher priorities run than its priority has slots, or within an eighth of them |
+| Who is next? | The client with the earliest turn, which is the time of its first unserved request |
+| Is it refused? | If its turn is over 1 s after the latest one served. That distance is its `Retry-After`, up to 4 s. |
+| Who gets memory? | An upload that lasts over 0.5 s reserves its whole body from three quarters of the budget, or is refused then |
+| Is it sent elsewhere? | If the median sync here has waited 50 ms plus four times the peers' median, and the peers are not busy |
+
+### Slow links
+
+Tablets upload 74 KB at 50 kbit/s, start within 8 s, honour `Retry-After` and give up after 90 s; one fast tablet syncs meanwhile. Their actions cite
+no real package, so the replies are small. Three local nodes with 1 GiB heaps, at a load average near 50. One run each.
+
+| Build | Tablets, gateways | Finished | Last, s | Fast tablet: refused; p50 / p99, ms |
+|---|---|---|---|---|
+| 0.1.0 | 6,000, 3 | 3,719 | 103 | 0; 14 / 122 |
+| 4d6c872 | 6,000, 3 | **6,000** | 50 | 0; 15 / 151 |
+| 4d6c872 | 2,500, 1 | **2,500** | 40 | 0; 13 / 75 |
+
+In the unit test, a wave of returning slow clients filled the last quarter during their first 0.5 s and locked the fast one out. A client that
+was refused as slow now reserves at its headers.
+
+### Overload and burst
+
+An idle 32-core machine, three nodes of 4 cores, 1.2M members, 8M facts, 8,000 devices, the compact representation, and 20,000 rows/s in the overload.
+It lasted 20 s, after 25 s of warm-up on new processes. Three alternating runs; the histories were not checked.
+
+| Build | Served/s | Attempts per sync | Backlog gone, s | Worst wait, s |
+|---|---|---|---|---|
+| 0e84300 | 1,360, 1,375, 1,513 | 3.5, 3.3, 3.4 | 19.3, 15.4, 14.7 | 29.9, 30.7, 21.5 |
+| e44500e, with the four changes below | 1,459, 1,515, 1,454 | 2.9, 2.9, 3.1 | **19.0, 21.1, 19.5** | 21.6, 21.5, 21.9 |
+
+The four were not measured apart:
+
+- Up to 1,450 connections per loop waited in the kernel, where admission cannot see them. A loop now accepts 64 at a time instead of 16. On a busy
+  machine that queue still reached 2,000.
+- A connection that its client closed while it was in that queue no longer costs a key exchange.
+- One node sent 8,286 syncs elsewhere while serving 9,619. Nothing is now diverted to peers that are busy.
+- The wait was measured from the turn of the oldest queued request, so one returning client gave every newcomer a long delay. It is now
+  measured from the latest turn served.
+
+The last was expected to end the long tail, and did not: new syncs were fast again after 3 to 4 s, while refused ones stayed away for 19.
+Bounding the delay by the number of refused clients and a measured rate raised the refusals per sync in the unit test's model from 1.0 to between 1.5 and 1.9,
+and was dropped. A fixed limit of 4 s costs refusals only where the wait is longer than that.
+
+That limit (4beaff4) has one run only, on a busy machine and barely warm nodes: 698 syncs/s were served and the backlog was gone in 14 s, which is its size
+divided by that rate. The nodes were 88% busy over the run, against 62 to 69% above. So the idle tail seems gone, but the goals are not shown.
+
+What remains is three handshakes per sync. In that run the kernel's queues held 22,000 connections for 8,000 devices: a client whose handshake is slow opens one
+to each other node, and cannot close the losers before their handshakes end. Cancelling them is the next thing to try, since the server then skips their key exchange.
+
+| `burst` on e44500e | All done, s | As-of reads: p50; p99, s | CPU per sync, ms |
+|---|---|---|---|
+| Warm nodes | 4.5, 4.9, 5.0 | 0.3, 0.9, 0.5; 2.3, 2.5, 2.3 | 7.0 to 7.5 |
+| One second after all nodes became ready | **14.8, 20.4, 16.2** | 0.3, 0.2, 0.9; 10.6, 11.0, 12.1 | 31 to 39 |
+
+Both miss the goal of 3 s, which allows 6 ms a sync. The cold nodes were over 90% busy, so no order of admission can help them: the compilers took 22% of the CPU,
+the event loops 22%, the workers that apply syncs of uncached members 19%, and loading caches 12%. A read that needs a new connection waits behind the tablets' handshakes,
+before its priority is known. Warming the compiler on a scratch cluster inside each node was considered and not built: it would open further ports, and
+cost an estimated 20 s of CPU at every start.
