@@ -76,3 +76,6 @@ Each identifier has a lower limit than the chart, so that a faulty scale cannot 
 | 150 random steps | 2,241 |
 
 The audit found two more: a version could cite a whole chart, and one batch could resolve 10,000 quarantine items of 1 MiB, which every catalog would load.
+
+Seed 2 then found a batch that got no reply in 3 minutes. Each reissued row searched the batch and reloaded its patients' charts, and the limit on that work
+counted records, of which a chart of many revisions has few. A batch now reads each chart once, and the limit counts revisions.

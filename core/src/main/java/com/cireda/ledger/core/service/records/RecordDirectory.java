@@ -6,7 +6,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -40,6 +39,7 @@ public final class RecordDirectory {
               ? fact
               : fact.toBuilder().clearGroupPrefix().clearFiling().build());
     }
+    var finder = new RevisionFinder(entries, sent);
     var accepted = new ArrayList<Fact>(facts.size());
     var result = new ArrayList<Fact>(facts.size());
     var derived = new ArrayList<Fact>();
@@ -50,7 +50,7 @@ public final class RecordDirectory {
         accepted.add(facts.get(index));
         result.add(fact);
         keepRestatement(fact, facts.get(index).getFiling().getRestatementRevision(), entries);
-        trackFact(snapshot, sent, fact, entries, derived);
+        trackFact(snapshot, finder, fact, entries, derived);
       } else {
         RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
       }
@@ -58,11 +58,11 @@ public final class RecordDirectory {
     for (Fact retraction : RecordGroups.trackGroups(accepted, entries)) {
       // Not stored: the prefix already covers its own patient, and a row with the prefix's revision
       // would contradict a record that arrives later with that revision.
-      trackFact(snapshot, sent, retraction, entries, derived);
+      trackFact(snapshot, finder, retraction, entries, derived);
     }
     for (Fact restatement : listDueRestatements(entries)) {
       result.add(restatement);
-      trackFact(snapshot, sent, restatement, entries, derived);
+      trackFact(snapshot, finder, restatement, entries, derived);
     }
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
@@ -107,12 +107,16 @@ public final class RecordDirectory {
 
   /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
   private static void trackFact(
-      Snapshot snapshot, List<Fact> batch, Fact fact, RecordEntries entries, List<Fact> derived) {
+      Snapshot snapshot,
+      RevisionFinder finder,
+      Fact fact,
+      RecordEntries entries,
+      List<Fact> derived) {
     RecordHolders known = entries.getEntry(fact.getRecordId());
     int reissuedStart = derived.size();
     RecordHolders updated =
         Reissues.trackFact(
-            known, fact, derived, revision -> findRevision(entries, batch, fact, revision));
+            known, fact, derived, revision -> finder.findRevision(fact.getRecordId(), revision));
     int reissuedEnd = derived.size();
     updated =
         fact.getStatus() == Fact.Status.REASSIGNED
@@ -126,20 +130,6 @@ public final class RecordDirectory {
       entries.putEntry(fact.getRecordId(), updated);
     }
     RecordLimits.checkDerivedRowCount(derived.size());
-  }
-
-  /** Searches the batch, and the charts of the record's patients, for an active revision of it. */
-  private static Optional<Fact> findRevision(
-      RecordEntries entries, List<Fact> batch, Fact record, long revision) {
-    var candidates = new ArrayList<>(batch);
-    candidates.addAll(entries.readRevisions(List.of(record.getRecordId())));
-    return candidates.stream()
-        .filter(fact ->
-            fact.getRecordId().equals(record.getRecordId())
-                && fact.getRevision() == revision
-                && fact.getStatus() == Fact.Status.ACTIVE)
-        .map(fact -> fact.toBuilder().clearSystemTime().build())
-        .findFirst();
   }
 
   private static RecordHolders addWrongPatient(RecordHolders known, Fact fact) {

@@ -13,28 +13,27 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordKey;
-import com.cireda.ledger.core.timeline.Timeline;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
 final class RecordEntries {
   private static final int LARGE_ENTRY_BYTES = 2048;
   private static final int SMALL_ENTRIES_PER_READ = 10_000;
   private static final int LARGE_ENTRIES_PER_READ = 8;
-  private static final int MAX_LOADED_RECORD_COUNT = 5_000_000;
+  private static final int MAX_COMPARED_REVISION_COUNT = 5_000_000;
   private static final int MAX_LOADED_BYTES = 32 << 20;
 
   private final Snapshot snapshot;
@@ -43,8 +42,8 @@ final class RecordEntries {
   private final Map<String, RecordHolders> stored = new HashMap<>();
   private final Map<String, RecordHolders> changed = new LinkedHashMap<>();
   private long loadedBytes;
-  private Map.@Nullable Entry<String, Timeline> lastTimeline;
-  private long loadedRecordCount;
+  private final Map<String, Map<RecordKey, List<Fact>>> revisionsByHolder = new HashMap<>();
+  private long comparedRevisionCount;
 
   RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
     this.snapshot = snapshot;
@@ -59,6 +58,7 @@ final class RecordEntries {
       if (stored.putIfAbsent(recordId, RecordHolders.getDefaultInstance()) == null) {
         proposal.claimExclusive(ClaimKeys.hashRecord(sourceId, recordId));
         missingIds.add(recordId);
+        revisionsByHolder.clear();
       }
     }
     var largeIds = new ArrayList<String>();
@@ -137,15 +137,11 @@ final class RecordEntries {
                     Collectors.toList()));
     var revisions = new ArrayList<Fact>();
     keysByHolder.forEach((holder, keys) -> {
-      List<Fact> found =
-          keys.stream()
-              .map(readTimeline(holder).getRecords()::get)
-              .filter(Objects::nonNull)
-              .flatMap(history -> history.getRevisions().stream())
-              .toList();
-      countLoadedBytes(found.stream().mapToLong(Fact::getSerializedSize).sum());
-      revisions.addAll(found);
+      Map<RecordKey, List<Fact>> chart =
+          revisionsByHolder.computeIfAbsent(holder, _ -> readChart(holder, new HashSet<>(keys)));
+      keys.forEach(key -> revisions.addAll(chart.getOrDefault(key, List.of())));
     });
+    countComparedRevisions(revisions.size());
     return revisions;
   }
 
@@ -173,19 +169,34 @@ final class RecordEntries {
                     .setHolders(entry.toByteString())));
   }
 
-  /** Consecutive rows usually concern one chart. */
-  private Timeline readTimeline(String holder) {
-    if (lastTimeline == null || !lastTimeline.getKey().equals(holder)) {
-      if (loadedRecordCount > MAX_LOADED_RECORD_COUNT) {
-        throw new LedgerException(
-            LedgerException.Code.REQUEST_TOO_LARGE,
-            "the batch must be compared with more than "
-                + MAX_LOADED_RECORD_COUNT
-                + " stored records; send fewer rows in one batch");
-      }
-      lastTimeline = Map.entry(holder, snapshot.readTimeline(holder, Function.identity()));
-      loadedRecordCount += lastTimeline.getValue().getRecords().size();
+  /** Also keeps the other loaded records, so that later rows need not read the chart again. */
+  private Map<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
+    return snapshot.readTimeline(
+        holder,
+        timeline -> {
+          var kept = new HashMap<RecordKey, List<Fact>>();
+          timeline
+              .getRecords()
+              .forEach((key, history) -> {
+                countComparedRevisions(history.getRevisions().size());
+                if (keys.contains(key) || stored.containsKey(key.recordId())) {
+                  countLoadedBytes(
+                      history.getRevisions().stream().mapToLong(Fact::getSerializedSize).sum());
+                  kept.put(key, history.getRevisions());
+                }
+              });
+          return kept;
+        });
+  }
+
+  private void countComparedRevisions(int revisionCount) {
+    comparedRevisionCount += revisionCount;
+    if (comparedRevisionCount > MAX_COMPARED_REVISION_COUNT) {
+      throw new LedgerException(
+          LedgerException.Code.REQUEST_TOO_LARGE,
+          "the batch must be compared with more than "
+              + MAX_COMPARED_REVISION_COUNT
+              + " stored revisions; send fewer rows in one batch");
     }
-    return lastTimeline.getValue();
   }
 }

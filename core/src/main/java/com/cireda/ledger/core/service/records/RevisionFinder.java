@@ -1,0 +1,39 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.google.common.base.Suppliers;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Finds an active revision of a record in one batch, or in the charts of the record's patients. */
+final class RevisionFinder {
+  private record Key(String recordId, long revision) {}
+
+  private final RecordEntries entries;
+  private final Supplier<Map<String, List<Fact>>> batchByRecordId;
+  private final Map<Key, Optional<Fact>> found = new HashMap<>();
+
+  RevisionFinder(RecordEntries entries, List<Fact> batch) {
+    this.entries = entries;
+    batchByRecordId =
+        Suppliers.memoize(() -> batch.stream().collect(Collectors.groupingBy(Fact::getRecordId)));
+  }
+
+  Optional<Fact> findRevision(String recordId, long revision) {
+    return found.computeIfAbsent(
+        new Key(recordId, revision),
+        _ ->
+            Stream.concat(
+                    batchByRecordId.get().getOrDefault(recordId, List.of()).stream(),
+                    entries.readRevisions(List.of(recordId)).stream())
+                .filter(fact ->
+                    fact.getRevision() == revision && fact.getStatus() == Fact.Status.ACTIVE)
+                .map(fact -> fact.toBuilder().clearSystemTime().build())
+                .findFirst());
+  }
+}
