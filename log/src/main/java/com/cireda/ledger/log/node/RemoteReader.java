@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Long-polls one other voter for committed entries, and another if that one fails or lags. */
 final class RemoteReader implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(10);
 
   private final String nodeId;
   private final ClusterView view;
@@ -38,6 +39,7 @@ final class RemoteReader implements AutoCloseable {
   private @Nullable Request outstanding;
   private @Nullable Peer source;
   private @Nullable Peer failedPeer;
+  private long nextRebalanceNanos = System.nanoTime();
 
   private record Request(
       Peer peer, long firstIndex, CompletableFuture<List<CommittedEntry>> reply) {}
@@ -110,6 +112,19 @@ final class RemoteReader implements AutoCloseable {
         connections.getConnection(peer).call(LogMethod.READ, Protos::decodeEntries, body));
   }
 
+  /** Spreads the nodes' tails evenly, as failovers would gather them on one or two followers. */
+  private @Nullable Peer findAssignedSource(List<StatusReport> holders) {
+    List<Peer> followers =
+        holders.stream()
+            .filter(report -> !report.status().getLeader())
+            .map(StatusReport::peer)
+            .sorted(Comparator.comparing(Peer::nodeId))
+            .toList();
+    return followers.isEmpty()
+        ? null
+        : followers.get(Math.floorMod(nodeId.hashCode(), followers.size()));
+  }
+
   private boolean isHealthy(Peer peer) {
     return view.getHealth(peer.nodeId()) == Health.HEALTHY;
   }
@@ -125,6 +140,10 @@ final class RemoteReader implements AutoCloseable {
     List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, firstIndex));
     holders.removeIf(report -> report.peer().nodeId().equals(nodeId));
     Collections.shuffle(holders);
+    if (System.nanoTime() - nextRebalanceNanos >= 0) {
+      nextRebalanceNanos = System.nanoTime() + REBALANCE_INTERVAL.toNanos();
+      source = findAssignedSource(holders);
+    }
     return holders.stream()
         .min(
             Comparator.comparing((StatusReport report) ->
