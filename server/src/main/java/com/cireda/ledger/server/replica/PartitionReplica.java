@@ -21,7 +21,9 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's queue of slices and the state machine that applies them in order. Its progress is
@@ -45,6 +47,7 @@ public final class PartitionReplica extends Replica {
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
+  private volatile @Nullable Executor replayWorkers;
 
   private final SliceQueue queue;
 
@@ -139,6 +142,11 @@ public final class PartitionReplica extends Replica {
     return queue.isImporting() && getLagNanos() > MAX_IMPORT_STALL.toNanos();
   }
 
+  /** Sets the workers that apply its slices until it has caught up. */
+  void setReplayWorkers(Executor workers) {
+    replayWorkers = workers;
+  }
+
   void setRouter(SliceRouter router) {
     this.router = router;
   }
@@ -185,8 +193,12 @@ public final class PartitionReplica extends Replica {
 
     @Override
     public void runOnWorker(Priority priority, Runnable work) {
-      (priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers())
-          .execute(work);
+      Executor workers = isCaughtUp() ? null : replayWorkers;
+      if (workers == null) {
+        workers =
+            priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers();
+      }
+      workers.execute(work);
     }
 
     @Override
