@@ -30,7 +30,11 @@ public final class BackupReplay {
       for (int number = 0; number < context.partitionCount(); number++) {
         partitions.add(
             new PartitionReplica(
-                number, directory.openStore(number), catalog.getCatalog(), context));
+                number,
+                directory.openStore(number),
+                catalog.getCatalog(),
+                context,
+                context.partitionCount()));
         opened.add(partitions.getLast());
       }
       replayLog(index, catalog, partitions, log);

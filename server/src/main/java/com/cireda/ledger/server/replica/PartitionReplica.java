@@ -54,14 +54,18 @@ public final class PartitionReplica extends Replica {
   /** Guarded by this. */
   private final IndexWaiters waiters = new IndexWaiters();
 
-  /** The replica stays at its store's position until it is added to a router. */
-  PartitionReplica(int number, Store store, Catalog catalog, ApplyContext context) {
+  /**
+   * The replica stays at its store's position until it is added to a router.
+   *
+   * @param localReplicaCount how many replicas share this node's memory for heads
+   */
+  PartitionReplica(
+      int number, Store store, Catalog catalog, ApplyContext context, int localReplicaCount) {
     super(number, store);
 
     this.context = context;
     router = new SliceRouter(0, store.getState().position());
-    partition =
-        new Partition(number, EVENT_CACHE_BYTES / context.partitionCount(), CHART_CACHE, store);
+    partition = new Partition(number, EVENT_CACHE_BYTES / localReplicaCount, CHART_CACHE, store);
     queue = new SliceQueue(partition, catalog, new Host());
     initialIndex = store.getState().position().index();
   }

@@ -148,6 +148,12 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private void openPartition(ApplyLoop applyLoop, int partition, long headIndex) {
+    // The highest count of any node, because one that is joining will receive more than it has.
+    Topology topology = applyLoop.getCatalog().getTopology();
+    int replicaCount =
+        topology.members().stream()
+            .mapToInt(member -> topology.findPartitions(member.id()).size())
+            .reduce(1, Math::max);
     replicas.setPartition(
         partition,
         recovery.openReplica(
@@ -155,7 +161,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
             headIndex,
             store ->
                 new PartitionReplica(
-                    partition, store, applyLoop.getCatalog().getCatalog(), context)));
+                    partition, store, applyLoop.getCatalog().getCatalog(), context, replicaCount)));
   }
 
   private long commitBarrier() throws InterruptedException, ExecutionException {

@@ -59,8 +59,8 @@ class ReplicaTest {
             SyncRowSink.NONE,
             (_, reads) -> Collections.nCopies(reads.size(), importedRows.join()));
     catalog = new CatalogReplica(directory.openOrCreate(-1), 2, RuleBundles::compile);
-    first = new PartitionReplica(0, directory.openOrCreate(0), catalog.getCatalog(), context);
-    second = new PartitionReplica(1, directory.openOrCreate(1), catalog.getCatalog(), context);
+    first = new PartitionReplica(0, directory.openOrCreate(0), catalog.getCatalog(), context, 2);
+    second = new PartitionReplica(1, directory.openOrCreate(1), catalog.getCatalog(), context, 2);
     router = SliceRouter.createFor(2, List.of(first, second));
   }
 
