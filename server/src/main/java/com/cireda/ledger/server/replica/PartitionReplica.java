@@ -21,9 +21,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's queue of slices and the state machine that applies them in order. Its progress is
@@ -47,7 +45,6 @@ public final class PartitionReplica extends Replica {
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
-  private volatile @Nullable Executor replayWorkers;
 
   private final SliceQueue queue;
 
@@ -146,11 +143,6 @@ public final class PartitionReplica extends Replica {
     return queue.isImporting() && getLagNanos() > MAX_IMPORT_STALL.toNanos();
   }
 
-  /** Sets the workers that apply its slices until it has caught up. */
-  void setReplayWorkers(Executor workers) {
-    replayWorkers = workers;
-  }
-
   void setRouter(SliceRouter router) {
     this.router = router;
   }
@@ -197,12 +189,8 @@ public final class PartitionReplica extends Replica {
 
     @Override
     public void runOnWorker(Priority priority, Runnable work) {
-      Executor workers = isCaughtUp() ? null : replayWorkers;
-      if (workers == null) {
-        workers =
-            priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers();
-      }
-      workers.execute(work);
+      (priority == Priority.URGENT ? context.urgentWorkers() : context.backgroundWorkers())
+          .execute(work);
     }
 
     @Override

@@ -37,13 +37,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final StoreRecovery recovery;
   private final ExecutorService catchUpThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).daemon().factory());
-
-  /** Replay reads every head from the store, so after a power loss it mostly waits for the disk. */
-  private final ExecutorService replayWorkers =
-      Executors.newFixedThreadPool(
-          3 * Runtime.getRuntime().availableProcessors(),
-          Thread.ofPlatform().name("replay-", 0).daemon().factory());
-
   private boolean hasOpenedStores;
 
   public ReplicaSupervisor(
@@ -142,7 +135,6 @@ public final class ReplicaSupervisor implements AutoCloseable {
     List<PartitionReplica> opened =
         partitions.stream().map(replicas::findPartition).filter(Objects::nonNull).toList();
     if (!opened.isEmpty()) {
-      opened.forEach(replica -> replica.setReplayWorkers(replayWorkers));
       catchUpThreads.execute(new CatchUp(log, applyLoop, opened));
     }
   }
@@ -249,6 +241,5 @@ public final class ReplicaSupervisor implements AutoCloseable {
     }
     catchUpThreads.shutdownNow();
     catchUpThreads.close();
-    replayWorkers.close();
   }
 }
