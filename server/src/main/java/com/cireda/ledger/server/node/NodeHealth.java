@@ -41,7 +41,6 @@ final class NodeHealth {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
-  private final VoterShedding shedding = new VoterShedding(System.nanoTime());
 
   // Once the node has started, other nodes answer for a replica that fails, so it stays ready.
   private volatile boolean started;
@@ -56,10 +55,6 @@ final class NodeHealth {
 
   boolean isReady() {
     return ready;
-  }
-
-  boolean isSheddingClients() {
-    return shedding.isShedding();
   }
 
   boolean hasStarted() {
@@ -83,21 +78,9 @@ final class NodeHealth {
             && replicas.isReceivingEntries()
             && !isCutOff()
             && isMember();
-    LogStatus logStatus = log.getStatus();
-    long readyCount =
-        replicas.getTopology().members().stream()
-            .map(Member::id)
-            .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
-            .count();
-    shedding.updateDecision(
-        logStatus.role(),
-        logStatus.voters().size(),
-        readyCount,
-        logStatus.committedIndex(),
-        System.nanoTime());
     if (ready != wasReady) {
-      LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
-    }
+ LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
+}
   }
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */

@@ -283,7 +283,6 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isDegraded() {
     return log.getMonitor().getHealth(config.node().id()).isDegraded()
-        || health.isSheddingClients()
         || budget.isStraggler(reports.getLast(config.node().id()));
   }
 

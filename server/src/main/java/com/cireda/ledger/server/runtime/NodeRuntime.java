@@ -23,10 +23,7 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
-  /**
-   * Whether its link, disk or replicas are far slower than the others', or the log needs its CPUs.
-   * Does not block.
-   */
+  /** Whether its link, disk or replicas are far slower than the others'. Does not block. */
   boolean isDegraded();
 
   /** Rises after a replica on any node has stopped over its digest. Does not block. */

@@ -42,7 +42,7 @@ public final class NodeRoutes {
   private Reply getReadiness() {
     if (admission.isBehindPeers()) {
       throw Problem.OVERLOADED.toException(
-          "Other nodes should get the traffic: this one is slow, or a busy voter");
+          "Syncs wait much longer on this node than on the others");
     }
     return Reply.ofJson(json -> json.put("ready", true));
   }
