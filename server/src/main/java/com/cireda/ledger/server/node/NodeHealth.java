@@ -79,8 +79,8 @@ final class NodeHealth {
             && !isCutOff()
             && isMember();
     if (ready != wasReady) {
- LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
-}
+      LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
+    }
   }
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */

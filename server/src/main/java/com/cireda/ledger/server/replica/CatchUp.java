@@ -43,7 +43,8 @@ final class CatchUp implements Runnable {
   public void run() {
     var partitions = replicas.stream().map(Replica::getStoreId).collect(Collectors.toSet());
     String names = PartitionNames.formatRanges(partitions);
-    LOG.info("Replaying {} from index {} of {}", names, router.getPosition().index(), getHead().index());
+    LOG.info(
+        "Replaying {} from index {} of {}", names, router.getPosition().index(), getHead().index());
     try (var follower = new LogFollower(log, partitions, null, router, "")) {
       while (!replicas.isEmpty()) {
         // Partitions read the catalog as of their entry, so they must not pass the apply loop.

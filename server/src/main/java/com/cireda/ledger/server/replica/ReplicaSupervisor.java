@@ -56,9 +56,9 @@ public final class ReplicaSupervisor implements AutoCloseable {
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */
   public void reconcileReplicas() throws IOException, InterruptedException, ExecutionException {
     if (!hasOpenedStores) {
- hasOpenedStores = true;
- openStoresAhead();
-}
+      hasOpenedStores = true;
+      openStoresAhead();
+    }
     ApplyLoop applyLoop = replicas.getApplyLoop();
     if (applyLoop == null) {
       openCatalog();
