@@ -79,3 +79,4 @@ The audit found two more: a version could cite a whole chart, and one batch coul
 
 Seed 2 then found a batch that got no reply in 3 minutes. Each reissued row searched the batch and reloaded its patients' charts, and the limit on that work
 counted records, of which a chart of many revisions has few. A batch now reads each chart once, and the limit counts revisions.
+The same seed then passed; another tablet's slowest sync took 3.7 s.
