@@ -97,13 +97,13 @@ final class WriteBuffer {
     }
   }
 
-  /** Two tasks, so that the one that locks has normal priority if the first was starved. */
+  /** The write holds the lock that a commit to a full ring needs, so it has normal priority. */
   private void drainInBackground() {
     try {
       Batch batch = background.runTask(this::collectBatch);
       // Beside writeThrough, an empty range can have the previous commit's state.
       if (batch.to().end() > batch.from().start()) {
-        var _ = background.runTask(() -> writeBatch(batch));
+        var _ = writeBatch(batch);
       }
       drainScheduled.set(false);
     } catch (StoreException _) {

@@ -7,6 +7,7 @@ import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.EnumSet;
 import java.util.List;
@@ -94,7 +95,7 @@ public final class SliceQueue {
     }
     synchronized (this) {
       return undecided.size() > MAX_PASSED_SLICE_COUNT
-          || undecided.stream().anyMatch(earlier -> earlier.mayConflictWith(sync));
+          || Iterables.any(undecided, earlier -> earlier.mayConflictWith(sync));
     }
   }
 

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
@@ -217,7 +216,11 @@ final class SyncApplication {
         .put(Table.EVENTS, Keys.append(outcome.memberKey(), context.systemTime()), event);
     if (outcome.hasRefusal()) {
       String memberId = Keys.decodeId(outcome.memberKey());
-      MemberEvent parsed = Messages.parseAliased(MemberEvent.parser(), event);
+      MemberEvent.Builder parsed =
+          new ByteSpan(event, outcome.headLength(), event.length)
+              .parseMessage(MemberEvent.parser()).toBuilder()
+                  .setSystemTime(context.systemTime())
+                  .setDeviceId(deviceId.decodeText());
       context.reviews().addConflicts(memberId, parsed);
       context.reviews().addLostPackageActions(memberId, parsed, catalog.getLostIntervals());
     }

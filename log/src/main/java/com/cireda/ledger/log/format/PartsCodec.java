@@ -13,7 +13,9 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * pooled instead of thread-local, since callers may be virtual threads.
  */
 final class PartsCodec {
-  private static final int COMPRESSION_LEVEL = 1;
+  /** Skips the entropy coding of literals, which every node would have to decode. */
+ private static final int COMPRESSION_LEVEL = -1;
+
   private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
