@@ -312,7 +312,7 @@ final class Terms {
         candidates, fact -> fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
   }
 
-  static boolean isAllergyOrCondition(Fact fact) {
+  private static boolean isAllergyOrCondition(Fact fact) {
     return fact.type().equals("allergy") || fact.type().equals("condition");
   }
 

@@ -92,7 +92,10 @@ enum ValueSet {
 
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
-    return (fact.isMedication() || fact.isTest() || Terms.isAllergyOrCondition(fact))
+    if (fact.type().equals("condition")) {
+      return !SYSTEM_NAMES.containsKey(fact.system());
+    }
+    return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
         && !List.of("RxNorm", "NDC", "LOINC").contains(SYSTEM_NAMES.getOrDefault(fact.system(), ""))
         && findAll(fact).isEmpty();
   }
