@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  */
 final class PartsCodec {
   /** Skips the entropy coding of literals, which every node would have to decode. */
- private static final int COMPRESSION_LEVEL = -1;
+  private static final int COMPRESSION_LEVEL = -1;
 
   private static final Deque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
