@@ -21,6 +21,9 @@ record Fixture(Path directory) {
   /** Tokens and signing keys derive from it, so it must be the same in every run. */
   private static final String CLUSTER_SECRET = "public-secret-of-the-compatibility-fixtures";
 
+  /** A node refuses data of another history. Only a restore starts a new one. */
+  private static final String HISTORY_ID = "00000000-0000-4000-8000-000000000001";
+
   /** A directory in the archive. */
   enum Part {
     /** The stores after the history and a graceful stop. */
@@ -66,9 +69,11 @@ record Fixture(Path directory) {
     arguments.addAll(
         List.of("--clock=simulated", "--partitions=" + PARTITION_COUNT, "--memory-budget-mib=64"));
     cluster.configureCluster(1, arguments.toArray());
-    Files.writeString(
-        cluster.getDirectory().resolve(NODE_ID, "node.json"),
-        cluster.readConfig(NODE_ID).withSetting("clusterSecret", CLUSTER_SECRET).toJson());
+    var config = cluster.readConfig(NODE_ID).withSetting("clusterSecret", CLUSTER_SECRET);
+    if (!command[0].equals("restore")) {
+      config = config.withSetting("historyId", HISTORY_ID);
+    }
+    Files.writeString(cluster.getDirectory().resolve(NODE_ID, "node.json"), config.toJson());
     return cluster.readConfig(NODE_ID).dataDir();
   }
 

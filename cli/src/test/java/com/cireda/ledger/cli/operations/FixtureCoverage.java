@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.ChartTail;
 import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceNotices;
@@ -76,9 +77,20 @@ final class FixtureCoverage {
   private static final String COMPRESSED_ENTRY = "a compressed entry";
   private static final String ZSTD_MAGIC_NUMBER = "\050\265\057\375";
 
-  /** These fields exist only in a request or a reply. */
+  /**
+   * These fields exist only in a request, in a reply or in memory. The log has an entry's engine
+   * version in its {@link EntryControl}.
+   */
   private static final Set<String> UNSTORED_FIELDS =
-      Set.of("cireda.Fact.group_prefix", "cireda.Fact.filing", "cireda.Fact.code_name");
+      Set.of(
+          "cireda.Fact.group_prefix",
+          "cireda.Fact.filing",
+          "cireda.Fact.code_name",
+          "cireda.CatalogChange.engine_version");
+
+  /** Only a chart of at least 75,000 facts or 24 MiB has rows in these tables. */
+  private static final Set<String> FULL_CHART_TABLES =
+      Set.of("NEARLY_FULL_CHARTS", "QUARANTINED_FACTS");
 
   /** A fixture's cluster is never restored from a backup. */
   private static final Set<String> RESTORE_ONLY_NAMES =
@@ -87,24 +99,15 @@ final class FixtureCoverage {
           "cireda.CatalogChange.restored_backup_time",
           "cireda.ReviewItem.Cause.RESTORE");
 
-  /** These take an upgraded cluster, or megabytes of input. */
-  private static final Set<String> LIMIT_ONLY_NAMES =
-      Set.of(
-          "LEGACY_CHARTS",
-          "NEARLY_FULL_CHARTS",
-          "QUARANTINED_FACTS",
-          "cireda.AppliedAction.omitted_count",
-          "cireda.ReviewItem.omitted_count",
-          "cireda.RecommendationVersion.supporting_omitted_count",
-          "cireda.RecommendationVersion.contradicting_omitted_count");
-
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();
 
   List<String> listMissing() {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
-        .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !LIMIT_ONLY_NAMES.contains(name))
+        .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
+        // Only engine version 1 wrote this table, so the fixture of 0.1.0 covers it.
+        .filter(name -> !name.equals(Table.LEGACY_CHARTS.name()))
         .toList();
   }
 
@@ -177,7 +180,9 @@ final class FixtureCoverage {
 
   private static List<Message> parseRow(Table table, ByteString value) {
     return switch (table) {
-      case LEGACY_CHARTS, CHARTS, CHART_SEGMENTS -> parseMessage(Chart.parser(), value);
+      case LEGACY_CHARTS, CHART_SEGMENTS -> parseMessage(Chart.parser(), value);
+      case CHARTS ->
+          List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
       case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS -> List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import com.cireda.ledger.client.api.Observation;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The observations of {@link FixtureWorkload}, valid from {@code start}. */
@@ -46,6 +47,22 @@ record FixtureFacts(Instant start) {
         .code("http://hl7.org/fhir/sid/icd-10-cm", "E11.9")
         .validFrom(start.toString())
         .build();
+  }
+
+  /**
+   * Returns more supporting and contradicting evidence than a version lists. It compresses well.
+   */
+  Observation[] createLargeOrders(String patientId) {
+    return IntStream.range(0, 20)
+        .mapToObj(index ->
+            Observation.builder(patientId, "large-" + index, 1)
+                .type("medicationOrder")
+                .code(RXNORM, "860975")
+                .negated(index % 2 == 0)
+                .display("d".repeat(16_000))
+                .validFrom(start.toString())
+                .build())
+        .toArray(Observation[]::new);
   }
 
   /** Returns one fact of each type, with every optional field and with partial dates. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Merge;
@@ -16,6 +17,8 @@ import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.api.Visit;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -72,6 +75,7 @@ final class FixtureWorkload {
     quarantineRows();
     sendUnknownRecords();
     describePatients();
+    sealChartSegment();
     writeLongHistories();
     changeCredentials();
     misuseDevice();
@@ -107,6 +111,7 @@ final class FixtureWorkload {
             "/v1/audit?")
         .forEach(path -> client.recordRead(path + "asOf=" + end));
     client.recordRead("/.well-known/jwks.json");
+    undermineManyActions();
   }
 
   /** The caller stops the node before recomputation has reached all of these members. */
@@ -330,6 +335,56 @@ final class FixtureWorkload {
     recordMembers(List.of("unknown"));
   }
 
+  /** A block of 64 KiB is always compacted. The correction after it stays in the chart's tail. */
+  private void sealChartSegment() {
+    enrollMembers(List.of("sealed"));
+    client.sendFacts("lab", facts.createEgfr("sealed", 1, 40));
+    client.sendFacts("clinic", facts.createLargeOrders("sealed"));
+    client.sendFacts("lab", facts.createEgfr("sealed", 2, 24));
+    waitUntilEvaluated("sealed");
+    String asOf = "asOf=" + client.readSystemTime();
+    for (String field : List.of("severity", "supportingOmitted", "contradictingOmitted")) {
+      client.recordAnswer(
+          "/v1/members/sealed/recommendations?" + asOf,
+          null,
+          null,
+          200,
+          "/recommendations/0/" + field);
+    }
+    client.recordAnswer(
+        "/v1/members/sealed/facts?history=true&" + asOf, null, null, 200, "/facts/21/recordId");
+  }
+
+  /** Past 1 MiB of actions, a merge and a review only count the earlier ones. */
+  private void undermineManyActions() {
+    enrollMembers(List.of("decided", "inheriting"));
+    client.sendFacts("clinic", facts.createMetforminOrder("decided"));
+    client.sendFacts("lab", facts.createEgfr("decided", 1, 24));
+    client.registerDevice("busy", "pharmacist");
+    client.postAs(
+        "busy", "/v1/devices/busy/access", Map.of("memberId", "decided", "reason", "urgent"));
+    MemberPackage shown = client.downloadPackages("busy", List.of()).getFirst();
+    Action acceptance = createActions(List.of(shown), "accept").getFirst();
+    List<ObjectNode> actions =
+        IntStream.rangeClosed(1, 70)
+            .mapToObj(
+                sequence -> Json.MAPPER.<ObjectNode>valueToTree(acceptance.withSequence(sequence)))
+            .map(action -> action.put("note", "n".repeat(16_000)))
+            .toList();
+    client.postAs("busy", "/v1/devices/busy/sync", Map.of("packages", "none", "actions", actions));
+    admin.mergeMembers(new Merge("merge-2", "decided", "inheriting", "same person"));
+    client.sendFacts("lab", Observation.ofRetraction("decided", "egfr-decided", 2));
+    waitUntilEvaluated("inheriting");
+    String path = "/v1/reviews?limit=1000&asOf=" + client.readSystemTime();
+    JsonNode items = admin.get(path).required("items");
+    int countingIndex =
+        IntStream.range(0, items.size())
+            .filter(index -> items.get(index).has("omittedCount"))
+            .findFirst()
+            .orElseThrow();
+    client.recordAnswer(path, null, null, 200, "/items/" + countingIndex + "/omittedCount");
+  }
+
   private void changeCredentials() {
     for (String role : List.of("auditor", "steward", "admin")) {
       client.recordAnswer("/v1/status", admin.registerUser(role, role), null, 200, "/nodeId");
@@ -380,7 +435,7 @@ final class FixtureWorkload {
     }
   }
 
-  /** A sync has a memo only if it overtakes the background recomputation. */
+  /** A sync evaluates a member only if it overtakes the background recomputation. */
   private void syncPendingMember() {
     enrollMembers(List.of("synced"));
     client.registerDevice("on-call", "doctor");

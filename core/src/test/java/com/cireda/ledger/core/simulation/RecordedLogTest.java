@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.storage.Row;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -36,10 +38,28 @@ import org.junit.jupiter.params.provider.ValueSource;
  * failure means that this build would decide old entries differently: see docs/upgrades.md.
  */
 class RecordedLogTest {
-  private static final int RECORDED_SEED_COUNT = 6;
+  private static final int MIN_LOG_COUNT = 6;
+  private static final int MAX_SEED_COUNT = 100;
+
+  /** A seed after the first few is recorded only if it adds one of these. */
+  private static final List<String> RECORDED_SITUATIONS =
+      List.of(
+          "action on a fact under a prefix retraction",
+          "facts routed by the catalog",
+          "memo applied",
+          "memo rejected",
+          "sync that passes a slice");
+
+  // How an entry's catalog change is stored. Every log repeats the one with the drug table.
+  private static final int NO_CHANGE = 0;
+  private static final int NEW_CHANGE = 1;
+  private static final int REPEATED_CHANGE = 2;
+
+  /** The catalog changes that the file has in full so far. */
+  private final List<CatalogChange> storedChanges = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(strings = {"engine-1.log.gz"})
+  @ValueSource(strings = {"engine-1.log.gz", "engine-2.log.gz"})
   void replayWritesTheRecordedRows(String fileName) throws Exception {
     try (InputStream resource = getClass().getResourceAsStream(fileName);
         var input = new DataInputStream(new GZIPInputStream(resource))) {
@@ -58,27 +78,28 @@ class RecordedLogTest {
   @EnabledIfSystemProperty(named = "recordedLog.outputFile", matches = ".+")
   void recordLogs() throws Exception {
     Path outputFile = Path.of(System.getProperty("recordedLog.outputFile"));
-    var coverage = new Coverage();
+    var missingSituations = new TreeSet<>(RECORDED_SITUATIONS);
+    var logs = new ByteArrayOutputStream();
+    int logCount = 0;
+    for (long seed = 0; seed < MIN_LOG_COUNT || !missingSituations.isEmpty(); seed++) {
+      assertThat(seed).as("seeds without %s", missingSituations).isLessThan(MAX_SEED_COUNT);
+      var coverage = new Coverage();
+      var simulation = new Simulation(seed, coverage);
+      List<String> rows = simulation.run();
+      if (missingSituations.removeAll(coverage.getCounts().keySet()) || seed < MIN_LOG_COUNT) {
+        var output = new DataOutputStream(logs);
+        writeEntries(simulation.listEntries(), output);
+        output.writeUTF(computeDigest(rows));
+        logCount++;
+      }
+    }
     try (var output =
         new DataOutputStream(
             new GZIPOutputStream(
                 Files.newOutputStream(outputFile, StandardOpenOption.CREATE_NEW)))) {
-      output.writeInt(RECORDED_SEED_COUNT);
-      for (long seed = 0; seed < RECORDED_SEED_COUNT; seed++) {
-        var simulation = new Simulation(seed, coverage);
-        List<String> rows = simulation.run();
-        writeEntries(simulation.listEntries(), output);
-        output.writeUTF(computeDigest(rows));
-      }
+      output.writeInt(logCount);
+      logs.writeTo(output);
     }
-    assertThat(coverage.getCounts())
-        .as("situations in %d seeds", RECORDED_SEED_COUNT)
-        .containsKeys(
-            "action on a fact under a prefix retraction",
-            "facts routed by the catalog",
-            "memo applied",
-            "memo rejected",
-            "sync with a memo");
   }
 
   /** The first entry is the log's initial position. */
@@ -125,14 +146,21 @@ class RecordedLogTest {
     return rows;
   }
 
-  private static void writeEntries(List<SimulatedLog.Entry> entries, DataOutputStream output)
+  private void writeEntries(List<SimulatedLog.Entry> entries, DataOutputStream output)
       throws IOException {
     output.writeInt(entries.size());
     for (SimulatedLog.Entry entry : entries) {
       output.writeLong(entry.position().systemTime());
-      output.writeBoolean(entry.catalogChange() != null);
-      if (entry.catalogChange() != null) {
-        entry.catalogChange().writeDelimitedTo(output);
+      CatalogChange change = entry.catalogChange();
+      if (change == null) {
+        output.writeByte(NO_CHANGE);
+      } else if (storedChanges.contains(change)) {
+        output.writeByte(REPEATED_CHANGE);
+        output.writeInt(storedChanges.indexOf(change));
+      } else {
+        output.writeByte(NEW_CHANGE);
+        change.writeDelimitedTo(output);
+        storedChanges.add(change);
       }
       output.writeInt(entry.slices().size());
       for (var slice : entry.slices().entrySet()) {
@@ -142,11 +170,19 @@ class RecordedLogTest {
     }
   }
 
-  private static List<SimulatedLog.Entry> readEntries(DataInputStream input) throws IOException {
+  private List<SimulatedLog.Entry> readEntries(DataInputStream input) throws IOException {
     var entries = new ArrayList<SimulatedLog.Entry>();
     for (int entryCount = input.readInt(); entries.size() < entryCount; ) {
       var position = new Position(entries.size(), input.readLong());
-      CatalogChange change = input.readBoolean() ? CatalogChange.parseDelimitedFrom(input) : null;
+      CatalogChange change =
+          switch (input.readByte()) {
+            case NO_CHANGE -> null;
+            case REPEATED_CHANGE -> storedChanges.get(input.readInt());
+            default -> {
+              storedChanges.add(CatalogChange.parseDelimitedFrom(input));
+              yield storedChanges.getLast();
+            }
+          };
       var slices = new TreeMap<Integer, Slice>();
       for (int sliceCount = input.readInt(); slices.size() < sliceCount; ) {
         slices.put(input.readInt(), Slice.parseDelimitedFrom(input));
