@@ -164,6 +164,85 @@ The budget allowed no further runs with a warm-up phase at the full rate, and no
 | Pushing entries to tails instead of long polls | It saves half a round trip on average, and adds messages on the followers. The median wait is 40 to 50 ms; the p99 comes from CPU queues. |
 | Ordering only digests | See below |
 
+## Third round: the new sync path
+
+Seven clusters ran at once on 105 machines, for 35 minutes. Build A is `56c9921` with this round's first changes (through `01e6e0b`),
+and B adds `c318f8a` and `ffa05c9`. "Shedding" is described below. Waits are p50 / p99 in ms; without a merged report, of the worst load machine.
+
+### Capacity
+
+| Nodes | Probes of 10 s on A with shedding, as syncs/s: p99 |
+|---|---|
+| 3 | 400: 83, 500: 246, 600: 256, 700: 366, 850: 378, 1,000: 4,535. One machine lost up to 20% of its CPU time. |
+| 6 | 600: 56, 800: 81, 1,000: 82, 1,200: 91, 1,450: 134, 1,700: 5,391 |
+| 12 | 900: 61, 1,200: 65, 1,500: 77, 1,800: 77, 2,200: 86, 2,600: 226 |
+| 24 | 1,500: 84, 2,000: 100, 2,600: 162, 3,200: 1,304, 3,800: 4,768, 4,500: 4,093, 5,400: 4,828 |
+
+| Nodes | Build | Shedding | Syncs/s | Seconds | Waits | Note |
+|---|---|---|---|---|---|---|
+| 3 | A | None at this size | 400; 500 | 90 | 21 / 82; 27 / 126 | |
+| 6 | A | On | 1,100 | 90 | 36 / 97 | |
+| 6 | A | Alternating | 1,100 | 120 | 41 / 129 | |
+| 12 | A | On | 2,000 | 90 | 53 / 116 | Leader at 80% CPU |
+| 12 | A | On | 1,800 | 90 | 64 / 214 | Leader at 78%; two nodes lost 13 and 14% to other tenants |
+| 12 | A | Off | 1,600 | 90 | 79 / 241 | Leader at 90%, of which 8 stolen. The check did not finish. |
+| 24 | A | On | 3,000 | 30 | 47 / 102 | 92 to 96 on the other three load machines; leader n2 at 71% |
+| 24 | B | Alternating | 2,400 | 120 | 67 / 912 | 2.5 minutes after a restart of all nodes; the first 30 s were slow. Leader n1 from here on. |
+| 24 | B | Off | 2,400 | 90 | 50 / 116 | Leader at 76% |
+| 24 | B | Off | 2,000 | 90 | 42 / 87 | Leader at 68%. Not checked. |
+
+All other runs were checked, with no violation in 460M verdicts.
+
+We expected the pushed rows' fan-out to be the limit, and removed the reply to each push beforehand (`416ffc0`; its effect was not separated).
+It is not: at 3,000 syncs/s two sampled non-voters were at 45 and 53% CPU, with 0.2 cores in remote calls. The leader used 1.6 cores in its
+process (Ratis 0.38, appending to followers 0.31, remote calls 0.30, refusing clients 0.24, its own apply loop 0.11) and 1.0 in the
+machine's tunnels. No machine was saturated when 3,800 syncs/s failed, and the serial step that fails there was not identified.
+Followers that relay entries to each other would halve the leader's traffic, and were not built.
+
+### Tails
+
+Each tail chose a follower at random and moved after a lag, so they gathered: at 2,600 syncs/s the followers sent 52, 37, 11 and 1 MB/s.
+Since `c318f8a` a tail returns to an assigned follower every 10 s, and they send 25, 25, 23 and 20. The waits did not improve, but the leader had changed too.
+
+### Shedding clients from the voters
+
+`3a206ff` made a voter answer 503 to `/ready` and to first attempts while the log was busy: the leader from 6 nodes, and followers from 15.
+We switched it every 20 s within one run. The table has the median of each period's per-second p99.
+
+| Nodes | On | Off | On | Off | On | Off |
+|---|---|---|---|---|---|---|
+| 6 | 112 | 108 | 109 | 89 | 89 | 104 |
+| 24 | Cold | Cold | 185 | 103 | 106 | 109 |
+
+The leader of 24 was at 76% CPU either way. Tablets share nothing, so a fifth of them still reach a voter, whose gateway threads spent
+0.25 cores on refusals against 0.46 on a node that served. During growth, it left two gateways to clients that knew three. `c877bb1` removed it.
+The later run on 12 nodes suggests that it does help a leader that is short of CPU, and it was never measured behind a load balancer, where a refusal is free.
+Shedding by the leader's own CPU load is worth trying.
+
+### Growing and shrinking
+
+| Syncs/s beside 20,000 rows/s | Shedding | Growing; shrinking, s | p50 / p99 / worst wait |
+|---|---|---|---|
+| 250 | On; 31% of the syncs were refused once | 67; 74 | 49 / 260 / 554 |
+| 200, half of the capacity | Off | 78; 63 | 20 / 66 / 217 |
+
+### `national`
+
+| Nodes | Data and backfill | Build | Leader destroyed | p50 / p99 / worst wait | Check |
+|---|---|---|---|---|---|
+| 24 | Full | A, shedding for 17 s | Yes; two elections followed | 160 / 6,282 / 8,977 | No violation |
+| 12 | A quarter | A, shedding | No | 2,124 / 12,813 / 18,752 | No violation |
+| 12 | A quarter | A, shedding | Yes | 12,611 / 28,224 / 41,984 | No violation |
+| 12 | A quarter | `c877bb1` | No | 257 / 9,458 / 14,544 | **Failed, so no result** |
+
+The last check reported 778,250 violations. The ten that the report lists are all the false `cannotAssess` expectation of that build's checker, which
+`61df2a9` corrected, and include packages of the earlier runs that had passed. The history was not checked again.
+
+On 12 nodes, four machines were above 90% CPU in the first 10 s, at a sixth of the peak rate: the backfill slows down only once replicas lag.
+In the third row's ramp, the largest consumer was the apply workers, at 0.4 to 1.0 cores, which serve syncs that lack a head or need an evaluation;
+compaction took up to 0.6. The memory for heads was divided by the cluster's 64 partitions, so a node of 24 used a sixth of it: 9.6 MB for a partition's 28,000
+visited members. `a8c15be` corrects that. It is in the last row, with other changes, and was not run on 24 nodes.
+
 ## The single log's ceiling
 
 | Setting | Rate |
