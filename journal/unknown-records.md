@@ -19,6 +19,16 @@ rules, since free text can name two drugs. A property test hides a cited fact of
 
 After importing all sample files, 1 of 24 members in a tablet's sync has `cannotAssess`, for a warfarin order of 2016.
 
+## Diagnoses
+
+At first only drugs, allergies and results could be unknown, so a text-only diabetes left its member clear. A condition is now a candidate too,
+but only for value sets that list ICD-10-CM codes: as a candidate for every set, it could have been the medication reconciliation that
+withholds a discharge's warning. Claims, procedures and encounters stay out. A claim does not say whether its code is a diagnosis, and the
+sample bundles' claims have vaccine codes, which would flag their members.
+
+The checker's copy of this rule passed 12 random histories, and then reported 3,151 false violations in the demo. It took an unlisted SNOMED
+condition for an unclassified one.
+
 ## Old orders
 
 Sample orders stay active from 1957 on. Ending them silently would read missing knowledge as "no medication", so an old one is unknown.
