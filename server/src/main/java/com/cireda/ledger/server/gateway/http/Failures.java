@@ -17,13 +17,16 @@ final class Failures {
   private Failures() {}
 
   static ProblemException toProblem(Throwable failure, Route route, boolean mayHaveCommitted) {
-    ProblemException problem =
-        classifyFailure(
-            failure instanceof CompletionException
-                ? Objects.requireNonNullElse(failure.getCause(), failure)
-                : failure,
-            route);
-    return mayHaveCommitted && problem.isRetryLater()
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    ProblemException problem = classifyFailure(cause, route);
+    // An asynchronous handler commits outside any CommitScope, and reads the catalog afterwards.
+    boolean mayFollowCommit =
+        mayHaveCommitted
+            || (cause instanceof StoreException && route.handler() instanceof Route.AsyncHandler);
+    return mayFollowCommit && problem.isRetryLater()
         ? convertRefusal(
             new LedgerException(LedgerException.Code.OUTCOME_UNKNOWN, problem.getDetail()))
         : problem;

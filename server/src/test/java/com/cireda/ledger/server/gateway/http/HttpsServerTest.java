@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.LedgerException;
@@ -18,6 +19,8 @@ import com.cireda.ledger.server.gateway.auth.Tokens;
 import com.cireda.ledger.server.gateway.http.RawConnection.Response;
 import com.cireda.ledger.server.node.NodeCluster;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.store.StoreException;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
@@ -78,8 +82,14 @@ class HttpsServerTest {
           ECHO_COUNT.incrementAndGet();
           return Reply.ofJson(json -> json.put("text", text));
         };
+    StoreException storeFailure;
+    try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, directory)) {
+      storeFailure = assertThrows(StoreException.class, () -> engine.openStore(directory));
+    }
     List<Route> routes =
         List.of(
+            Route.postAsync(
+                "/store", Access.PUBLIC, (_, _) -> CompletableFuture.failedFuture(storeFailure)),
             Route.post("/echo", Access.ADMIN, echo).withMaxBodyBytes(MAX_BODY_BYTES),
             Route.get(
                 "/items/{id}",
@@ -304,6 +314,14 @@ class HttpsServerTest {
             .readResponse(),
         expectedStatus,
         expectedCode);
+  }
+
+  @Test
+  void storeFailureOfAnAsynchronousHandlerIsNeverReportedAsARefusal() throws IOException {
+    assertProblem(
+        openConnection().sendHead("POST /store", "Content-Length: 0").readResponse(),
+        504,
+        "outcomeUnknown");
   }
 
   /** Commits an entry on a node whose catalog has just failed, and then reads that catalog. */
