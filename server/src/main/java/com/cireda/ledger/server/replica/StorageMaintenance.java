@@ -29,7 +29,7 @@ public final class StorageMaintenance {
 
   /** Flushes, one at a time, the replicas that are due. For one thread. */
   public void flushDueReplicas() {
-    List<Replica> open = replicas.listReplicas().stream().filter(Replica::isCaughtUp).toList();
+    List<Replica> open = replicas.listReplicas();
     long offset = flushClock.advanceOffset(replicas.getLogOffset(), System.nanoTime());
     for (int i = 0; i < open.size(); i++) {
       Replica replica = open.get(i);
