@@ -14,6 +14,7 @@ import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.reads.ReadService.FactFilter;
 import com.cireda.ledger.core.simulation.MemberModel.IssuedPackage;
 import com.cireda.ledger.core.simulation.MemberModel.SavedAction;
@@ -39,7 +40,7 @@ import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 
 /** Compares the core's answers with the reference model at the same system time. */
-record AnswerChecks(Coverage coverage) {
+record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
   private static final Set<Reason> CONFLICTS =
       EnumSet.range(Reason.IDENTITY_CHANGED, Reason.ALREADY_DECIDED);
 
@@ -54,7 +55,7 @@ record AnswerChecks(Coverage coverage) {
         .map(view -> convertVersion(view.version()))
         .containsExactlyInAnyOrderElementsOf(member.standing.values());
     advice.recommendations().forEach(view -> checkDecisions(member, view, time));
-    if (member.isOutdated(model.bundle, time)) {
+    if (member.isOutdated(model.bundle, readEvaluationTime(member.memberId, time), time)) {
       coverage.recordSituation("pendingRecompute");
       assertThat(advice.staleness().pendingRecompute())
           .as("pendingRecompute of %s at %d", member.memberId, time)
@@ -335,5 +336,14 @@ record AnswerChecks(Coverage coverage) {
 
   private static Tuple convertAction(SavedAction saved) {
     return tuple(saved.deviceId(), saved.time(), saved.action(), saved.reason());
+  }
+
+  private long readEvaluationTime(String memberId, long asOf) {
+    return new Transactions(cluster.connectGateway(_ -> {}), null)
+        .awaitSnapshot(cluster.getLastPosition())
+        .rewindTo(asOf)
+        .readState(memberId)
+        .getEvaluation()
+        .getSystemTime();
   }
 }

@@ -45,6 +45,8 @@ final class MemberModel {
       IssuedPackage cited,
       Version version) {}
 
+  private record EvaluationInput(long time, Set<Fact> facts, Set<Source.Kind> behindKinds) {}
+
   final String memberId;
   final Set<Identifier> identifiers = new LinkedHashSet<>();
   final List<Version> versions = new ArrayList<>();
@@ -54,11 +56,9 @@ final class MemberModel {
   int identityVersion;
   String mergedInto = "";
   Map<String, Version> standing = Map.of();
-  Set<Fact> evaluatedFacts = Set.of();
 
   private final FactModel facts;
-  private long evaluatedAt;
-  private Set<Source.Kind> evaluatedBehindKinds = Set.of();
+  private final Map<Long, EvaluationInput> inputsByTime = new TreeMap<>();
 
   MemberModel(String memberId, FactModel facts) {
     this.memberId = memberId;
@@ -68,15 +68,18 @@ final class MemberModel {
   void evaluateMember(RuleBundle bundle, long time) {
     standing = computeStanding(bundle, time);
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
-    evaluatedFacts = Set.copyOf(listRelevantFacts(bundle));
-    evaluatedAt = time;
-    evaluatedBehindKinds = facts.listBehindKinds(identifiers, time);
+    inputsByTime.put(
+        time,
+        new EvaluationInput(
+            time, Set.copyOf(listRelevantFacts(bundle)), facts.listBehindKinds(identifiers, time)));
   }
 
-  boolean isOutdated(RuleBundle bundle, long time) {
-    return !listRelevantFacts(bundle).containsAll(evaluatedFacts)
-        || !assessAsLastTime(bundle, _ -> true)
-            .equals(assessAsLastTime(bundle, evaluatedFacts::contains))
+  /** {@code evaluatedAt} is that of the ledger, which skips some of this model's evaluations. */
+  boolean isOutdated(RuleBundle bundle, long evaluatedAt, long time) {
+    EvaluationInput last = inputsByTime.get(evaluatedAt);
+    return !listRelevantFacts(bundle).containsAll(last.facts)
+        || !repeatEvaluation(bundle, last, _ -> true)
+            .equals(repeatEvaluation(bundle, last, last.facts::contains))
         || !standing.equals(computeStanding(bundle, time));
   }
 
@@ -161,14 +164,12 @@ final class MemberModel {
         rule.id(), number, time, content, facts.listWatermarks(rule.neededKinds(), identifiers));
   }
 
-  /**
-   * Evaluates the current facts that pass {@code filter} under the conditions of the last
-   * evaluation.
-   */
-  private Assessment assessAsLastTime(RuleBundle bundle, Predicate<Fact> filter) {
+  /** Evaluates the current facts that pass {@code filter} under the conditions of {@code last}. */
+  private Assessment repeatEvaluation(
+      RuleBundle bundle, EvaluationInput last, Predicate<Fact> filter) {
     List<Fact> selected = listRelevantFacts(bundle).stream().filter(filter).toList();
     return bundle.evaluate(
-        new RuleInput(demographics, selected, evaluatedAt, evaluatedBehindKinds, _ -> List.of()));
+        new RuleInput(demographics, selected, last.time, last.behindKinds, _ -> List.of()));
   }
 
   private RuleInput createInput(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
