@@ -295,7 +295,7 @@ three gateways. Of its syncs 46% were refused at least once. A sampled row staye
 | c8db0fd | By reading: A2 omitted that one replica of each partition must keep its disk until it is copied. | Added to the guarantees |
 | c8db0fd | `operations.md` said that answers from three of the other four voters suffice. Restarted voters' answers rightly do not. | Corrected |
 
-## Open
+## Open after 0.1.0
 
 - **Five voters on separate machines have no checked history of their own on c194b51.** That run is void. Five voters were checked on 98ec228, and on
   c194b51 on one machine and in the cluster that grew to five.
@@ -308,3 +308,62 @@ three gateways. Of its syncs 46% were refused at least once. A sampled row staye
 - Not tested under faults on the release: the standard population, the default `flushIntervalMiB`, a backup that is itself interrupted, and what the guarantees
   [list](../docs/guarantees.md#not-checked-under-node-faults).
 - The scenarios cannot inject a full disk or power loss, and the scripts that did are not in the repository.
+
+## Release check of 0.2.0
+
+The changes to apply, the heads, the read sets, the catalog's caches, chart compaction, the sync path, restore and the log were read first.
+All runs are of f295ba0, and each ran once. The one product fix, 8e027fc, came after them and has only its unit test.
+
+### Failures
+
+| Found by | Failure | Cause | Result |
+|---|---|---|---|
+| Reading | A committed sync could get 503, which promises that nothing was applied | The asynchronous handler commits outside any `CommitScope`, and then reads a catalog whose store may have failed | Now 504. `HttpsServerTest` failed before the fix |
+| `SimulationTest`, 8 of 600 seeds, such as 70055 | `pendingRecompute` was false | The model compared the facts with its own last evaluation, which the ledger may skip since it has read sets | The model uses the stored evaluation's time. The same seeds pass, and reads that ignore new facts fail 2 of 10 seeds |
+| `SimulationTest`, seed 70631 of 70000 to 70699 | An action applied where the model expects `superseded` | See below | **Open** |
+| `WorkloadsUnderFaultsTest` on ee59c73 | 19 rounds of `ReissueWorkload` | The workload predated the decision to quarantine a report that repeats a retracted one | Workload changed in f075ec4; 75 rounds pass |
+
+In seed 70631 a recommendation's fill had run out, and it stood only because its rule was indeterminate. A contradicting result arrived, and
+the evaluation kept the version. Then the pharmacy fell behind, which makes the fill count again. The model evaluated at the next opportunity and issued a version
+with that result. The ledger did not, because `Triggers` assumes that a source falling behind changes no conclusion. The action cited the ledger's current
+version, whose severity and supporting evidence were right. A fix changes what entries write.
+
+### Separate machines
+
+Three voters with 4 cores each held 120,000 members, beside 20,000 rows/s. Probes of 6 s served 900 compact syncs/s (p99 448 ms) and fell behind at 1,200.
+
+| Client | Offered | Faults | Syncs | Worst wait |
+|---|---|---|---|---|
+| Compact | 600/s for 170 s | 4 partitions (one one-way, one partial), a pause, a disk at 40 IOPS, power loss on one node and then on all | 73,152 | 50 s |
+| Plain JSON | 400/s for 100 s | Power loss on one node, a slow and lossy link, a partition, power loss on all with every disk at 100 IOPS | 25,263 | 66 s |
+
+One check of both and of the probes found **no violation** in 489,507 attempts (9,543 with an unknown outcome), 25.1 million verdicts, 6.8 million rows and 176,820
+verified packages. No replica diverged. Both worst waits followed the power loss on all nodes. These runs had no identity change.
+
+### One machine
+
+These shared 12 CPUs with each other, at a load average of 60 to 130. Recovery was therefore slow, and few faults fitted in each run.
+
+| Run | Faults | Checked | Violations |
+|---|---|---|---|
+| `chaos`, compact, seed 1 | 3 | 6.6 million verdicts, 724,222 packages | 0 |
+| `chaos`, plain JSON, seed 2 | 4 | 7.1 million verdicts, 780,523 packages | 0 |
+| `LongFaultTest`, seed 11, 100 s | 4 | 2,196 rounds | 0 |
+| Its restore | 7 | 4,801 resent actions | 0 |
+| `RandomNodeChangesTest`, seed 11 | 6 rounds | | 0 |
+| `LopsidedInputTest`, seed 11 | | 9 cases | 0 |
+| `planted-bugs/run` | | 8 bugs | All 8 caught |
+
+### Changed tests
+
+| Test | As strict as in 0.1.0? |
+|---|---|
+| `ReviewWorkload` | Stricter: exactly one 200, with its time and note, also after unknown outcomes |
+| `ReissueWorkload`, `ReissueTest` | Yes. The effective facts are the same, and a quarantine item is also required |
+| `OperationsTest` | Yes, with `HistoryIdentityTest` and `RestoreTest`, except that the first node of a grown cluster returns with an old disk instead of an empty one |
+| The history checker | Yes, by its planted bugs and the changes to its package and version checks |
+| Scenario `failover` | A higher rate and a longer fault, but no backfill |
+| Scenario `overload` | **No**: 60 s instead of 120, and 20,000 live rows/s instead of 1,000 and a backfill |
+| `AdmissionTest` | Its new limit on refusals per sync **rose** from 3 to 7.25 at 100 syncs/s, as the 4 s limit on `Retry-After` requires |
+
+Not run: five voters under load, `overload`, and an upgrade after a crash under load.
