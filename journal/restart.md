@@ -12,7 +12,7 @@ still missed: 41 to 133 s on separate machines.** Most of it is replay.
 | A class archive (`d4120c5`) | Class loading took most of the time until the ports opened. | They open after a median of 3.4 s (2.5 to 5.1; 18 starts under load) instead of 4.2 s (3.9 to 5.2; 6 starts without load). |
 | Stores open while the log recovers (`9efad48`), and native libraries load beside it (`7ae4368`) | Opening waited for a quorum and for the catalog's replay. | After a clean stop, replay starts 0.1 to 0.2 s after the catalog opens. Not measured without the change. |
 | A busy node flushes every 8 s (`01e6e0b`) | 256 MiB are a minute of traffic on a slow machine. | 5,500 to 8,800 entries to replay, against 24,000 at 900 syncs/s on one machine. Flushing and compaction take 10% of a machine at 390 syncs/s; not compared with before. |
-| No scheduled flush during replay (same commit) | Replay is hardly faster than the log, so every share of CPU counts. | Not separated. **It has a cost:** a node that crashes again repeats most of its replay, as n2 did below. |
+| No scheduled flush during replay (same commit) | Replay is hardly faster than the log, so every share of CPU counts. | Not separated. **It has a cost:** a node that crashes again repeats most of its replay, as n2 did below. Reverted in `4ff4d1e`, and not measured since. |
 | Three replay threads per core (`ffa05c9`, removed by `7b69a7d`) | The four apply threads were a quarter busy, so we guessed that they waited for the disk. | None: they wait for a CPU. |
 
 The archive is a static one with linked classes, built from the list of classes that the node itself loaded in its first 45 s.
