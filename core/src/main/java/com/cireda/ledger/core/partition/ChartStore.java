@@ -4,22 +4,28 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.RoutedFacts;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.InheritedActions;
+import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RecordUpdate;
 import com.cireda.ledger.core.model.Slice;
-import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartHandle;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartWriter;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.FluentIterable;
+import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -102,7 +108,11 @@ final class ChartStore {
                 () ->
                     evaluateInput.apply(
                         Triggers.findChanges(
-                            evaluation, environment, freshness, chart.loadChart(), Long.MAX_VALUE)))
+                            evaluation,
+                            environment,
+                            freshness,
+                            narrowChart(memberId, chart.loadChart(), environment),
+                            Long.MAX_VALUE)))
             .orElse(null);
       }
       entry = cache.getOrCreateEntry(key);
@@ -111,7 +121,7 @@ final class ChartStore {
       RelevantChart cached = entry.chart;
       // A failed read must not leave a partly updated chart behind.
       entry.chart = null;
-      RelevantChart chart = updateChart(cached, memberId, environment.rules());
+      RelevantChart chart = updateChart(cached, memberId, environment);
       cache.putChart(key, entry, chart);
       return evaluateInput
           .apply(Triggers.findChanges(evaluation, environment, freshness, chart))
@@ -120,7 +130,7 @@ final class ChartStore {
   }
 
   private RelevantChart updateChart(
-      @Nullable RelevantChart cached, String memberId, RuleBundle rules) {
+      @Nullable RelevantChart cached, String memberId, Environment environment) {
     if (cached != null
         && ChartHandle.readBlocksAfter(reader, memberId, cached.getLastBlockTime()).stream()
             .allMatch(cached::tryAddBlock)) {
@@ -129,17 +139,54 @@ final class ChartStore {
     ChartHandle chart = ChartHandle.open(reader, memberId);
     return ChartMemory.EVALUATIONS.runTask(
         chart.estimateHeapBytes(),
-        () -> new RelevantChart(chart.loadChart(), Long.MAX_VALUE, rules, false));
+        () -> {
+          StoredChart stored = chart.loadChart();
+          var loaded =
+              new RelevantChart(
+                  narrowChart(memberId, stored, environment),
+                  Long.MAX_VALUE,
+                  environment.rules(),
+                  false);
+          if (stored.isStreamed()) {
+            loaded.markNarrowed();
+          }
+          return loaded;
+        });
+  }
+
+  private StoredChart narrowChart(String memberId, StoredChart chart, Environment environment) {
+    return chart.isStreamed()
+        ? Triggers.narrowChart(chart, Long.MAX_VALUE, environment, scanCitedRecordIds(memberId))
+        : chart;
+  }
+
+  /** A correction of these records raises reviews, even if the active rules do not read them. */
+  private Iterable<String> scanCitedRecordIds(String memberId) {
+    return scanHistory(Table.VERSIONS, RecommendationVersion.parser(), memberId)
+        .transformAndConcat(RecommendationVersion::getSupportingList)
+        .append(
+            scanHistory(Table.INHERITED_ACTIONS, InheritedActions.parser(), memberId)
+                .transformAndConcat(InheritedActions::getActionsList)
+                .transformAndConcat(AppliedAction::getSupportingList))
+        .transform(Fact::getRecordId);
+  }
+
+  private <T> FluentIterable<T> scanHistory(Table table, Parser<T> parser, String memberId) {
+    byte[] prefix = Keys.encode(memberId);
+    return FluentIterable.from(
+        RowScanner.parseRows(
+            parser, RowScanner.scanRows(reader, table, prefix, Keys.getPrefixEnd(prefix), false)));
   }
 
   long findLastChangeTime(String memberId) {
     return ChartHandle.open(reader, memberId).findLastChangeTime();
   }
 
-  Timeline getTimeline(String memberId) {
+  Timeline getTimeline(String memberId, Environment environment) {
     ChartHandle chart = ChartHandle.open(reader, memberId);
     return ChartMemory.EVALUATIONS.runTask(
-        chart.estimateHeapBytes(), () -> Timeline.of(chart.loadChart(), Long.MAX_VALUE));
+        chart.estimateHeapBytes(),
+        () -> Timeline.of(narrowChart(memberId, chart.loadChart(), environment), Long.MAX_VALUE));
   }
 
   /** Returns the facts that the chart refused. */

@@ -9,7 +9,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
-import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.ArrayList;
@@ -25,9 +24,9 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
     var reads = new ArrayList<Read>();
     for (MemberUpdate.Import source : update.getImportsList()) {
       int partition = catalog.getPartition(source.getHolder());
-      reads.add(new ChartRead(partition, source.getHolder(), Long.MAX_VALUE));
+      int engineVersion = catalog.getEnvironments().get(systemTime).engineVersion();
+      reads.add(new MovedFactsRead(partition, source, engineVersion));
       if (Keys.isMember(source.getHolder())) {
-        int engineVersion = catalog.getEnvironments().get(systemTime).engineVersion();
         reads.add(
             new InheritanceRead(
                 partition, source, update.getMember().getMemberId(), systemTime, engineVersion));

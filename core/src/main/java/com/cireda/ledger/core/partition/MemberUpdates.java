@@ -42,7 +42,7 @@ final class MemberUpdates {
   private void updateMember(MemberUpdate update, Imports imports, ApplyContext context) {
     Member member = update.getMember();
     String memberId = member.getMemberId();
-    Timeline timeline = charts.getTimeline(memberId);
+    Timeline timeline = charts.getTimeline(memberId, context.environment());
     MemberStore.Head before = store.getHead(memberId);
     if (before != null && update.getUnlinkedCount() > 0) {
       // A correction that no evaluation has seen may be about to leave this chart.

@@ -37,13 +37,15 @@ final class RelevantChart {
 
   private final Set<Integer> addedSkippedHashes = new HashSet<>();
   private boolean isSorted;
+  private boolean isNarrowed;
   private long lastBlockTime;
   private long heapBytes;
 
   /** With {@code keepsAllRecords}, the timeline also has those that only other rules read. */
   RelevantChart(StoredChart chart, long asOf, RuleBundle rules, boolean keepsAllRecords) {
     this.rules = rules;
-    List<ChartBlock> blocks = Lists.newArrayList(chart.parseBlocks(asOf));
+    Iterable<ChartBlock> blocks =
+        chart.isStreamed() ? chart.parseBlocks(asOf) : Lists.newArrayList(chart.parseBlocks(asOf));
     for (ChartBlock block : blocks) {
       lastBlockTime = block.getSystemTime();
       for (Fact fact : block.getFactsList()) {
@@ -63,7 +65,7 @@ final class RelevantChart {
    * lacks.
    */
   boolean tryAddBlock(ChartBlock block) {
-    if (block.getUnlinkedCount() > 0) {
+    if (isNarrowed || block.getUnlinkedCount() > 0) {
       return false;
     }
     for (Fact fact : block.getFactsList()) {
@@ -76,6 +78,11 @@ final class RelevantChart {
         .forEach(this::indexRecord);
     lastBlockTime = block.getSystemTime();
     return true;
+  }
+
+  /** Records that the stored chart has records which this one has not seen, even to skip them. */
+  void markNarrowed() {
+    isNarrowed = true;
   }
 
   Timeline getTimeline() {

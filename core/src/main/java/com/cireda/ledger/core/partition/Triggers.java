@@ -6,6 +6,8 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.timeline.ChartChanges;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.EnumSet;
@@ -37,6 +39,38 @@ public final class Triggers {
   /** What an evaluation needs: why it is due, and the chart with its effective, relevant facts. */
   public record Input(Set<Cause> causes, Timeline timeline, List<Fact> relevantFacts) {}
 
+  /**
+   * Narrows a streamed chart to the records that an evaluation reads. Engine version 1 evaluated
+   * any number of them, and a replay must decide as it did.
+   */
+  public static StoredChart narrowChart(
+      StoredChart chart, long chartTime, Environment environment, Iterable<String> citedRecordIds) {
+    StoredChart narrowed =
+        chart.narrowToRecords(citedRecordIds, 0, chartTime, environment.rules()::isRelevant);
+    return environment.engineVersion() == 1 ? narrowed : narrowed.loadWithinLimits();
+  }
+
+  /** As {@link #findChanges}, in bounded memory for a chart of any size. */
+  public static boolean isOutOfDate(
+      Evaluation evaluation,
+      Environment environment,
+      Freshness freshness,
+      StoredChart chart,
+      long chartTime) {
+    if (!chart.isStreamed() || environment.engineVersion() > 1) {
+      StoredChart narrowed = narrowChart(chart, chartTime, environment, List.of());
+      return findChanges(evaluation, environment, freshness, narrowed, chartTime) != null;
+    }
+    return !listWithoutFacts(evaluation, environment, freshness).isEmpty()
+        || haveFactsChanged(
+            evaluation,
+            environment,
+            new ChartRecords(chart)
+                .iterateRecords(chartTime)
+                .transformAndConcat(RecordHistory::listEffective)
+                .filter(environment.rules()::isRelevant));
+  }
+
   /** Returns null if {@code evaluation} is current for {@code chart} as of {@code chartTime}. */
   public static @Nullable Input findChanges(
       Evaluation evaluation,
@@ -64,7 +98,7 @@ public final class Triggers {
   static @Nullable Input findChanges(
       Evaluation evaluation, Environment environment, Freshness freshness, RelevantChart chart) {
     Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
-    if (haveFactsChanged(evaluation, environment, chart.getFacts())) {
+    if (haveFactsChanged(evaluation, environment, chart.getFacts().reversed())) {
       causes.add(Cause.FACTS);
     }
     return causes.isEmpty() ? null : new Input(causes, chart.getTimeline(), chart.getFacts());
@@ -84,9 +118,9 @@ public final class Triggers {
    * when their count is.
    */
   private static boolean haveFactsChanged(
-      Evaluation evaluation, Environment environment, List<Fact> relevantFacts) {
+      Evaluation evaluation, Environment environment, Iterable<Fact> relevantFacts) {
     int earlierCount = 0;
-    for (Fact fact : relevantFacts.reversed()) {
+    for (Fact fact : relevantFacts) {
       if (fact.getSystemTime() <= evaluation.getSystemTime()) {
         earlierCount++;
       } else if (isRead(fact, evaluation, environment)) {

@@ -209,7 +209,14 @@ final class Explainer {
         then.catalog().getDirectory().resolveMerges(memberId, asOf),
         chart -> {
           readChartBytes += chart.segments().stream().mapToLong(segment -> segment.length).sum();
-          return ChartChanges.selectRecords(chart, citedIds, arrivedAfter, asOf)
+          if (chart.isStreamed()) {
+            readChartBytes += MAX_READ_CHART_BYTES;
+          }
+          return ChartChanges.selectRecords(
+                  chart.narrowToRecords(citedIds, arrivedAfter, asOf, rules::isRelevant),
+                  citedIds,
+                  arrivedAfter,
+                  asOf)
               .listEffective(fact ->
                   citedKeys.contains(RecordKey.of(fact))
                       || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));

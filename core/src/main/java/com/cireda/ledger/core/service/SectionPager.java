@@ -7,6 +7,7 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.view.AsOf;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +57,7 @@ public final class SectionPager {
   }
 
   /** Returns this page's part of the facts that {@code reader} lists. */
-  public List<Fact> collectFacts(Supplier<List<Fact>> reader) {
+  public List<Fact> collectFacts(Supplier<Iterable<Fact>> reader) {
     var facts = new ArrayList<Fact>();
     if (beginSection()) {
       addItems(Keys.FIRST, reader.get(), Fact::getSerializedSize, facts);
@@ -128,15 +129,17 @@ public final class SectionPager {
   }
 
   private <T> void addItems(
-      byte[] key, List<T> items, ToIntFunction<T> measureBytes, List<T> page) {
-    for (int index = skipCount; index < items.size(); index++) {
+      byte[] key, Iterable<T> items, ToIntFunction<T> measureBytes, List<T> page) {
+    int index = skipCount;
+    for (T item : Iterables.skip(items, skipCount)) {
       if (limit.isReachedBy(itemCount, itemBytes)) {
         endPage(key, index);
         break;
       }
-      page.add(items.get(index));
+      page.add(item);
+      index++;
       itemCount++;
-      itemBytes += measureBytes.applyAsInt(items.get(index));
+      itemBytes += measureBytes.applyAsInt(item);
     }
     skipCount = 0;
   }

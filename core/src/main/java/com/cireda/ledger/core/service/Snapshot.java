@@ -20,9 +20,12 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordTooLargeException;
 import com.cireda.ledger.core.timeline.StoredChart;
-import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -139,16 +142,21 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
   /** As {@link #readChart}, given the {@code answer} to a planned read. */
   public <T> T decodeChart(String holder, List<Row> answer, Function<StoredChart, T> decoder) {
     long heapBytes = ChartRead.getOmittedHeapBytes(answer);
-    return ChartMemory.READS.runTask(
-        heapBytes,
-        () ->
-            decoder.apply(
-                StoredChart.ofRows(
-                    heapBytes == 0 ? answer : readRows(planChartRead(holder, Long.MAX_VALUE)))));
+    ChartRead read = planChartRead(holder, Long.MAX_VALUE);
+    try {
+      return ChartMemory.READS.runTask(
+          heapBytes,
+          () ->
+              decoder.apply(
+                  read.decodeChart(heapBytes == 0 ? answer : readRows(read), this::readRows)));
+    } catch (RecordTooLargeException e) {
+      throw new LedgerException(Code.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()));
+    }
   }
 
-  public <T> T readTimeline(String holder, Function<Timeline, T> selector) {
-    return readChart(holder, chart -> selector.apply(Timeline.of(chart, asOf)));
+  /** Passes a chart's records to {@code selector}, which must not keep the iterable. */
+  public <T> T readRecords(String holder, Function<FluentIterable<RecordHistory>, T> selector) {
+    return readChart(holder, chart -> selector.apply(new ChartRecords(chart).iterateRecords(asOf)));
   }
 
   public MemberState readState(String memberId) {

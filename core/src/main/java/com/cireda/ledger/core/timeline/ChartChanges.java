@@ -34,6 +34,9 @@ public final class ChartChanges {
       long laterTime,
       Predicate<Fact> isRelevant,
       Predicate<Fact> isRead) {
+    if (chart.isStreamed()) {
+      return true;
+    }
     var blocks = new ArrayList<ChartOutline.Block>();
     chart.segments().forEach(segment -> blocks.addAll(StoredChart.listBlocks(segment)));
     var addedRecordIds = new HashSet<ByteString>();
@@ -69,7 +72,7 @@ public final class ChartChanges {
     var selectedIds = new HashSet<ByteString>();
     recordIds.forEach(id -> selectedIds.add(ByteString.copyFromUtf8(id)));
     var newestFirst = new ArrayList<ChartBlock>();
-    for (byte[] segment : chart.segments().reversed()) {
+    for (byte[] segment : chart.loadWithinLimits().segments().reversed()) {
       for (ChartOutline.Block block : StoredChart.listBlocks(segment).reversed()) {
         if (block.getSystemTime() <= asOf) {
           newestFirst.add(selectFacts(block, selectedIds, block.getSystemTime() > earlierTime));

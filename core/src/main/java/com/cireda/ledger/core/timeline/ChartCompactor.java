@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.timeline;
 
-import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartIndex;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.Fact;
@@ -9,10 +8,7 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Messages;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
-import com.google.protobuf.WireFormat;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +21,7 @@ import java.util.function.Consumer;
  * blocks do not affect its fate, so compaction changes no as-of answer.
  */
 final class ChartCompactor {
-  private static final int MAX_SEGMENT_BYTES = 128 << 10;
+  static final int MAX_SEGMENT_BYTES = 128 << 10;
 
   private final ChartIndex sealed;
   private final FactSet facts;
@@ -35,30 +31,41 @@ final class ChartCompactor {
   private int openSegmentBytes;
   private int byteCount;
 
+  /** Starts a chart that has no sealed segments. */
+  ChartCompactor() {
+    this(ChartIndex.getDefaultInstance(), new FactSet());
+  }
+
   ChartCompactor(KeyValueReader reader, String holder, ChartIndex sealed) {
+    this(sealed, new FactSet(reader, holder, sealed));
+  }
+
+  private ChartCompactor(ChartIndex sealed, FactSet facts) {
     this.sealed = sealed;
-    facts = new FactSet(reader, holder, sealed);
+    this.facts = facts;
     byteCount = sealed.getByteCount();
     sealed.getUsagesList().forEach(usage -> usages.put(usage.getIdentifier(), usage.toBuilder()));
   }
 
-  /** Adds a serialized {@code Chart}, of which one block at a time is copied to the heap. */
-  void addStoredBlocks(ByteString chart, Consumer<Fact> onRefused) {
-    try {
-      CodedInputStream input = chart.newCodedInput();
-      for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-        if (WireFormat.getTagFieldNumber(tag) == Chart.BLOCKS_FIELD_NUMBER) {
-          addBlock(
-              Messages.parseAliased(ChartOutline.Block.parser(), input.readByteArray()),
-              false,
-              onRefused);
-        } else {
-          var _ = input.skipField(tag);
+  /** Starts with the facts of a legacy chart, or after them if they exceed the limits. */
+  static ChartCompactor ofLegacyChart(ByteString legacy) {
+    var compactor = new ChartCompactor();
+    var refused = new ArrayList<Fact>();
+    for (int number = 0; number < LegacyPageRead.countPages(legacy.size()); number++) {
+      for (byte[] segment : LegacyPageRead.copySegments(legacy, number)) {
+        compactor.addStoredBlocks(segment, refused::add);
+        if (!refused.isEmpty()) {
+          return new ChartCompactor(
+              ChartIndex.newBuilder().setStreamedLegacyBytes(legacy.size()).build(), new FactSet());
         }
       }
-    } catch (IOException e) {
-      throw new IllegalStateException("corrupt stored chart", e);
     }
+    return compactor;
+  }
+
+  /** Adds a serialized {@code Chart}. */
+  void addStoredBlocks(byte[] chart, Consumer<Fact> onRefused) {
+    StoredChart.listBlocks(chart).forEach(block -> addBlock(block, false, onRefused));
   }
 
   /**
@@ -105,6 +112,14 @@ final class ChartCompactor {
 
   List<ChartOutline.Builder> getSegments() {
     return segments;
+  }
+
+  List<byte[]> encodeSegments() {
+    return segments.stream().map(segment -> segment.build().toByteArray()).toList();
+  }
+
+  ChartIndex getSealedIndex() {
+    return sealed;
   }
 
   int getAddedBytes() {

@@ -13,19 +13,24 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiFunction;
 
 /**
  * One chart as of a read of its tail. The tail counts the sealed segments, which never change, so
  * the handle stays consistent while apply continues.
  *
+ * @param uncompactedBytes the size of a large legacy chart that precedes the first compaction
  * @param unsealedSegments what follows the sealed segments
  */
 public record ChartHandle(
-    KeyValueReader reader, String holder, ChartIndex index, List<byte[]> unsealedSegments) {
+    KeyValueReader reader,
+    String holder,
+    ChartIndex index,
+    int uncompactedBytes,
+    List<byte[]> unsealedSegments) {
   private static final Parser<ChartTail> TAIL_PARSER =
       DiscardUnknownFieldsParser.wrap(ChartTail.parser());
   private static final Parser<BlockTime> BLOCK_TIME_PARSER =
@@ -36,18 +41,22 @@ public record ChartHandle(
   private static final int MAX_COPIED_LEGACY_BYTES = 1 << 20;
 
   private static final int TYPICAL_FACT_BYTES = 100;
-  private static final int HEAP_BYTES_PER_FACT = 400;
 
   public static ChartHandle open(KeyValueReader reader, String holder) {
     byte[] key = Keys.encode(holder);
     byte[] tail = readTail(reader, key);
     ChartTail parsed = parseTail(tail);
-    List<byte[]> unsealed =
-        parsed.hasIndex()
-            ? List.of(tail)
-            : reader.decodeValue(
-                Table.LEGACY_CHARTS, key, legacy -> joinLegacyChart(reader, holder, legacy, tail));
-    return new ChartHandle(reader, holder, parsed.getIndex(), unsealed);
+    ChartIndex index = parsed.getIndex();
+    if (parsed.hasIndex()) {
+      return new ChartHandle(reader, holder, index, 0, List.of(tail));
+    }
+    return reader.decodeValue(
+        Table.LEGACY_CHARTS,
+        key,
+        legacy ->
+            legacy.isEmpty() || legacy.size() > MAX_COPIED_LEGACY_BYTES
+                ? new ChartHandle(reader, holder, index, legacy.size(), List.of(tail))
+                : new ChartHandle(reader, holder, index, 0, List.of(legacy.toByteArray(), tail)));
   }
 
   /**
@@ -76,21 +85,46 @@ public record ChartHandle(
 
   /** Estimates the heap that the chart and its {@link Timeline} take; zero if it is empty. */
   public long estimateHeapBytes() {
-    long unsealedBytes = 0;
+    long unsealedBytes = getLegacyBytes();
     for (byte[] segment : unsealedSegments) {
       unsealedBytes += segment.length;
     }
-    return 2 * (index.getByteCount() + unsealedBytes)
-        + HEAP_BYTES_PER_FACT * (index.getFactCount() + unsealedBytes / TYPICAL_FACT_BYTES);
+    return ChartMemory.estimateHeapBytes(
+        index.getFactCount() + unsealedBytes / TYPICAL_FACT_BYTES,
+        index.getByteCount() + unsealedBytes);
   }
 
   public StoredChart loadChart() {
+    return loadSegments((pageCount, segments) ->
+        StoredChart.ofPages(
+            pageCount, number -> LegacyPageRead.readSegments(reader, holder, number), segments));
+  }
+
+  /** Passes {@code decoder} the number of streamed pages and the segments that follow them. */
+  <T> T loadSegments(BiFunction<Integer, List<byte[]>, T> decoder) {
+    if (uncompactedBytes > 0) {
+      ChartCompactor compactor =
+          reader.decodeValue(
+              Table.LEGACY_CHARTS, Keys.encode(holder), ChartCompactor::ofLegacyChart);
+      unsealedSegments.forEach(segment -> compactor.addStoredBlocks(segment, _ -> {}));
+      return decoder.apply(
+          countStreamedPages(compactor.getSealedIndex()), compactor.encodeSegments());
+    }
     var segments = new ArrayList<byte[]>();
     for (int number = 0; number < index.getSegmentFactCountsCount(); number++) {
       segments.add(readSegment(reader, holder, number));
     }
     segments.addAll(unsealedSegments);
-    return new StoredChart(segments);
+    return decoder.apply(countStreamedPages(index), segments);
+  }
+
+  private static int countStreamedPages(ChartIndex index) {
+    return LegacyPageRead.countPages(index.getStreamedLegacyBytes());
+  }
+
+  /** Returns the size of the legacy chart, or zero if the segments hold its facts. */
+  private int getLegacyBytes() {
+    return uncompactedBytes + index.getStreamedLegacyBytes();
   }
 
   /** Returns the system time of the last block, or zero. */
@@ -102,6 +136,10 @@ public record ChartHandle(
       }
     }
     int sealedCount = index.getSegmentFactCountsCount();
+    if (sealedCount == 0 && getLegacyBytes() > 0) {
+      return reader.decodeValue(
+          Table.LEGACY_CHARTS, Keys.encode(holder), LegacyPageRead::findLastBlockTime);
+    }
     return sealedCount == 0
         ? 0
         : StoredChart.listBlocks(readSegment(reader, holder, sealedCount - 1))
@@ -121,15 +159,5 @@ public record ChartHandle(
     return Objects.requireNonNull(
         reader.get(Table.CHART_SEGMENTS, Keys.encode(holder, number)),
         "a sealed chart segment is missing");
-  }
-
-  private static List<byte[]> joinLegacyChart(
-      KeyValueReader reader, String holder, ByteString legacy, byte[] tail) {
-    if (legacy.size() <= MAX_COPIED_LEGACY_BYTES) {
-      return legacy.isEmpty() ? List.of(tail) : List.of(legacy.toByteArray(), tail);
-    }
-    var compactor = new ChartCompactor(reader, holder, ChartIndex.getDefaultInstance());
-    compactor.addStoredBlocks(legacy.concat(UnsafeByteOperations.unsafeWrap(tail)), _ -> {});
-    return compactor.getSegments().stream().map(segment -> segment.build().toByteArray()).toList();
   }
 }

@@ -13,10 +13,17 @@ public enum ChartMemory {
   /** A chart with a lower estimate is loaded without waiting. */
   public static final int SMALL_CHART_HEAP_BYTES = 1 << 20;
 
-  private static final int BUDGET_BYTES = 128 << 20;
+  static final int BUDGET_BYTES = 128 << 20;
+
+  private static final int HEAP_BYTES_PER_FACT = 400;
 
   @SuppressWarnings("ImmutableEnumChecker") // The heap is shared by the whole process.
   private final Semaphore freeBytes = new Semaphore(BUDGET_BYTES, true);
+
+  /** Estimates the heap that serialized facts and their {@link Timeline} take. */
+  static long estimateHeapBytes(long factCount, long byteCount) {
+    return 2 * byteCount + HEAP_BYTES_PER_FACT * factCount;
+  }
 
   /** Runs {@code task}, which must not call this method, once {@code heapBytes} are free. */
   public <T extends @Nullable Object> T runTask(long heapBytes, Supplier<T> task) {

@@ -4,30 +4,49 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads a chart from one replica, a row per segment. If its heap estimate exceeds {@code
- * maxHeapBytes}, the answer holds only that estimate.
+ * maxHeapBytes}, the answer holds only that estimate. Of a streamed part it holds the page count.
  */
 public record ChartRead(int partition, String holder, long maxHeapBytes) implements Read {
   private static final byte[] ESTIMATE_KEY = Keys.encode("heapBytes");
+  private static final byte[] PAGE_COUNT_KEY = Keys.encode("pageCount");
 
   @Override
   public List<Row> execute(KeyValueReader reader) {
     ChartHandle chart = ChartHandle.open(reader, holder);
     long heapBytes = chart.estimateHeapBytes();
-    return heapBytes > maxHeapBytes
-        ? List.of(new Row(ESTIMATE_KEY, Keys.encode(heapBytes)))
-        : chart.loadChart().segments().stream()
-            .map(segment -> new Row(Keys.FIRST, segment))
-            .toList();
+    if (heapBytes > maxHeapBytes) {
+      return List.of(new Row(ESTIMATE_KEY, Keys.encode(heapBytes)));
+    }
+    return chart.loadSegments((pageCount, segments) -> {
+      var rows = new ArrayList<>(StoredChart.encodeRows(segments));
+      rows.add(new Row(PAGE_COUNT_KEY, Keys.encode((long) pageCount)));
+      return rows;
+    });
+  }
+
+  /**
+   * Decodes a complete {@code answer}. The chart passes the reads of its pages to {@code reader}.
+   */
+  public StoredChart decodeChart(List<Row> answer, Function<Read, List<Row>> reader) {
+    return StoredChart.ofPages(
+        (int) Keys.decodeNumber(answer.getLast().value()),
+        number ->
+            StoredChart.ofRows(reader.apply(new LegacyPageRead(partition, holder, number)))
+                .segments(),
+        StoredChart.ofRows(answer.subList(0, answer.size() - 1)).segments());
   }
 
   /** Returns the estimate that {@code answer} holds instead of the chart, or else zero. */
   public static long getOmittedHeapBytes(List<Row> answer) {
-    return answer.isEmpty() || answer.getFirst().key().length == 0
-        ? 0
-        : Keys.decodeNumber(answer.getFirst().value());
+    return Arrays.equals(answer.getFirst().key(), ESTIMATE_KEY)
+        ? Keys.decodeNumber(answer.getFirst().value())
+        : 0;
   }
 }

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -73,22 +72,14 @@ public final class ChartWriter {
       return List.of();
     }
     ChartTail parsed = ChartHandle.parseTail(tail);
-    var compactor = new ChartCompactor(reader, holder, parsed.getIndex());
-    if (!parsed.hasIndex()) {
-      // The legacy row stays, with any facts that do not fit.
-      var _ =
-          reader.decodeValue(
-              Table.LEGACY_CHARTS,
-              key,
-              legacy -> {
-                compactor.addStoredBlocks(legacy, _ -> {});
-                return compactor;
-              });
-    }
+    ChartCompactor compactor =
+        parsed.hasIndex()
+            ? new ChartCompactor(reader, holder, parsed.getIndex())
+            : reader.decodeValue(Table.LEGACY_CHARTS, key, ChartCompactor::ofLegacyChart);
     var refused = new ArrayList<Fact>();
-    compactor.addStoredBlocks(UnsafeByteOperations.unsafeWrap(tail), refused::add);
+    compactor.addStoredBlocks(tail, refused::add);
     compactor.addBlock(StoredChart.listBlocks(suffix).getFirst(), isArrival, refused::add);
-    writeSegments(holder, parsed.getIndex(), compactor, writer);
+    writeSegments(holder, compactor, writer);
     for (int number = 0; number < refused.size(); number++) {
       Fact fact = refused.get(number);
       byte[] prefix = Keys.append(Keys.encode(fact.getSourceId(), systemTime), holder);
@@ -97,22 +88,22 @@ public final class ChartWriter {
     return refused;
   }
 
-  private void writeSegments(
-      String holder, ChartIndex sealed, ChartCompactor compactor, KeyValueWriter writer) {
+  private void writeSegments(String holder, ChartCompactor compactor, KeyValueWriter writer) {
     byte[] key = Keys.encode(holder);
     ChartIndex index = compactor.buildIndex();
     if (ChartLimits.isNearlyFull(index) && nearlyFullHolders.add(holder)) {
       writer.put(Table.NEARLY_FULL_CHARTS, key, new byte[0]);
     }
     if (compactor.getAddedBytes() < MIN_SEALED_BYTES) {
-      ByteString tail = ChartTail.newBuilder().setIndex(sealed).build().toByteString();
+      ByteString tail =
+          ChartTail.newBuilder().setIndex(compactor.getSealedIndex()).build().toByteString();
       for (ChartOutline.Builder segment : compactor.getSegments()) {
         tail = tail.concat(segment.build().toByteString());
       }
       writer.put(Table.CHARTS, key, tail.toByteArray());
       return;
     }
-    int number = sealed.getSegmentFactCountsCount();
+    int number = compactor.getSealedIndex().getSegmentFactCountsCount();
     for (ChartOutline.Builder segment : compactor.getSegments()) {
       writer.put(
           Table.CHART_SEGMENTS, Keys.encode(holder, number++), segment.build().toByteArray());

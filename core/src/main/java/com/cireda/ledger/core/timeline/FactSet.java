@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * The serialized facts of one chart by index, for finding redeliveries. It reads a sealed segment
@@ -29,8 +30,7 @@ final class FactSet {
   private static final Parser<FactOrigin> ORIGIN_PARSER =
       DiscardUnknownFieldsParser.wrap(FactOrigin.parser());
 
-  private final KeyValueReader reader;
-  private final String holder;
+  private final IntFunction<byte[]> segmentReader;
   private final int sealedCount;
   private final NavigableMap<Integer, Integer> segmentNumbersByFirstIndex = new TreeMap<>();
   private final Map<Integer, List<ByteString>> factsBySegment = new HashMap<>();
@@ -40,9 +40,16 @@ final class FactSet {
   /** An open-addressing table of fact indexes plus one. */
   private int[] slots = new int[0];
 
+  /** Creates the set of a chart that has no sealed segments. */
+  FactSet() {
+    segmentReader = List.<byte[]>of()::get;
+    sealedCount = 0;
+    fingerprints = new int[0];
+    growTable();
+  }
+
   FactSet(KeyValueReader reader, String holder, ChartIndex index) {
-    this.reader = reader;
-    this.holder = holder;
+    segmentReader = number -> ChartHandle.readSegment(reader, holder, number);
     sealedCount = index.getFactCount();
     for (int number = 0, firstIndex = 0; number < index.getSegmentFactCountsCount(); number++) {
       segmentNumbersByFirstIndex.put(firstIndex, number);
@@ -118,7 +125,7 @@ final class FactSet {
   }
 
   private List<ByteString> readFacts(int segmentNumber) {
-    return StoredChart.listBlocks(ChartHandle.readSegment(reader, holder, segmentNumber)).stream()
+    return StoredChart.listBlocks(segmentReader.apply(segmentNumber)).stream()
         .flatMap(block -> block.getFactsList().stream())
         .toList();
   }

@@ -46,8 +46,8 @@ public final class RecordHistory {
     return number;
   }
 
-  /** Adds a revision unless it is a redelivery. */
-  void add(Fact fact) {
+  /** Adds a revision, or returns false if it is a redelivery. */
+  boolean add(Fact fact) {
     if (contents == null && fact.getRevision() <= highestRevision) {
       contents =
           revisions.stream()
@@ -57,7 +57,7 @@ public final class RecordHistory {
                       () -> new TreeSet<>(ByteString.unsignedLexicographicalComparator())));
     }
     if (contents != null && !contents.add(getContent(fact))) {
-      return;
+      return false;
     }
     revisions.add(fact);
     if (contents != null && fact.getOtherCodingsCount() > 0) {
@@ -72,6 +72,7 @@ public final class RecordHistory {
     }
     variantCounts = null;
     lastPrefixRevision = null;
+    return true;
   }
 
   boolean hasPrefixRetraction() {
@@ -94,6 +95,10 @@ public final class RecordHistory {
     return fact.getStatus() == Fact.Status.ACTIVE
         && fact.getRevision() == findHighestRevision()
         && !isRecoded(fact);
+  }
+
+  public List<Fact> listEffective() {
+    return revisions.stream().filter(this::isEffective).toList();
   }
 
   private boolean isRecoded(Fact fact) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import java.util.Comparator;
 
 /** What the revisions of one source record share within a chart. */
@@ -13,6 +14,10 @@ public record RecordKey(String sourceId, String patientId, String recordId)
 
   public static RecordKey of(Fact fact) {
     return new RecordKey(fact.getSourceId(), fact.getPatientId(), fact.getRecordId());
+  }
+
+  Identifier toIdentifier() {
+    return Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
   }
 
   /** Keeps a hash map's lookups logarithmic when many ids have one hash code. */

@@ -3,26 +3,140 @@ package com.cireda.ledger.core.timeline;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartOutline;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** The whole history of one holder, as serialized {@code Chart} messages in system time order. */
-public record StoredChart(List<byte[]> segments) {
-  /** Decodes the complete answer to a {@link ChartRead}. */
+/**
+ * The whole history of one holder, as serialized {@code Chart} messages in system time order.
+ *
+ * @param streamedSegments what release 0.1.0 stored, if that exceeds {@link ChartLimits}. They
+ *     precede {@code segments}, and each iteration reads them again, one page at a time.
+ */
+public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte[]> segments) {
+  private static final int ID_FILTER_BIT_COUNT = 1 << 26;
+
+  public StoredChart(List<byte[]> segments) {
+    this(null, segments);
+  }
+
+  /** Decodes an answer that has a row per segment. */
   public static StoredChart ofRows(List<Row> rows) {
     return new StoredChart(rows.stream().map(Row::value).toList());
   }
 
+  static StoredChart ofPages(
+      int pageCount, IntFunction<List<byte[]>> pageReader, List<byte[]> segments) {
+    return new StoredChart(
+        pageCount == 0
+            ? null
+            : FluentIterable.from(IntStream.range(0, pageCount).boxed().toList())
+                .transformAndConcat(pageReader::apply),
+        segments);
+  }
+
+  public boolean isStreamed() {
+    return streamedSegments != null;
+  }
+
+  /** Loads the whole chart as the argument of {@link #ofRows}. */
+  public List<Row> toRows() {
+    return encodeRows(iterateSegments());
+  }
+
   /** Iterates over the blocks up to {@code asOf}, parsing one segment at a time. */
   public Iterable<ChartBlock> parseBlocks(long asOf) {
-    return FluentIterable.from(segments)
+    return FluentIterable.from(iterateSegments())
         .transformAndConcat(segment -> Messages.parse(Chart.parser(), segment).getBlocksList())
         .filter(block -> block.getSystemTime() <= asOf);
   }
 
+  /** Returns a chart with at least the facts that pass {@code filter}. */
+  public StoredChart narrowToFacts(Predicate<Fact> filter) {
+    return streamedSegments == null
+        ? this
+        : new StoredChart(
+            Iterables.transform(streamedSegments, segment -> filterSegment(segment, filter)),
+            segments);
+  }
+
+  /**
+   * Returns a chart with at least the prefix retractions, the records of {@code recordIds}, and
+   * those with a revision in {@code (afterTime, asOf]} that passes {@code filter}.
+   */
+  public StoredChart narrowToRecords(
+      Iterable<String> recordIds, long afterTime, long asOf, Predicate<Fact> filter) {
+    if (streamedSegments == null) {
+      return this;
+    }
+    var idFilter = new BitSet(ID_FILTER_BIT_COUNT);
+    recordIds.forEach(recordId -> idFilter.set(getFilterBit(recordId)));
+    for (ChartBlock block : parseBlocks(asOf)) {
+      for (Fact fact : block.getFactsList()) {
+        if (fact.getPrefix() || (block.getSystemTime() > afterTime && filter.test(fact))) {
+          idFilter.set(getFilterBit(fact.getRecordId()));
+        }
+      }
+    }
+    return narrowToFacts(fact -> idFilter.get(getFilterBit(fact.getRecordId())));
+  }
+
+  /**
+   * Loads the streamed facts that are within {@link ChartLimits}. A marker, which flags the member,
+   * stands for the others of an identifier.
+   */
+  public StoredChart loadWithinLimits() {
+    if (streamedSegments == null) {
+      return this;
+    }
+    var compactor = new ChartCompactor();
+    for (byte[] segment : streamedSegments) {
+      listBlocks(segment).forEach(block -> compactor.addBlock(block, true, _ -> {}));
+    }
+    var loaded = new ArrayList<>(compactor.encodeSegments());
+    loaded.addAll(segments);
+    return new StoredChart(loaded);
+  }
+
   static List<ChartOutline.Block> listBlocks(byte[] segment) {
     return Messages.parseAliased(ChartOutline.parser(), segment).getBlocksList();
+  }
+
+  static List<Row> encodeRows(Iterable<byte[]> segments) {
+    return FluentIterable.from(segments)
+        .transform(segment -> new Row(Keys.FIRST, segment))
+        .toList();
+  }
+
+  private Iterable<byte[]> iterateSegments() {
+    return streamedSegments == null ? segments : Iterables.concat(streamedSegments, segments);
+  }
+
+  private static int getFilterBit(String recordId) {
+    return Keys.getSlot(recordId.hashCode(), ID_FILTER_BIT_COUNT);
+  }
+
+  private static byte[] filterSegment(byte[] segment, Predicate<Fact> filter) {
+    var filtered = ChartOutline.newBuilder();
+    for (ChartOutline.Block block : listBlocks(segment)) {
+      filtered.addBlocks(
+          block.toBuilder()
+              .clearFacts()
+              .addAllFacts(
+                  Iterables.filter(
+                      block.getFactsList(),
+                      fact -> filter.test(Messages.parse(Fact.parser(), fact)))));
+    }
+    return filtered.build().toByteArray();
   }
 }

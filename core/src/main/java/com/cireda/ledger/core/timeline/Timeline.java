@@ -31,8 +31,9 @@ public final class Timeline {
   private final PrefixRetractions prefixRetractions = new PrefixRetractions(records);
   private long lastRevisedAt;
   private int factCount;
+  private long heapBytes;
 
-  private Timeline() {}
+  Timeline() {}
 
   public static Timeline of(StoredChart chart, long asOf) {
     return ofBlocks(chart.parseBlocks(asOf), _ -> true);
@@ -45,16 +46,12 @@ public final class Timeline {
   public static Timeline ofBlocks(Iterable<ChartBlock> blocks, Predicate<Fact> includesRecord) {
     var timeline = new Timeline();
     blocks.forEach(block -> timeline.addRevisions(block, includesRecord, _ -> {}));
-    timeline.prefixRetractions.linkRecords(timeline.records.values());
+    timeline.linkPrefixRetractions();
     return timeline;
   }
 
   public static boolean isFrom(Fact fact, Collection<Identifier> identifiers) {
-    return identifiers.contains(
-        Identifier.newBuilder()
-            .setSourceId(fact.getSourceId())
-            .setPatientId(fact.getPatientId())
-            .build());
+    return identifiers.contains(RecordKey.of(fact).toIdentifier());
   }
 
   /** Returns false for the ledger's quarantine markers. */
@@ -87,6 +84,25 @@ public final class Timeline {
     return lastRevisedAt > systemTime;
   }
 
+  /** Adds a block, which {@link #linkPrefixRetractions} must follow, and counts its heap. */
+  void addMeasuredRevisions(ChartBlock block) {
+    addRevisions(
+        block,
+        _ -> true,
+        history ->
+            heapBytes +=
+                ChartMemory.estimateHeapBytes(
+                    1, history.getRevisions().getLast().getSerializedSize()));
+  }
+
+  long estimateHeapBytes() {
+    return heapBytes;
+  }
+
+  void linkPrefixRetractions() {
+    prefixRetractions.linkRecords(records.values());
+  }
+
   private void addRevisions(
       ChartBlock block, Predicate<Fact> includesRecord, Consumer<RecordHistory> onChanged) {
     if (block.getUnlinkedCount() > 0) {
@@ -104,8 +120,9 @@ public final class Timeline {
         if (fact.getPrefix()) {
           prefixRetractions.addPrefix(fact.getRecordId());
         }
-        history.add(fact);
-        onChanged.accept(history);
+        if (history.add(fact)) {
+          onChanged.accept(history);
+        }
       }
     }
   }

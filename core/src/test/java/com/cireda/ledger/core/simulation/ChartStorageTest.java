@@ -10,6 +10,8 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartHandle;
 import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
@@ -100,6 +102,62 @@ class ChartStorageTest {
     assertThat(Timeline.of(loadChart(), systemTime).listEffective(fact -> fact.getSystemTime() > 1))
         .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
         .containsExactly("last", "cireda-chart-limit", "new");
+  }
+
+  /** The first block spans two pages, as one that a merge of release 0.1.0 wrote can. */
+  @Test
+  void legacyChartPastTheLimitIsReadWholeAndTakesNewRows() {
+    int factCount = ChartLimits.MAX_BYTES / 10_000 + 500;
+    var large = ChartBlock.newBuilder();
+    large.addUnlinkedBuilder().setSourceId("lab").setPatientId("p");
+    for (int index = 0; index < factCount; index++) {
+      large.addFacts(createFact("p", "r" + index).setDisplay("d".repeat(10_000)));
+    }
+    for (ChartBlock.Builder block :
+        List.of(
+            ChartBlock.newBuilder().addFacts(createFact("p", "unlinked")),
+            large,
+            ChartBlock.newBuilder().addFacts(createFact("other", "late")))) {
+      store.append(Table.LEGACY_CHARTS, Keys.encode(HOLDER), recordBlock(block));
+      store.commit();
+    }
+    long upgradeTime = systemTime;
+    assertThat(ChartHandle.open(store, HOLDER).findLastChangeTime()).isEqualTo(upgradeTime);
+    assertReadsAsSent(upgradeTime);
+
+    // A block of this size is always compacted.
+    Fact.Builder correction = createFact("p", "r" + (factCount - 1)).setRevision(1);
+    assertThat(
+            appendBlock(
+                ChartBlock.newBuilder().addFacts(correction.setDisplay("c".repeat(70_000)))))
+        .isEmpty();
+
+    assertReadsAsSent(upgradeTime);
+    assertReadsAsSent(systemTime);
+    StoredChart narrowed =
+        loadChart().narrowToRecords(List.of("r0"), upgradeTime, systemTime, _ -> true);
+    assertThat(listRevisions(narrowed.loadWithinLimits(), systemTime))
+        .map(List::size)
+        .containsExactly(1, 2);
+    assertThat(
+            Timeline.of(loadChart().loadWithinLimits(), upgradeTime)
+                .listEffective(fact -> !fact.getRecordId().startsWith("r")))
+        .map(fact -> Timeline.isObservation(fact) ? fact.getRecordId() : fact.getQuarantineId())
+        .containsExactly("cireda-chart-limit", "late");
+  }
+
+  private void assertReadsAsSent(long asOf) {
+    var read = new ChartRead(0, HOLDER, Long.MAX_VALUE);
+    StoredChart chart = read.decodeChart(read.execute(store), page -> page.execute(store));
+    List<List<Fact>> expected =
+        listRevisions(new StoredChart(List.of(sent.build().toByteArray())), asOf);
+    List<List<Fact>> actual =
+        new ChartRecords(chart)
+            .iterateRecords(asOf)
+            .transform(RecordHistory::getRevisions)
+            .toList();
+    assertThat(actual.size()).isEqualTo(expected.size());
+    assertThat(actual.equals(expected)).as("equal revisions as of %d", asOf).isTrue();
   }
 
   private static Fact.Builder createFact(String patientId, String recordId) {

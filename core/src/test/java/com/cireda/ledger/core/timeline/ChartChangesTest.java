@@ -48,6 +48,34 @@ class ChartChangesTest {
     }
   }
 
+  @Test
+  void windowsOfAStreamedChartHaveTheRecordsOfTheWholeTimeline() {
+    var random = new Random(3);
+    for (int round = 0; round < 5000; round++) {
+      StoredChart chart = generateChart(random);
+      int asOf = random.nextInt(BLOCK_COUNT + 1);
+      int comparedTime = random.nextInt(BLOCK_COUNT + 1);
+      var streamed =
+          new ChartRecords(new StoredChart(chart.segments(), List.of()), 1 + random.nextInt(4000));
+      Timeline whole = Timeline.of(chart, asOf);
+      List<Fact> compared = Timeline.of(chart, comparedTime).listEffective(_ -> true);
+
+      assertThat(streamed.iterateRecords(asOf).transform(ChartChangesTest::describeRecord).toList())
+          .isEqualTo(
+              whole.getRecords().values().stream().map(ChartChangesTest::describeRecord).toList());
+      assertThat(streamed.iterateDifference(asOf, comparedTime))
+          .containsExactlyElementsOf(whole.listEffective(fact -> !compared.contains(fact)));
+    }
+  }
+
+  private static List<List<Fact>> describeRecord(RecordHistory record) {
+    List<Fact> revisions = record.getRevisions();
+    return List.of(
+        revisions,
+        record.listEffective(),
+        revisions.stream().filter(record::isContradicted).toList());
+  }
+
   private static boolean isRelevant(Fact fact) {
     return fact.getType() == Fact.Type.LAB;
   }

@@ -4,12 +4,14 @@ import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
 
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.partition.InheritanceRead;
+import com.cireda.ledger.core.partition.MovedFactsRead;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.LegacyPageRead;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
 import com.cireda.ledger.server.transport.wire.ReadResults;
 import java.io.IOException;
@@ -48,6 +50,13 @@ public final class ReadCodec {
       case Read.Truncated truncated ->
           encodeRead(truncated.read()).setMaxValueBytes(truncated.maxValueBytes());
       case ChartRead chart -> item.setChartHolder(chart.holder()).setMaxBytes(chart.maxHeapBytes());
+      case LegacyPageRead page ->
+          item.setChartHolder(page.holder()).setLegacyPageNumber(page.pageNumber());
+      case MovedFactsRead moved ->
+          item.setMovedFacts(
+              ReadBatch.Inheritance.newBuilder()
+                  .setSource(moved.source().toByteString())
+                  .setEngineVersion(moved.engineVersion()));
       case InheritanceRead inheritance ->
           item.setInheritance(
               ReadBatch.Inheritance.newBuilder()
@@ -69,6 +78,16 @@ public final class ReadCodec {
   }
 
   private static Read decodeRead(ReadBatch.Item item) {
+    if (item.hasLegacyPageNumber()) {
+      return new LegacyPageRead(
+          item.getPartition(), item.getChartHolder(), item.getLegacyPageNumber());
+    }
+    if (item.hasMovedFacts()) {
+      return new MovedFactsRead(
+          item.getPartition(),
+          Messages.parse(MemberUpdate.Import.parser(), item.getMovedFacts().getSource()),
+          item.getMovedFacts().getEngineVersion());
+    }
     if (item.hasChartHolder()) {
       return new ChartRead(item.getPartition(), item.getChartHolder(), item.getMaxBytes());
     }

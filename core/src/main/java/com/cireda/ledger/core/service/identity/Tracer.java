@@ -22,6 +22,8 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
@@ -77,14 +79,18 @@ final class Tracer {
           separation.getMemberId(),
           Stream.concat(moved.stream(), separation.getIdentifiersList().stream()).toList());
     }
+    var movedSet = new HashSet<>(moved);
     List<Fact> facts =
-        pager.collectFacts(() ->
-            before.readTimeline(
-                change.getFromMemberId(),
-                timeline ->
-                    timeline.listRevisions(moved).stream()
-                        .filter(Timeline::isObservation)
-                        .toList()));
+        before.readChart(
+            change.getFromMemberId(),
+            chart ->
+                pager.collectFacts(() ->
+                    new ChartRecords(chart)
+                        .iterateRecords(before.asOf())
+                        .filter(
+                            record -> Timeline.isFrom(record.getRevisions().getFirst(), movedSet))
+                        .transformAndConcat(RecordHistory::getRevisions)
+                        .filter(Timeline::isObservation)));
     identifiersByMember.forEach((memberId, identifiers) -> {
       Member member = before.findMember(memberId);
       if (member != null) {

@@ -8,6 +8,8 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Page;
 import com.google.common.collect.Lists;
@@ -58,8 +60,10 @@ final class UnlinkedPatients {
                   Keys.formatHolder(sourceId, id),
                   answers.next(),
                   chart ->
-                      Timeline.of(chart, snapshot.asOf())
-                          .listEffective(fact -> fact.getQuarantineId().isEmpty())
+                      new ChartRecords(chart)
+                          .iterateRecords(snapshot.asOf())
+                          .transformAndConcat(RecordHistory::listEffective)
+                          .filter(Timeline::isObservation)
                           .size());
           if (factCount > 0) {
             patients.add(new UnlinkedPatient(id, factCount));

@@ -24,8 +24,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.timeline.StoredChart;
-import com.cireda.ledger.core.timeline.Timeline;
+import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Changes;
@@ -34,13 +33,10 @@ import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.StoredPackage;
 import com.cireda.ledger.core.view.VersionView;
-import com.google.common.base.Suppliers;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers what a device was shown, why a version exists, and what changed between two times. */
@@ -151,11 +147,15 @@ public final class ExplanationService {
     }
     Snapshot before = Transactions.rewindToRequested(after, "from", from);
     var pager = new SectionPager(page);
-    Supplier<FactChanges> facts =
-        Suppliers.memoize(
-            () -> after.readChart(memberId, chart -> FactChanges.of(chart, from, after.asOf())));
-    List<Fact> factsAdded = pager.collectFacts(() -> facts.get().added());
-    List<Fact> factsRemoved = pager.collectFacts(() -> facts.get().removed());
+    FactChanges facts =
+        after.readChart(
+            memberId,
+            chart -> {
+              var records = new ChartRecords(chart);
+              return new FactChanges(
+                  pager.collectFacts(() -> records.iterateDifference(after.asOf(), from)),
+                  pager.collectFacts(() -> records.iterateDifference(from, after.asOf())));
+            });
     MemberState stateBefore = before.readState(memberId);
     MemberState stateAfter = after.readState(memberId);
     var recommendations = new ArrayList<Changes.RecommendationChange>();
@@ -173,8 +173,8 @@ public final class ExplanationService {
         new Changes(
             stateBefore.getIdentityVersion(),
             stateAfter.getIdentityVersion(),
-            factsAdded,
-            factsRemoved,
+            facts.added(),
+            facts.removed(),
             recommendations,
             actions));
   }
@@ -189,16 +189,5 @@ public final class ExplanationService {
     return snapshot.readVersions(List.of(id)).get(id);
   }
 
-  private record FactChanges(List<Fact> added, List<Fact> removed) {
-    static FactChanges of(StoredChart chart, long from, long asOf) {
-      List<Fact> before = Timeline.of(chart, from).listEffective(Timeline::isObservation);
-      List<Fact> after = Timeline.of(chart, asOf).listEffective(Timeline::isObservation);
-      return new FactChanges(subtractFacts(after, before), subtractFacts(before, after));
-    }
-
-    private static List<Fact> subtractFacts(List<Fact> facts, List<Fact> removed) {
-      var excluded = new HashSet<>(removed);
-      return facts.stream().filter(fact -> !excluded.contains(fact)).toList();
-    }
-  }
+  private record FactChanges(List<Fact> added, List<Fact> removed) {}
 }

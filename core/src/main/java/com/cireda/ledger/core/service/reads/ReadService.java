@@ -12,7 +12,6 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.service.AdviceAssembler;
-import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
@@ -23,7 +22,6 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -132,9 +130,8 @@ public final class ReadService {
             || snapshot.readChart(
                 memberId,
                 chart ->
-                    Triggers.findChanges(
-                            state.getEvaluation(), environment, freshness, chart, snapshot.asOf())
-                        != null);
+                    Triggers.isOutOfDate(
+                        state.getEvaluation(), environment, freshness, chart, snapshot.asOf()));
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
         snapshot.asOf(),
@@ -174,29 +171,15 @@ public final class ReadService {
     }
     int start = Integer.parseInt('0' + page.cursor());
     ScanLimit limit = ScanLimit.ofPage(page.limit());
-    return snapshot.readTimeline(
+    return snapshot.readRecords(
         holder,
-        timeline -> {
-          if (snapshot.getEnvironment().engineVersion() == 1
-              && !timeline.listEffective(fact -> !Timeline.isObservation(fact)).isEmpty()) {
-            // A shortened list would be another answer than release 0.1.0 gave.
-            throw new LedgerException(
-                LedgerException.Code.REQUEST_TOO_LARGE,
-                "as of "
-                    + Transactions.formatTime(snapshot.asOf())
-                    + ", the chart exceeds "
-                    + ChartLimits.MAX_FACT_COUNT
-                    + " revisions or "
-                    + ChartLimits.MAX_BYTES
-                    + " bytes");
-          }
+        records -> {
           var facts = new ArrayList<FactView>();
           int index = 0;
           long byteCount = 0;
-          for (var record : timeline.getRecords().entrySet()) {
-            RecordHistory history = record.getValue();
+          for (RecordHistory history : records) {
             for (Fact fact : history.getRevisions()) {
-              if (includesRecord.test(record.getKey())
+              if (includesRecord.test(RecordKey.of(fact))
                   && filter.matches(fact, history)
                   && index++ >= start) {
                 if (limit.isReachedBy(facts.size(), byteCount)) {

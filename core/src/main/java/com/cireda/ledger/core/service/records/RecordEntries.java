@@ -12,6 +12,8 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
@@ -171,20 +174,21 @@ final class RecordEntries {
 
   /** Also keeps the other loaded records, so that later rows need not read the chart again. */
   private Map<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
-    return snapshot.readTimeline(
+    Predicate<Fact> isKept =
+        fact -> keys.contains(RecordKey.of(fact)) || stored.containsKey(fact.getRecordId());
+    return snapshot.readChart(
         holder,
-        timeline -> {
+        chart -> {
           var kept = new HashMap<RecordKey, List<Fact>>();
-          timeline
-              .getRecords()
-              .forEach((key, history) -> {
-                countComparedRevisions(history.getRevisions().size());
-                if (keys.contains(key) || stored.containsKey(key.recordId())) {
-                  countLoadedBytes(
-                      history.getRevisions().stream().mapToLong(Fact::getSerializedSize).sum());
-                  kept.put(key, history.getRevisions());
-                }
-              });
+          for (RecordHistory history :
+              new ChartRecords(chart.narrowToFacts(isKept)).iterateRecords(snapshot.asOf())) {
+            List<Fact> revisions = history.getRevisions();
+            countComparedRevisions(revisions.size());
+            if (isKept.test(revisions.getFirst())) {
+              countLoadedBytes(revisions.stream().mapToLong(Fact::getSerializedSize).sum());
+              kept.put(RecordKey.of(revisions.getFirst()), revisions);
+            }
+          }
           return kept;
         });
   }

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.DryRun;
 import com.cireda.ledger.core.partition.Recommendations;
+import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -91,7 +92,14 @@ final class RulePreview {
             snapshot.decodeChart(
                 cursor,
                 answers.next(),
-                chart -> listChanges(member, state, Timeline.of(chart, snapshot.asOf()))));
+                chart ->
+                    listChanges(
+                        member,
+                        state,
+                        Timeline.of(
+                            Triggers.narrowChart(chart, snapshot.asOf(), environment, List.of())
+                                .loadWithinLimits(),
+                            snapshot.asOf()))));
       }
     }
     return new Page<>(snapshot.asOf(), changes, cursor);

@@ -1,0 +1,123 @@
+package com.cireda.ledger.core.timeline;
+
+import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.ChartOutline;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads one page of a chart that release 0.1.0 stored as a single value, a row per segment. A fact
+ * belongs to the page in which it starts. The value only grows, so all replicas agree on its pages.
+ */
+public record LegacyPageRead(int partition, String holder, int pageNumber) implements Read {
+  /** Large, because RocksDB reads the whole value, into native memory, for each page. */
+  private static final int PAGE_BYTES = 32 << 20;
+
+  static int countPages(int legacyBytes) {
+    return Math.ceilDiv(legacyBytes, PAGE_BYTES);
+  }
+
+  @Override
+  public List<Row> execute(KeyValueReader reader) {
+    return StoredChart.encodeRows(readSegments(reader, holder, pageNumber));
+  }
+
+  static List<byte[]> readSegments(KeyValueReader reader, String holder, int pageNumber) {
+    return reader.decodeValue(
+        Table.LEGACY_CHARTS, Keys.encode(holder), legacy -> copySegments(legacy, pageNumber));
+  }
+
+  static List<byte[]> copySegments(ByteString legacy, int pageNumber) {
+    long start = (long) pageNumber * PAGE_BYTES;
+    var segments = new ArrayList<byte[]>();
+    visitBlocks(
+        legacy,
+        (offset, block) -> {
+          if (offset < start + PAGE_BYTES && offset + block.size() > start) {
+            addSegments(block, start - offset, segments);
+          }
+        });
+    return segments;
+  }
+
+  /** Returns the system time of the last block of {@code legacy}, or zero. */
+  static long findLastBlockTime(ByteString legacy) {
+    long[] lastTime = {0};
+    visitBlocks(legacy, (_, block) -> lastTime[0] = readBlockTime(block.newCodedInput()));
+    return lastTime[0];
+  }
+
+  private interface BlockVisitor {
+    void visitBlock(int offset, ByteString block) throws IOException;
+  }
+
+  private static void visitBlocks(ByteString legacy, BlockVisitor visitor) {
+    try {
+      CodedInputStream input = legacy.newCodedInput();
+      while (input.readTag() != 0) {
+        int length = input.readRawVarint32();
+        int offset = input.getTotalBytesRead();
+        visitor.visitBlock(offset, legacy.substring(offset, offset + length));
+        input.skipRawBytes(length);
+      }
+    } catch (IOException e) {
+      throw new IllegalStateException("corrupt stored chart", e);
+    }
+  }
+
+  private static long readBlockTime(CodedInputStream block) throws IOException {
+    if (WireFormat.getTagFieldNumber(block.readTag()) != ChartBlock.SYSTEM_TIME_FIELD_NUMBER) {
+      throw new IOException("a block does not start with its system time");
+    }
+    return block.readFixed64();
+  }
+
+  /**
+   * Adds the part of {@code block} that is in the page at offset {@code start} from it. A merge
+   * stored a whole chart as one block, so a block is never parsed whole.
+   */
+  private static void addSegments(ByteString block, long start, List<byte[]> segments)
+      throws IOException {
+    CodedInputStream input = block.newCodedInput();
+    var facts = ChartOutline.Block.newBuilder().setSystemTime(readBlockTime(input));
+    ChartOutline.Block.Builder unlinked = facts.clone();
+    int firstIndex = segments.size();
+    int factBytes = 0;
+    for (int offset = 0; !input.isAtEnd(); offset = input.getTotalBytesRead()) {
+      int tag = input.readTag();
+      int field = WireFormat.getTagFieldNumber(tag);
+      if (field == ChartBlock.FACTS_FIELD_NUMBER
+          && offset >= start
+          && offset < start + PAGE_BYTES) {
+        facts.addFacts(input.readBytes());
+        factBytes += input.getTotalBytesRead() - offset;
+      } else if (field == ChartBlock.UNLINKED_FIELD_NUMBER && start <= 0) {
+        unlinked.addUnlinked(input.readBytes());
+      } else {
+        var _ = input.skipField(tag);
+      }
+      if (factBytes >= ChartCompactor.MAX_SEGMENT_BYTES || (factBytes > 0 && input.isAtEnd())) {
+        segments.add(encodeSegment(facts));
+        facts.clearFacts();
+        factBytes = 0;
+      }
+    }
+    if (unlinked.getUnlinkedCount() > 0) {
+      // Identifiers are unlinked before the facts of their block are added.
+      segments.add(firstIndex, encodeSegment(unlinked));
+    }
+  }
+
+  private static byte[] encodeSegment(ChartOutline.Block.Builder block) {
+    return ChartOutline.newBuilder().addBlocks(block).build().toByteArray();
+  }
+}
