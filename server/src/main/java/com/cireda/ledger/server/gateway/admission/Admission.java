@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +29,6 @@ public final class Admission {
 
   /** A shorter wait is a burst or a pause, and says nothing about load. */
   static final Duration TOLERATED_DELAY = Duration.ofMillis(50);
-
-  /** A node's rate can triple when an overload ends, so a longer estimate would leave it idle. */
-  static final Duration MAX_RETRY_AFTER = Duration.ofSeconds(4);
 
   static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -279,15 +275,9 @@ public final class Admission {
     if (isBehindPeers()) {
       return Problem.OVERLOADED.toException(detail + ", and the node is behind the cluster");
     }
-    TurnQueue queue = getLevel(ticket.priority).queue;
-    // Backing off bounds the handshakes of a client whose estimate proves too short.
-    long backoffNanos = queue.keepTurn(ticket.client, now) / 4;
-    long delayNanos = Math.max(backoffNanos, queue.estimateDelayNanos(ticket.client, now));
-    // Rounded down, because clients add jitter.
     return Problem.QUEUE_FULL
         .toException(detail)
-        .withRetryAfter(
-            Math.clamp(TimeUnit.NANOSECONDS.toSeconds(delayNanos), 1, MAX_RETRY_AFTER.toSeconds()));
+        .withRetryAfter(getLevel(ticket.priority).queue.deferClient(ticket.client, now));
   }
 
   private void revokeTicket(Ticket ticket, ProblemException problem) {

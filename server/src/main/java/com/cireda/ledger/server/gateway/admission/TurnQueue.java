@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.admission;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,15 @@ import org.jspecify.annotations.Nullable;
  * across refusals; a client that is served and has further tickets gets a new one. Not thread-safe.
  */
 final class TurnQueue {
+  /** How long after its {@code Retry-After} a client keeps its turn. */
   static final Duration REFUSAL_RETENTION = Duration.ofSeconds(10);
+
+  private static final long MAX_RETRY_AFTER_SECONDS = 60;
+
+  /** A short queue that does not move is a stall, about which the peak rate says nothing. */
+  private static final Duration MIN_BACKLOG_DURATION = Duration.ofSeconds(3);
+
+  private record Refusal(long turnNanos, long retryAfterSeconds) {}
 
   private record Waiter(long turnNanos, long sequence, SequencedSet<Ticket> tickets) {}
 
@@ -26,16 +36,19 @@ final class TurnQueue {
       new TreeSet<>(
           Comparator.comparingLong(Waiter::turnNanos).thenComparingLong(Waiter::sequence));
   private final SequencedSet<Ticket> ticketsByAge = new LinkedHashSet<>();
-  private final Cache<Object, Long> refusedTurns;
+  private final Cache<Object, Refusal> refusals;
+  private final PeakRate serviceRate = new PeakRate();
   private long lastSequence;
 
   /** The latest turn that has been served, or would have been at once. */
   private long reachedTurnNanos;
 
   TurnQueue(LongSupplier nanoClock) {
-    refusedTurns =
+    refusals =
         Caffeine.newBuilder()
-            .expireAfterWrite(REFUSAL_RETENTION)
+            .expireAfter(
+                Expiry.<Object, Refusal>writing(
+                    (_, refusal) -> REFUSAL_RETENTION.plusSeconds(refusal.retryAfterSeconds())))
             .ticker(nanoClock::getAsLong)
             .executor(Runnable::run)
             .build();
@@ -62,7 +75,8 @@ final class TurnQueue {
     Ticket ticket = waiter.tickets().removeFirst();
     ticketsByAge.remove(ticket);
     waitersByClient.remove(ticket.client);
-    refusedTurns.invalidate(ticket.client);
+    refusals.invalidate(ticket.client);
+    serviceRate.recordEvent(nowNanos);
     if (!waiter.tickets().isEmpty()) {
       addWaiter(ticket.client, nowNanos, waiter.tickets());
     }
@@ -78,19 +92,44 @@ final class TurnQueue {
     }
   }
 
-  /** Remembers the turn of a client that is refused, and returns for how long it has waited. */
-  long keepTurn(Object client, long nowNanos) {
+  /** Remembers the turn of a refused client, and returns its {@code Retry-After} in seconds. */
+  long deferClient(Object client, long nowNanos) {
     long turnNanos = getTurn(client, nowNanos);
-    refusedTurns.put(client, turnNanos);
-    return nowNanos - turnNanos;
+    long nextTurnNanos =
+        waitersByTurn.isEmpty()
+            ? turnNanos
+            : Math.min(reachedTurnNanos, waitersByTurn.getFirst().turnNanos());
+    // Backing off bounds the handshakes of a client whose estimate proves too short.
+    long backoffNanos = Math.min(nowNanos - turnNanos, estimateBacklogNanos()) / 4;
+    long delayNanos = Math.max(backoffNanos, scaleDistance(nextTurnNanos, turnNanos, nowNanos));
+    // Rounded down, because clients add jitter.
+    long seconds =
+        Math.clamp(TimeUnit.NANOSECONDS.toSeconds(delayNanos), 1, MAX_RETRY_AFTER_SECONDS);
+    refusals.put(client, new Refusal(turnNanos, seconds));
+    return seconds;
+  }
+
+  /** Estimates the wait of {@code client} from the latest turn that was served to its own. */
+  long estimateDelayNanos(Object client, long nowNanos) {
+    return ticketsByAge.isEmpty()
+        ? 0
+        : scaleDistance(reachedTurnNanos, getTurn(client, nowNanos), nowNanos);
   }
 
   /**
-   * Estimates the remaining wait of {@code client} as the distance from the latest turn that was
-   * served to its own, which needs no estimate of the service rate.
+   * Turns are served as fast as they were issued, except after a slow period, when that estimate
+   * would leave the node idle. So it is scaled to end within the backlog's duration.
    */
-  long estimateDelayNanos(Object client, long nowNanos) {
-    return ticketsByAge.isEmpty() ? 0 : getTurn(client, nowNanos) - reachedTurnNanos;
+  private long scaleDistance(long fromNanos, long toNanos, long nowNanos) {
+    double scale = Math.min(1, (double) estimateBacklogNanos() / Math.max(1, nowNanos - fromNanos));
+    return Math.round(scale * (double) (toNanos - fromNanos));
+  }
+
+  /** Returns the time to serve all waiting clients at the peak rate, with a second for jitter. */
+  private long estimateBacklogNanos() {
+    long clientCount = refusals.estimatedSize() + size();
+    double seconds = 1 + (double) clientCount / serviceRate.getPerSecond();
+    return Math.max(MIN_BACKLOG_DURATION.toNanos(), Math.round(seconds * 1e9));
   }
 
   @Nullable Ticket getOldest() {
@@ -108,9 +147,11 @@ final class TurnQueue {
 
   private long getTurn(Object client, long nowNanos) {
     Waiter waiter = waitersByClient.get(client);
-    return waiter != null
-        ? waiter.turnNanos()
-        : refusedTurns.asMap().getOrDefault(client, nowNanos);
+    if (waiter != null) {
+      return waiter.turnNanos();
+    }
+    Refusal refusal = refusals.getIfPresent(client);
+    return refusal == null ? nowNanos : refusal.turnNanos();
   }
 
   private Waiter addWaiter(Object client, long turnNanos, SequencedSet<Ticket> tickets) {

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
@@ -90,6 +91,52 @@ class AdmissionTest {
     }
   }
 
+  /** Devices that honour {@code Retry-After}, with up to a second of jitter. */
+  private final class Fleet {
+    static final int DEVICE_COUNT = 2700;
+
+    final Random random;
+    final long[] dueNanos = new long[DEVICE_COUNT];
+    final long[] sendNanos;
+    final TestRequest[] attempts = new TestRequest[DEVICE_COUNT];
+    long servedCount;
+    long refusedCount;
+    long maxWaitNanos;
+
+    Fleet(long seed) {
+      random = new Random(seed);
+      sendNanos = random.longs(DEVICE_COUNT, 0, 1_000_000_000).toArray();
+    }
+
+    void runSyncs(int seconds, int syncsPerSecond, boolean repeatsSyncs) {
+      long endNanos = nowNanos + seconds * 1_000_000_000L;
+      while (nowNanos < endNanos) {
+        IntStream.range(0, DEVICE_COUNT).forEach(this::sendIfDue);
+        for (int i = 0; i < syncsPerSecond * TICK.toMillis() / 1000 && !running.isEmpty(); i++) {
+          int device = (int) finishNext().client;
+          maxWaitNanos = Math.max(maxWaitNanos, nowNanos - dueNanos[device]);
+          dueNanos[device] = nowNanos;
+          sendNanos[device] = repeatsSyncs ? nowNanos : Long.MAX_VALUE;
+          attempts[device] = null;
+          servedCount++;
+        }
+        advanceClock(TICK);
+      }
+    }
+
+    private void sendIfDue(int device) {
+      if (attempts[device] == null && sendNanos[device] <= nowNanos) {
+        attempts[device] = sendRequest(Priority.SYNC, device);
+      }
+      if (attempts[device] != null && attempts[device].problem != null) {
+        double delaySeconds = attempts[device].problem.getRetryAfterSeconds() + random.nextDouble();
+        sendNanos[device] = nowNanos + (long) (1e9 * delaySeconds);
+        attempts[device] = null;
+        refusedCount++;
+      }
+    }
+  }
+
   @Test
   void servesClientsRoundRobin() {
     allowsStart = false;
@@ -151,48 +198,29 @@ class AdmissionTest {
 
   /** Every device syncs again at once, so first come, first served takes the same time for each. */
   @ParameterizedTest
-  @ValueSource(ints = {100, 400, 1000})
-  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(int syncsPerSecond) {
-    int deviceCount = 2700;
-    long seconds = 120;
-    var random = new Random(syncsPerSecond);
-    long[] dueNanos = new long[deviceCount];
-    long[] sendNanos = random.longs(deviceCount, 0, 1_000_000_000).toArray();
-    var attempts = new TestRequest[deviceCount];
-    long servedCount = 0;
-    long refusedCount = 0;
-    long maxWaitNanos = 0;
-    while (nowNanos < seconds * 1_000_000_000L) {
-      for (int device = 0; device < deviceCount; device++) {
-        if (attempts[device] == null && sendNanos[device] <= nowNanos) {
-          attempts[device] = sendRequest(Priority.SYNC, device);
-        }
-        if (attempts[device] != null && attempts[device].problem != null) {
-          sendNanos[device] =
-              nowNanos
-                  + (long)
-                      (1e9
-                          * (attempts[device].problem.getRetryAfterSeconds()
-                              + random.nextDouble()));
-          attempts[device] = null;
-          refusedCount++;
-        }
-      }
-      for (int i = 0; i < syncsPerSecond * TICK.toMillis() / 1000 && !running.isEmpty(); i++) {
-        int device = (int) finishNext().client;
-        maxWaitNanos = Math.max(maxWaitNanos, nowNanos - dueNanos[device]);
-        dueNanos[device] = nowNanos;
-        attempts[device] = null;
-        servedCount++;
-      }
-      advanceClock(TICK);
-    }
+  @CsvSource({"100, 3", "400, 1.2", "1000, 1.2"})
+  void sustainedOverloadKeepsSlotsBusyAndWaitsEvenWithFewRefusals(
+      int syncsPerSecond, double maxRefusalsPerSync) {
+    int seconds = 120;
+    var fleet = new Fleet(syncsPerSecond);
 
-    assertThat(servedCount).isGreaterThan(syncsPerSecond * seconds * 98L / 100);
-    assertThat((double) refusedCount / servedCount)
-        .isLessThan(
-            0.5 + (double) deviceCount / syncsPerSecond / Admission.MAX_RETRY_AFTER.toSeconds());
-    assertThat(maxWaitNanos / 1e9).isLessThan(1 + 1.5 * deviceCount / syncsPerSecond);
+    fleet.runSyncs(seconds, syncsPerSecond, true);
+
+    assertThat(fleet.servedCount).isGreaterThan(98L * syncsPerSecond * seconds / 100);
+    assertThat((double) fleet.refusedCount / fleet.servedCount).isLessThan(maxRefusalsPerSync);
+    assertThat(fleet.maxWaitNanos / 1e9).isLessThan(1 + 1.5 * Fleet.DEVICE_COUNT / syncsPerSecond);
+  }
+
+  @Test
+  void backlogOfASlowPeriodDrainsAtTheFullRate() {
+    var fleet = new Fleet(1);
+    fleet.runSyncs(5, 1000, true);
+    fleet.runSyncs(40, 100, true);
+    long previousCount = fleet.servedCount;
+
+    fleet.runSyncs(5, 1000, false);
+
+    assertThat(fleet.servedCount - previousCount).isEqualTo(Fleet.DEVICE_COUNT);
   }
 
   @Test
