@@ -50,8 +50,18 @@ interface engines stamp on local times.
 ## Found by running the upgrade
 
 Importing a file again after the upgrade doubled each result that had two codings, since the reader now keeps both. A revision that only
-adds codings now replaces its earlier form. A resent FHIR resource whose reading changed otherwise (a text-only concept, a food allergy, an order with a
-validity period) still shows both readings as a contradiction until its next version.
+adds codings now replaces its earlier form.
+
+A resent record whose reading changed otherwise (a text-only concept, a food allergy, an order with a validity period) showed both readings as a
+contradiction. Letting any later import replace a variant that 0.1.0 stored would hide a source that changes a value without a new version.
+So the readers mark each place where they differ from 0.1.0, translate such a record twice, and send both. The fact stores a digest of the
+former reading and replaces only that variant, if it precedes the upgrade. The sample and case files, imported by 0.1.0 and again after the
+upgrade, gave 3,971 facts and no contradiction. An HL7 field whose preferred code is in its third triplet, which 0.1.0 did not read, is not covered.
+
+## Messages without facts
+
+Schedules, queries and reports with only a PDF were acknowledged and dropped. As open quarantine items they would hold the watermark or flag their
+patient; as resolved ones they would fill the catalog of every node and slow the list of open items. They have their own table in the partitions.
 
 ## Cost
 

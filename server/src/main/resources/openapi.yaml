@@ -140,6 +140,22 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/FactPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/archived-messages:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    get:
+      operationId: listArchivedMessages
+      summary: Messages that state no fact, oldest first
+      security: [token: [admin, auditor, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/ArchivedMessagePage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine/{quarantineId}/resolution:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1480,6 +1496,17 @@ components:
           type: object
           required: [to]
           properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}}
+        patient:
+          description: >-
+            The person whom the sender means. If this contradicts the patient's member, the row becomes a quarantine item of format
+            `observation`, and the rest of the batch is saved. Not returned by reads.
+          type: object
+          properties: {name: {type: string}, birthDate: {type: string}, sex: {type: string}}
+        formerReading:
+          description: >-
+            The observation that release 0.1.0 read from the same record. If that was stored before the upgrade, this row replaces it
+            instead of contradicting it. Not returned by reads.
+          type: object
         restatementRevision:
           type: integer
           description: For a list that is sent repeatedly. The observation is also stored under this revision if the record ends in a retraction below it.
@@ -1520,6 +1547,21 @@ components:
         watermark: {$ref: "#/components/schemas/Time", description: "The source is complete through this time."}
         quarantine: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/QuarantineItem"}}
         resolve: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Id"}}
+        archive: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/ArchivedMessage"}}
+    ArchivedMessage:
+      description: A message that states no fact. It is stored once per messageId, and no rule reads it.
+      type: object
+      required: [messageId, content]
+      properties:
+        messageId: {$ref: "#/components/schemas/Id"}
+        content: {type: string, minLength: 1, description: At most 1 MiB.}
+        systemTime: {type: string, format: date-time, readOnly: true}
+    ArchivedMessagePage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [messages]
+      properties:
+        messages: {type: array, items: {$ref: "#/components/schemas/ArchivedMessage"}}
     Fact:
       type: object
       allOf: [{$ref: "#/components/schemas/Observation"}]

@@ -28,7 +28,14 @@ public record FeedRecord(
 
   /** {@code patientIds} has the numbers that the ledger resolved to another patient id. */
   public Translation translate(Map<PatientStatement.PatientNumber, String> patientIds) {
-    var translation = new Translation(patientIds);
+    Translation translation = runTranslator(new Translation(patientIds, false));
+    if (translation.hasFormerReading()) {
+      translation.addFormerReadings(runTranslator(new Translation(patientIds, true)));
+    }
+    return translation;
+  }
+
+  private Translation runTranslator(Translation translation) {
     try {
       translator.accept(translation);
     } catch (InvalidRecordException e) {

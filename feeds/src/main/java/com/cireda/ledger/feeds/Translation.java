@@ -3,8 +3,10 @@ package com.cireda.ledger.feeds;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,41 @@ public final class Translation {
   private final List<String> errors = new ArrayList<>();
 
   private final Map<PatientStatement.PatientNumber, String> patientIds;
+  private final boolean isFormerReading;
+  private boolean hasFormerReading;
   private @Nullable String subjectId;
   private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
   private List<String> failedTypes = List.of();
 
-  Translation(Map<PatientStatement.PatientNumber, String> patientIds) {
+  Translation(Map<PatientStatement.PatientNumber, String> patientIds, boolean isFormerReading) {
     this.patientIds = patientIds;
+    this.isFormerReading = isFormerReading;
+  }
+
+  /**
+   * Returns {@code current}, for which release 0.1.0 read {@code former}. If they differ, the
+   * record is translated once more with the former values, so that its facts replace those that
+   * 0.1.0 stored.
+   */
+  public <T extends @Nullable Object> T chooseReading(T current, T former) {
+    hasFormerReading |= !Objects.equals(current, former);
+    return isFormerReading ? former : current;
+  }
+
+  boolean hasFormerReading() {
+    return hasFormerReading;
+  }
+
+  void addFormerReadings(Translation former) {
+    var formerById = new HashMap<String, Observation>();
+    former.observations.forEach(fact -> formerById.put(fact.recordId(), fact));
+    observations.replaceAll(fact -> {
+      Observation formerFact = formerById.getOrDefault(fact.recordId(), fact);
+      return formerFact.revision() == fact.revision() && !formerFact.equals(fact)
+          ? fact.withFormerReading(formerFact)
+          : fact;
+    });
   }
 
   public String resolvePatientId(PatientStatement.PatientNumber number) {

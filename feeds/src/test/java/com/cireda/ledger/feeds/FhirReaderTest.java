@@ -86,6 +86,23 @@ class FhirReaderTest {
   }
 
   @Test
+  void aFactCarriesWhatTheFirstReleaseReadFromItsResource() throws IOException {
+    Observation allergy =
+        readLines(
+                createResource(
+                    "AllergyIntolerance",
+                    "'code': {'text': 'Peanut'}, 'category': ['food'], 'recordedDate': '2026'"))
+            .getSingleEffective();
+
+    assertThat(allergy)
+        .extracting(Observation::code, Observation::qualifiers)
+        .containsExactly("Peanut", List.of("nonDrug"));
+    assertThat(allergy.formerReading())
+        .extracting(Observation::code, Observation::qualifiers)
+        .containsExactly("uncoded", null);
+  }
+
+  @Test
   void undatedDeathIsNotTreatedAsLiving() throws IOException {
     assertThat(
             readLines("{'resourceType': 'Patient', 'id': 'p', 'deceasedBoolean': true}")

@@ -202,6 +202,7 @@ final class Operations {
     timeGet("Merged ids", source + "/patients/" + roundId + "-0/merged-ids");
     timeGet("Unlinked patients, one page", source + "/unlinked-patients?" + limit);
     timeGet("Quarantined facts, one page", source + "/quarantined-facts?" + limit);
+    timeGet("Archived messages, one page", source + "/archived-messages?" + limit);
   }
 
   private void timeTerminology() {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -84,6 +88,58 @@ class ImportSafetyTest {
     }
     assertThat(feed.readJson("/v1/members/@").get("name").asText()).isEqualTo("Zoë Doe");
     assertThat(Instant.parse(feed.readWatermark())).isEqualTo(WATERMARK);
+  }
+
+  @Test
+  void anAcknowledgedMessageWithoutFactsIsArchivedOnce() throws IOException {
+    var loader =
+        new TextLoader(
+            SourceSession.open(feed.transport, feed.sourceId, feed.createSource("lab"), null),
+            new ReadOptions(null, Mapping.readBuiltIn(), null, null, false, false));
+    String schedule = createMessage("SIU^S12", 1, "SCH|1\rPID|1||p");
+    String document =
+        createMessage("ORU^R01", 2, "PID|1||p\rOBR|1||o|1\rOBX|1|ED|pdf||" + "😀".repeat(200_000));
+    for (String message : List.of(schedule, document, schedule)) {
+      assertThat(loader.commitFrame(message.getBytes(StandardCharsets.UTF_8), _ -> {})).isEmpty();
+    }
+
+    assertThat(feed.readJson("/v1/sources/@/archived-messages").findValuesAsText("content"))
+        .hasSize(3)
+        .satisfies(parts -> {
+          assertThat(parts.getFirst().strip()).isEqualTo(schedule.strip());
+          assertThat(parts.get(1).concat(parts.get(2)).strip()).isEqualTo(document.strip());
+        });
+  }
+
+  @Test
+  void aRowWithContradictingDemographicsStaysOffTheChartUntilItIsConfirmed() throws IOException {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    feed.importText("a.hl7", createMessage("ADT^A31", 1, "PID|1||@||Doe^Zoë||19500102|F"))
+        .requireSuccess();
+    List<Observation> rows =
+        Stream.of(
+                new Observation.Patient("Zoë Doe", "1950-01-02", "female"),
+                new Observation.Patient("Al Roe", "1981-03-04", "male"))
+            .map(patient ->
+                Observation.builder(feed.sourceId, patient.sex(), 1)
+                    .type("lab")
+                    .code("http://loinc.org", "2823-3")
+                    .value(4.1, "mmol/L")
+                    .validFrom("2026-03-05")
+                    .patient(patient)
+                    .build())
+            .toList();
+    client.sendBatch(ObservationBatch.of(rows, null));
+    client.sendBatch(ObservationBatch.of(rows, null));
+
+    assertThat(feed.readFactField("@", "recordId")).containsExactly("female");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("contradict");
+    String itemId = feed.readQuarantine().getFirst().get("quarantineId").asText();
+    assertThat(feed.runCommand("quarantine replay", itemId).output()).contains("still open");
+
+    feed.runCommand("quarantine replay", "--confirm-patient", itemId).requireSuccess();
+    assertThat(feed.readFactField("@", "recordId")).containsExactlyInAnyOrder("female", "male");
+    assertThat(feed.readQuarantine()).isEmpty();
   }
 
   @Test

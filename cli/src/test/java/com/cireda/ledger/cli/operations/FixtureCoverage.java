@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.ActionColumns;
+import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Chart;
@@ -108,6 +109,8 @@ final class FixtureCoverage {
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
         // Only engine version 1 wrote this table, so the fixture of 0.1.0 covers it.
         .filter(name -> !name.equals(Table.LEGACY_CHARTS.name()))
+        // Only a cluster that 0.1.0 created stores this field.
+        .filter(name -> !name.equals("cireda.Fact.former_reading"))
         .toList();
   }
 
@@ -184,7 +187,8 @@ final class FixtureCoverage {
       case CHARTS ->
           List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
-      case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS -> List.of();
+      case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
+      case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS -> List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);

@@ -304,7 +304,8 @@ final class FixtureWorkload {
         Stream.of("replayed", "resolved", "open")
             .map(id -> new QuarantineItem(id, "weights.csv", 2, "no date", "csv", "a,b"))
             .toList();
-    client.sendBatch("home", new ObservationBatch(List.of(), null, items, null));
+    var archived = List.of(new ObservationBatch.ArchivedMessage("schedule", "MSH|^~\\&|"));
+    client.sendBatch("home", new ObservationBatch(List.of(), null, items, null, archived));
     client.sendBatch("home", new ObservationBatch(List.of(), null, null, List.of("replayed")));
     admin.post("/v1/sources/home/quarantine/resolved/resolution", Map.of("reason", "a total row"));
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param otherCodings further codings of the concept that {@code system} and {@code code} name
  * @param value a {@link Number} or a {@link String}
  * @param validFrom RFC 3339, or a partial date in the source's time zone
+ * @param patient demographics; if they contradict the member's, the row is quarantined
+ * @param formerReading what release 0.1.0 read from the same record, which this row replaces
  */
 public record Observation(
     String patientId,
@@ -38,7 +40,11 @@ public record Observation(
     @Nullable String validTo,
     @Nullable Integer daysSupply,
     @Nullable Boolean negated,
-    @Nullable List<String> qualifiers) {
+    @Nullable List<String> qualifiers,
+    @Nullable Patient patient,
+    @Nullable Observation formerReading) {
+  /** The person whom the sender means. Null fields are not stated. */
+  public record Patient(@Nullable String name, @Nullable String birthDate, @Nullable String sex) {}
 
   /** The issuer of the number in a record id. {@code match} is exact, implied or hint. */
   public record Namespace(String name, String match) {}
@@ -68,6 +74,41 @@ public record Observation(
     return builder(patientId, recordIdPrefix, revision).status("retracted").prefix().build();
   }
 
+  /** Release 0.1.0 kept only the first coding of {@code former}. */
+  public Observation withFormerReading(Observation former) {
+    return createCopy(otherCodings, former.createCopy(null, null));
+  }
+
+  private Observation createCopy(
+      @Nullable List<Coding> otherCodings, @Nullable Observation formerReading) {
+    return new Observation(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading);
+  }
+
   /** Sets the optional fields by name. */
   public static final class Builder {
     private final String patientId;
@@ -93,6 +134,7 @@ public record Observation(
     private @Nullable Integer daysSupply;
     private @Nullable Boolean negated;
     private @Nullable List<String> qualifiers;
+    private @Nullable Patient patient;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -198,6 +240,11 @@ public record Observation(
       return this;
     }
 
+    public Builder patient(Patient patient) {
+      this.patient = patient;
+      return this;
+    }
+
     public Observation build() {
       return new Observation(
           patientId,
@@ -222,7 +269,9 @@ public record Observation(
           validTo,
           daysSupply,
           negated,
-          qualifiers == null ? null : List.copyOf(qualifiers));
+          qualifiers == null ? null : List.copyOf(qualifiers),
+          patient,
+          null);
     }
   }
 }

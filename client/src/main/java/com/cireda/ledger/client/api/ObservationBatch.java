@@ -9,7 +9,22 @@ public record ObservationBatch(
     List<Observation> observations,
     @Nullable Instant watermark,
     @Nullable List<QuarantineItem> quarantine,
-    @Nullable List<String> resolve) {
+    @Nullable List<String> resolve,
+    @Nullable List<ArchivedMessage> archive) {
+  /**
+   * A message that states no fact. It is stored once per {@code messageId}, and no rule reads it.
+   */
+  public record ArchivedMessage(String messageId, String content) {}
+
+  /** Creates a batch that archives nothing. */
+  public ObservationBatch(
+      List<Observation> observations,
+      @Nullable Instant watermark,
+      @Nullable List<QuarantineItem> quarantine,
+      @Nullable List<String> resolve) {
+    this(observations, watermark, quarantine, resolve, null);
+  }
+
   public static ObservationBatch of(List<Observation> observations, @Nullable Instant watermark) {
     return new ObservationBatch(observations, watermark, null, null);
   }

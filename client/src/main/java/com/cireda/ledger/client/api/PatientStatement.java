@@ -36,14 +36,19 @@ public record PatientStatement(
 
   /** Creates a statement without demographics. */
   public static PatientStatement of(PatientNumber number, String purpose) {
+    return of(number, purpose, new Observation.Patient(null, null, null));
+  }
+
+  public static PatientStatement of(
+      PatientNumber number, String purpose, Observation.Patient patient) {
     return new PatientStatement(
         number.patientId(),
         number.authority(),
         null,
         purpose,
-        null,
-        null,
-        null,
+        patient.name(),
+        patient.birthDate(),
+        patient.sex(),
         null,
         null,
         null,

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -240,6 +241,15 @@ public final class Environments {
         rules.withVocabulary(vocabulary),
         systemTime,
         environment.engineVersion());
+  }
+
+  /** Returns the system time of the upgrade from 0.1.0, if that release registered the source. */
+  public OptionalLong findUpgradeTime(String sourceId) {
+    long time = findFirstTime(Table.ENGINE_VERSIONS, Keys.FIRST, Keys.LAST);
+    byte[] from = Keys.encode(sourceId);
+    return reader.scan(Table.SOURCES, from, Keys.append(from, time), 1, false).isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(time);
   }
 
   private RuleBundle loadRules(String text, CodeTableSet tables) {

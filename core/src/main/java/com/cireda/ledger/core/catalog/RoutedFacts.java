@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
@@ -53,6 +54,10 @@ public final class RoutedFacts {
         long setBits =
             environment.engineVersion() == 1 ? 0 : environment.rules().computeSetBits(fact);
         group.setRelevant(true).setSetBits(group.getSetBits() | setBits);
+      }
+      if (fact.hasFormerReading()) {
+        // Any rule may have read the variant that it replaces.
+        group.setRelevant(true).setSetBits(SetBits.ALL);
       }
       group.setHighestRevision(Math.max(group.getHighestRevision(), fact.getRevision()));
       group.setHasRevisionZero(group.getHasRevisionZero() || fact.getRevision() == 0);

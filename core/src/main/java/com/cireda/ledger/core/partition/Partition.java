@@ -64,6 +64,7 @@ public final class Partition {
       KeyValueWriter writer) {
     ApplyContext context = createContext(catalog, systemTime, writer);
     charts.applyFacts(catalog, slice, context);
+    MessageArchive.addMessages(slice.getArchivedList(), reader, context);
     memberUpdates.applyUpdates(slice, imported, context);
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()

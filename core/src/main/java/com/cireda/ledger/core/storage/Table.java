@@ -40,6 +40,10 @@ public enum Table {
   NEARLY_FULL_CHARTS(18),
   /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
   QUARANTINED_FACTS(19),
+  /** Source, system time and message id to {@code ArchivedMessage}. */
+  ARCHIVED_MESSAGES(28),
+  /** Source and id of each archived message, with no value. */
+  ARCHIVED_MESSAGE_IDS(29),
   /** Catalog: table, key and system time to the {@code History} that the key had until then. */
   ARCHIVED_HISTORIES(20),
 

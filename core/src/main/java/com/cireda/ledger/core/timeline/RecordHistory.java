@@ -3,8 +3,10 @@ package com.cireda.ledger.core.timeline;
 import static java.util.stream.Collectors.toCollection;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FormerReading;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +36,11 @@ public final class RecordHistory {
 
   /** Every covered record asks for the same system time, so one answer is kept. */
   private @Nullable PrefixRevision lastPrefixRevision;
+
+  /** For each former reading, the system time before which a variant with it is replaced. */
+  private @Nullable Map<Reading, Long> formerReadings;
+
+  private record Reading(long revision, long digest) {}
 
   private record PrefixRevision(long asOf, long revision) {}
 
@@ -65,6 +72,14 @@ public final class RecordHistory {
         recodedContents = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
       }
       recodedContents.add(getContent(fact.toBuilder().clearOtherCodings().build()));
+    }
+    if (fact.hasFormerReading()) {
+      if (formerReadings == null) {
+        formerReadings = new HashMap<>();
+      }
+      FormerReading former = fact.getFormerReading();
+      formerReadings.put(
+          new Reading(fact.getRevision(), former.getDigest()), former.getStoredBefore());
     }
     highestRevision = Math.max(highestRevision, fact.getRevision());
     if (fact.getPrefix()) {
@@ -102,7 +117,11 @@ public final class RecordHistory {
   }
 
   private boolean isRecoded(Fact fact) {
-    return recodedContents != null && recodedContents.contains(getContent(fact));
+    return (recodedContents != null && recodedContents.contains(getContent(fact)))
+        || (formerReadings != null
+            && fact.getSystemTime()
+                < formerReadings.getOrDefault(
+                    new Reading(fact.getRevision(), FormerReadings.computeDigest(fact)), 0L));
   }
 
   /** Returns whether the source sent the revision of {@code fact} with other content too. */

@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.cireda.ledger.feeds.Translation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -95,7 +96,8 @@ final class FactBinding {
     return TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
   }
 
-  Observation.Builder readFact(List<String> row, String patientId, String recordId, long revision) {
+  Observation.Builder readFact(
+      List<String> row, String patientId, String recordId, long revision, Translation translation) {
     String factType = findType(row);
     if (factType == null) {
       throw type.createError(row, "one of " + new TreeSet<>(TYPES.values()));
@@ -123,7 +125,8 @@ final class FactBinding {
         && quantity.readValue(row).matches("[-−(].*|.*-|[0.,]+")) {
       throw quantity.createError(row, "a positive amount; a reversal is a cancellation");
     }
-    if (!route.readValue(row).isEmpty() && Qualifiers.isTopicalRoute(route.readValue(row))) {
+    if (!route.readValue(row).isEmpty()
+        && translation.chooseReading(Qualifiers.isTopicalRoute(route.readValue(row)), false)) {
       fact.qualifier(Qualifiers.TOPICAL);
     }
     fact.negated(

@@ -130,7 +130,7 @@ final class RowTranslator {
         observations.add(
             order.buildObservation(
                 present
-                    ? fact.readFact(row, patientKey, recordId, version.revision())
+                    ? fact.readFact(row, patientKey, recordId, version.revision(), translation)
                     : Observation.builder(patientKey, recordId, version.revision())
                         .status("retracted"),
                 version));

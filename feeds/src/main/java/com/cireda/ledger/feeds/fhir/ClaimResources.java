@@ -51,12 +51,14 @@ final class ClaimResources {
           facts.addRetraction(suffix);
           continue;
         }
-        Coding coding = ResourceFacts.getCoding(concept);
+        Coding coding = facts.getCoding(concept);
         boolean fill =
-            element.equals("item")
-                && hasCode(claim, "type", "pharmacy")
-                && !coding.system().equals(Coding.CPT)
-                && !coding.system().equals(Coding.SNOMED);
+            hasCode(claim, "type", "pharmacy")
+                && translation.chooseReading(
+                    element.equals("item")
+                        && !coding.system().equals(Coding.CPT)
+                        && !coding.system().equals(Coding.SNOMED),
+                    coding.system().equals(Coding.NDC) || coding.system().equals(Coding.RXNORM));
         if (fill && findChild(line, "quantity") instanceof Quantity amount) {
           MedicationResources.requirePositive(amount);
         }
@@ -73,7 +75,7 @@ final class ClaimResources {
                         findChild(line, "serviced[x]"),
                         findChild(line, "date"),
                         period))
-                .daysSupply(fill ? findDaysSupply(claim) : null));
+                .daysSupply(fill ? findDaysSupply(claim, translation) : null));
       }
     }
     if (hasCode(claim, "subType", "inpatient")) {
@@ -114,11 +116,11 @@ final class ClaimResources {
     }
   }
 
-  private static @Nullable Integer findDaysSupply(Resource claim) {
+  private static @Nullable Integer findDaysSupply(Resource claim, Translation translation) {
     for (Base information : listChildren(claim, "supportingInfo")) {
       if (hasCode(information, "category", "dayssupply")
           && findChild(information, "value[x]") instanceof Quantity supply) {
-        return MedicationResources.toDays(supply);
+        return MedicationResources.readDaysSupply(supply, translation);
       }
     }
     return null;

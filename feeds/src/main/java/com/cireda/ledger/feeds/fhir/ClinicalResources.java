@@ -73,7 +73,7 @@ final class ClinicalResources {
       setValue(
           fact,
           index == 0 ? result.getValue() : result.getComponent().get(index - 1).getValue(),
-          translation);
+          facts);
       if (index > 0) {
         fact.groupPrefix(facts.recordId + "#");
       }
@@ -89,7 +89,7 @@ final class ClinicalResources {
   }
 
   private static void setValue(
-      Observation.Builder fact, @Nullable Type value, Translation translation) {
+      Observation.Builder fact, @Nullable Type value, ResourceFacts facts) {
     switch (value) {
       case null -> {}
       case Quantity quantity ->
@@ -98,13 +98,13 @@ final class ClinicalResources {
               .comparator(quantity.getComparatorElement().getValueAsString());
       case IntegerType integer -> fact.value(integer.getValue(), null);
       case CodeableConcept concept -> {
-        Coding coding = ResourceFacts.getCoding(concept);
+        Coding coding = facts.getCoding(concept);
         fact.value(Objects.requireNonNullElse(coding.display(), coding.code()), null);
       }
       case Type primitive when primitive.isPrimitive() ->
           fact.value(primitive.primitiveValue(), null);
       default ->
-          translation.addInstruction(
+          facts.translation.addInstruction(
               new Instruction.Warning(
                   "results stored without their value of type " + value.fhirType()));
     }
@@ -140,8 +140,10 @@ final class ClinicalResources {
     translateProblem(
         new ResourceFacts(allergy, allergy.getPatient(), translation),
         "allergy",
-        allergen,
-        nonDrug ? List.of(Qualifiers.NON_DRUG) : List.of(),
+        allergen.equalsDeep(allergy.getCode())
+            ? allergen
+            : translation.chooseReading(allergen, allergy.getCode()),
+        translation.chooseReading(nonDrug, false) ? List.of(Qualifiers.NON_DRUG) : List.of(),
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
         null,

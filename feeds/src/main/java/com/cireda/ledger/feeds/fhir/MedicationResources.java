@@ -57,7 +57,8 @@ final class MedicationResources {
           request.getMedication(),
           request.getDosageInstruction(),
           getTime("authoredOn or validityPeriod", request.getAuthoredOnElement(), validity, bounds),
-          findOrderEnd(request, bounds));
+          translation.<@Nullable String>chooseReading(
+              findOrderEnd(request, bounds), findTime(getEnd(bounds), getEnd(validity))));
     }
   }
 
@@ -107,13 +108,14 @@ final class MedicationResources {
         facts.addFact(
             addRoute(
                     facts.startFact("medicationDispense", Stage.CURRENT, dispense.getMedication()),
-                    dispense.getDosageInstruction())
+                    dispense.getDosageInstruction(),
+                    translation)
                 .validFrom(
                     getTime(
                         "whenHandedOver or whenPrepared",
                         dispense.getWhenHandedOverElement(),
                         dispense.getWhenPreparedElement()))
-                .daysSupply(toDays(dispense.getDaysSupply())));
+                .daysSupply(readDaysSupply(dispense.getDaysSupply(), translation)));
       }
     }
   }
@@ -127,8 +129,15 @@ final class MedicationResources {
     }
   }
 
+  static @Nullable Integer readDaysSupply(Quantity supply, Translation translation) {
+    Integer days = toDays(supply);
+    return days == null && supply.hasValue()
+        ? translation.<@Nullable Integer>chooseReading(null, 0)
+        : days;
+  }
+
   /** Senders write 0 for an unknown supply. */
-  static @Nullable Integer toDays(Quantity supply) {
+  private static @Nullable Integer toDays(Quantity supply) {
     if (!supply.hasValue() || supply.getValue().signum() == 0) {
       return null;
     }
@@ -172,16 +181,21 @@ final class MedicationResources {
             ? Stage.ENDED
             : ended || negated ? Stage.AMENDED : Stage.CURRENT;
     facts.addFact(
-        addRoute(facts.startFact(type, stage, medication), dosages)
+        addRoute(facts.startFact(type, stage, medication), dosages, facts.translation)
             .validFrom(start)
             .validTo(end)
             .negated(negated || (ended && end == null)));
   }
 
-  private static Observation.Builder addRoute(Observation.Builder fact, List<Dosage> dosages) {
+  private static Observation.Builder addRoute(
+      Observation.Builder fact, List<Dosage> dosages, Translation translation) {
     boolean topical =
         !dosages.isEmpty() && dosages.stream().allMatch(dosage -> isTopical(dosage.getRoute()));
-    return topical ? fact.qualifier(Qualifiers.TOPICAL) : fact;
+    boolean hasRouteCode =
+        dosages.stream().allMatch(dosage -> ResourceFacts.hasCode(dosage.getRoute(), "6064005"));
+    return topical && translation.chooseReading(true, hasRouteCode)
+        ? fact.qualifier(Qualifiers.TOPICAL)
+        : fact;
   }
 
   private static boolean isTopical(CodeableConcept route) {

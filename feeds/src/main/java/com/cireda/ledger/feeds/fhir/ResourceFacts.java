@@ -52,7 +52,7 @@ final class ResourceFacts {
   final String patientId;
   final String recordId;
   private final Resource resource;
-  private final Translation translation;
+  final Translation translation;
 
   ResourceFacts(Resource resource, Reference patient, Translation translation) {
     this.resource = resource;
@@ -202,7 +202,7 @@ final class ResourceFacts {
     return time instanceof Period period ? period.getEndElement() : null;
   }
 
-  static Coding getCoding(@Nullable Type value) {
+  Coding getCoding(@Nullable Type value) {
     if (value instanceof Reference reference) {
       throw new InvalidRecordException(
           "the reference '"
@@ -221,7 +221,9 @@ final class ResourceFacts {
                         coding.getCode(),
                         coding.hasDisplay() ? coding.getDisplay() : concept.getText()))
                 .toList())
-        .orElseGet(() -> Coding.of("", toCode(concept), concept.getText()));
+        .orElseGet(() ->
+            Coding.of(
+                "", translation.chooseReading(toCode(concept), "uncoded"), concept.getText()));
   }
 
   /** A code map can name a concept that has only a text by that text. */

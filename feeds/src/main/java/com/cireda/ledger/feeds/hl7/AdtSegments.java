@@ -137,7 +137,8 @@ final class AdtSegments {
     Coding coding =
         isAllergy
             ? segment.getCoding(3)
-            : segment.getCoding(3, segment.getText(2), segment.getText(4));
+            : segment.getCoding(
+                3, context.translation.chooseReading(segment.getText(2), ""), segment.getText(4));
     String listPrefix = type + "/" + context.getPatientId() + "/";
     UnaryOperator<String> recordIdFormatter =
         patientId ->
@@ -182,7 +183,8 @@ final class AdtSegments {
     }
     if (isAllergy) {
       fact.groupPrefix(listPrefix);
-      if (Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2))) {
+      boolean nonDrug = Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2));
+      if (context.translation.chooseReading(nonDrug, false)) {
         fact.qualifier(Qualifiers.NON_DRUG);
       }
     }

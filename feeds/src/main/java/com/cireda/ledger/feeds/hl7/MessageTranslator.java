@@ -50,13 +50,15 @@ final class MessageTranslator {
   private static final List<String> VISIT_TYPES = List.of("encounter");
 
   private final MessageParser parser;
+  private final @Nullable ZoneId sourceZone;
 
   MessageTranslator(@Nullable ZoneId zone) {
     parser = new MessageParser(zone);
+    sourceZone = zone;
   }
 
   void translateMessage(String message, Translation translation) {
-    List<Hl7Segment> segments = parser.parseSegments(message);
+    List<Hl7Segment> segments = chooseZone(parser.parseSegments(message), translation);
     List<String> types =
         segments.stream().flatMap(segment -> listTypes(segment).stream()).distinct().toList();
     try {
@@ -82,6 +84,16 @@ final class MessageTranslator {
   void refuseMessage(String message, String cause, Translation translation) {
     translation.addError(cause);
     IdentitySegments.addLookups(parser.parseSegments(message), translation);
+  }
+
+  /** Release 0.1.0 ignored the offset of MSH-7. */
+  private List<Hl7Segment> chooseZone(List<Hl7Segment> segments, Translation translation) {
+    boolean usesOwnZone = sourceZone != null && !sourceZone.equals(segments.getFirst().zone());
+    return usesOwnZone && translation.chooseReading(false, true)
+        ? segments.stream()
+            .map(segment -> new Hl7Segment(segment.name(), segment.segment(), sourceZone))
+            .toList()
+        : segments;
   }
 
   private static void translateContent(

@@ -133,12 +133,15 @@ final class PharmacySegments {
   private static void addWithRoute(
       Observation.Builder fact, List<Hl7Segment> following, MessageContext context) {
     List<Hl7Segment> routes = listInGroup(following, "RXR");
-    if ((routes.isEmpty() ? List.of(context.getSegment("RXR")) : routes)
-        .stream()
+    if (routes.isEmpty()) {
+      routes = List.of(context.getSegment("RXR"));
+    }
+    boolean topical =
+        routes.stream()
             .allMatch(route ->
                 IntStream.of(1, 2, 4, 5)
-                    .anyMatch(
-                        component -> Qualifiers.isTopicalRoute(route.getText(1, component))))) {
+                    .anyMatch(component -> Qualifiers.isTopicalRoute(route.getText(1, component))));
+    if (context.translation.chooseReading(topical, routes.getFirst().getCode(1).equals("TP"))) {
       fact.qualifier(Qualifiers.TOPICAL);
     }
     context.translation.addObservation(fact.build());

@@ -91,7 +91,8 @@ final class ResultSegments {
                     .or(() ->
                         streamSpecimens(following)
                             .flatMap(specimen -> specimen.findTime(17).stream())
-                            .findFirst())
+                            .findFirst()
+                            .filter(_ -> context.translation.chooseReading(true, false)))
                     .or(() ->
                         pending || !context.hasSegment("OBR")
                             ? Optional.of(context.getRecordedTime())
@@ -163,11 +164,11 @@ final class ResultSegments {
   }
 
   /** The unescaped caret of an exponent, as in m^2, splits the unit into two components. */
-  private static String readUnit(Hl7Segment result) {
+  private String readUnit(Hl7Segment result) {
     String code = result.getText(6);
     String text = result.getText(6, 2);
     return !code.isEmpty() && EXPONENT.matcher(text).matches() && result.getText(6, 3).isEmpty()
-        ? code + "^" + text
+        ? context.translation.chooseReading(code + "^" + text, code)
         : MessageContext.getFirstNonEmpty(code, text);
   }
 

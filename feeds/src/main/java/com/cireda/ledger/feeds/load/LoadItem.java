@@ -2,14 +2,17 @@ package com.cireda.ledger.feeds.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.client.api.ObservationBatch.ArchivedMessage;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * A record with its origin and its translation.
@@ -52,7 +55,7 @@ record LoadItem(
     String cause = String.join("; ", translation.getErrors());
     List<String> patientIds = translation.listPatientIds();
     boolean namesPatients = !patientIds.isEmpty() && patientIds.size() <= PATIENT_COUNT_MAX;
-    // A truncated record could be replayed as a different one, so none of it is kept.
+    // A truncated record could be replayed as a different one, so it is archived instead.
     return new QuarantineItem(
         (disputesPatient ? DISPUTE_PREFIX : "") + computeDigest(content),
         file,
@@ -64,6 +67,35 @@ record LoadItem(
         namesPatients && !translation.getFailedTypes().isEmpty()
             ? translation.getFailedTypes()
             : null);
+  }
+
+  /**
+   * Returns the record in parts if it would otherwise not be stored: an HL7 message that states
+   * nothing for the ledger, or a record too large for its quarantine item.
+   */
+  List<ArchivedMessage> listArchivedParts() {
+    boolean hasNoEffect =
+        format == Format.HL7V2
+            && translation.getObservations().isEmpty()
+            && listInstructions(Instruction.Watermark.class).isEmpty();
+    if (!hasErrors() && !hasNoEffect) {
+      return List.of();
+    }
+    String content = toWellFormed(record.content().get());
+    if (hasErrors() && content.length() <= CONTENT_LENGTH_MAX) {
+      return List.of();
+    }
+    String digest = computeDigest(content);
+    List<ArchivedMessage> parts = new ArrayList<>();
+    for (int start = 0, end; start < content.length(); start = end) {
+      end = Math.min(content.length(), start + CONTENT_LENGTH_MAX);
+      end += Character.isHighSurrogate(content.charAt(end - 1)) ? 1 : 0;
+      parts.add(
+          new ArchivedMessage(
+              String.format(Locale.ROOT, "%s-%03d", digest, parts.size()),
+              content.substring(start, end)));
+    }
+    return parts;
   }
 
   static String computeDigest(String text) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.load;
 import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.ObservationBatch.ArchivedMessage;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
@@ -219,12 +220,14 @@ final class Loader {
     items.forEach(item -> observations.addAll(item.translation().getObservations()));
     List<QuarantineItem> quarantined =
         items.stream().filter(LoadItem::hasErrors).map(LoadItem::toQuarantineItem).toList();
-    if (!observations.isEmpty() || !quarantined.isEmpty()) {
+    List<ArchivedMessage> archived =
+        items.stream().flatMap(item -> item.listArchivedParts().stream()).toList();
+    if (!observations.isEmpty() || !quarantined.isEmpty() || !archived.isEmpty()) {
       session
           .feed()
           .sendBatch(
               new ObservationBatch(
-                  observations, null, quarantined.isEmpty() ? null : quarantined, null));
+                  observations, null, quarantined.isEmpty() ? null : quarantined, null, archived));
     }
   }
 
@@ -239,6 +242,9 @@ final class Loader {
           item.translation().setPartTypes(Optional.ofNullable(fact.type()).stream().toList());
           item.translation().addError("refused by the cluster: " + refusal.getMessage());
         });
+    for (ArchivedMessage part : item.listArchivedParts()) {
+      session.feed().sendBatch(new ObservationBatch(List.of(), null, null, null, List.of(part)));
+    }
     if (item.hasErrors()) {
       QuarantineItem named = item.toQuarantineItem();
       // The patient id may be what the cluster refuses.

@@ -2,11 +2,15 @@ package com.cireda.ledger.feeds.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.References;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +60,9 @@ public final class TextLoader {
    * happens only after the facts are saved. Returns the causes for which it stays open, if any.
    */
   public List<String> replayItem(QuarantineItem item, byte @Nullable [] correction) {
+    if ("observation".equals(item.format())) {
+      return replayObservation(item, correction);
+    }
     Optional<Format> format = Format.findByName(item.format());
     if (format.isEmpty()) {
       return List.of("the item has no FHIR, HL7 v2 or CSV content: " + item.cause());
@@ -85,6 +92,46 @@ public final class TextLoader {
           .sendBatch(new ObservationBatch(List.of(), null, null, List.of(item.quarantineId())));
     }
     return quarantined.stream().map(QuarantineItem::cause).toList();
+  }
+
+  /** Replays a row that the cluster quarantined for its demographics. */
+  private List<String> replayObservation(QuarantineItem item, byte @Nullable [] correction) {
+    Observation row;
+    try {
+      row =
+          Json.MAPPER
+              .readerFor(Observation.class)
+              .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(
+                  correction == null
+                      ? item.content().getBytes(StandardCharsets.UTF_8)
+                      : correction);
+    } catch (IOException e) {
+      return List.of("the content is not an observation: " + e.getMessage());
+    }
+    Observation.Patient patient = row.patient();
+    if (patient != null) {
+      String cause =
+          session
+              .getPatientClient(options)
+              .registerPatients(
+                  List.of(
+                      PatientStatement.of(
+                          new PatientStatement.PatientNumber(row.patientId(), null),
+                          "reference",
+                          patient)),
+                  options.enroll(),
+                  options.confirmPatient())
+              .getFirst()
+              .cause();
+      if (cause != null) {
+        return List.of(cause);
+      }
+    }
+    session
+        .feed()
+        .sendBatch(new ObservationBatch(List.of(row), null, null, List.of(item.quarantineId())));
+    return List.of();
   }
 
   private List<LoadItem> readItems(

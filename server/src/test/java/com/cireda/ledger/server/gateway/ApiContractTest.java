@@ -233,6 +233,14 @@ class ApiContractTest {
             node.get(source + "/quarantined-facts", patient.labToken)
                 .listTexts("/facts", "recordId"))
         .isEmpty();
+    node.post(
+        source + "/observations",
+        patient.labToken,
+        "{'observations': [], 'archive': [{'messageId': 'm1', 'content': 'y'}]}");
+    assertThat(
+            node.get(source + "/archived-messages", patient.labToken)
+                .listTexts("/messages", "content"))
+        .containsExactly("y");
     node.post(source + "/quarantine/q1/resolution", ADMIN, "{'reason': 'A test row'}");
     assertThat(node.get(source, patient.labToken).getText("/quarantinedCount")).isEqualTo("0");
   }

@@ -101,6 +101,11 @@ final class PatientPlan {
   Proposal createProposal() {
     Proposal proposal =
         new EnrolmentPlan(MemberPatch.ofMembers(changedMembers.values())).createProposal(snapshot);
+    addPatientChanges(proposal);
+    return proposal;
+  }
+
+  void addPatientChanges(Proposal proposal) {
     readMemberIds.forEach(memberId -> proposal.claimShared(ClaimKeys.hashMember(memberId)));
     storedPatients
         .keySet()
@@ -109,7 +114,6 @@ final class PatientPlan {
       proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
       proposal.editCatalog().addSourcePatients(patient);
     }
-    return proposal;
   }
 
   static Demographics toMemberDemographics(Demographics stated) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.ingestion;
 
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
@@ -11,6 +12,8 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
@@ -19,6 +22,10 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.FormerReadings;
+import com.cireda.ledger.core.view.Page;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +44,19 @@ public final class IngestionService {
       List<Fact> facts,
       OptionalLong watermark,
       List<QuarantineItem> quarantined,
-      List<String> resolvedIds) {}
+      List<String> resolvedIds,
+      List<ArchivedMessage> archived,
+      List<PatientCheck> patientChecks) {
+    /** Creates a batch without archived messages or demographics. */
+    public Batch(
+        String sourceId,
+        List<Fact> facts,
+        OptionalLong watermark,
+        List<QuarantineItem> quarantined,
+        List<String> resolvedIds) {
+      this(sourceId, facts, watermark, quarantined, resolvedIds, List.of(), List.of());
+    }
+  }
 
   private final Cluster cluster;
   private final Transactions transactions;
@@ -65,6 +84,18 @@ public final class IngestionService {
       plan = new Plan(latest, decoder);
     }
     return transactions.commitPlan(principal, plan::createProposal).systemTime();
+  }
+
+  public Page<ArchivedMessage> listArchived(
+      Principal principal, String sourceId, PageRequest page) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(principal, page.asOf(), "listArchivedMessages", "", sourceId);
+    snapshot.getSource(sourceId);
+    return Pager.ofAllPartitions(snapshot, Table.ARCHIVED_MESSAGES, Keys.encode(sourceId))
+        .readPage(
+            page,
+            rows ->
+                Messages.parseAll(ArchivedMessage.parser(), rows).stream().map(List::of).toList());
   }
 
   /** Closes a quarantine item without replaying it. */
@@ -149,7 +180,17 @@ public final class IngestionService {
       }
       var proposal = new Proposal();
       addProgress(snapshot, proposal);
-      if (batch.facts().isEmpty()) {
+      for (ArchivedMessage message : batch.archived()) {
+        proposal
+            .editSlice(snapshot.catalog().getPartition(message.getMessageId()))
+            .addArchived(message);
+      }
+      List<Fact> rows =
+          FormerReadings.addUpgradeTime(
+              PatientCheck.quarantineContradicted(
+                  snapshot, batch.facts(), batch.patientChecks(), proposal),
+              () -> snapshot.catalog().getEnvironments().findUpgradeTime(batch.sourceId()));
+      if (rows.isEmpty()) {
         return addFacts(snapshot, List.of(), proposal);
       }
       // Registering the source, which sets its time zone, changes this register.
@@ -157,8 +198,8 @@ public final class IngestionService {
           Registers.formatCredential(Credential.Kind.SOURCE, batch.sourceId()), snapshot.index());
       List<Fact> facts =
           tracksRecords
-              ? RecordDirectory.trackRecords(snapshot, batch.facts(), proposal)
-              : RecordDirectory.trackClaims(snapshot, batch.facts(), proposal);
+              ? RecordDirectory.trackRecords(snapshot, rows, proposal)
+              : RecordDirectory.trackClaims(snapshot, rows, proposal);
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 

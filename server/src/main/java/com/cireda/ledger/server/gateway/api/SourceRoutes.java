@@ -44,6 +44,10 @@ public final class SourceRoutes {
             source + "/quarantined-facts",
             Access.of(Role.ADMIN, Role.STEWARD, Role.SOURCE),
             this::listQuarantinedFacts),
+        Route.get(
+            source + "/archived-messages",
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
+            this::listArchived),
         Route.post(
             source + "/quarantine/{quarantineId}/resolution",
             Access.ADMIN_OR_STEWARD,
@@ -122,6 +126,23 @@ public final class SourceRoutes {
                 request.getPathIdentifier("sourceId"),
                 Queries.getPage(request));
     return Replies.ofPage(request, "facts", page, FactJson::writeFact);
+  }
+
+  private Reply listArchived(Request request) {
+    return Replies.ofPage(
+        request,
+        "messages",
+        ledger
+            .getIngestion()
+            .listArchived(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                Queries.getPage(request)),
+        (json, message) -> {
+          json.put("messageId", message.getMessageId());
+          json.put("content", message.getContent());
+          json.putSystemTime("systemTime", message.getSystemTime());
+        });
   }
 
   private Reply resolveQuarantined(Request request) {

@@ -1,7 +1,10 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.Coding;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FormerReading;
+import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
@@ -11,6 +14,7 @@ import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.EnumSet;
+import java.util.function.Consumer;
 
 /** Reads an observation and writes it back as a fact. */
 public final class FactJson {
@@ -26,7 +30,9 @@ public final class FactJson {
 
   private FactJson() {}
 
-  static Fact readFact(JsonReader reader, String sourceId, ZoneId zone) throws IOException {
+  static Fact readFact(
+      JsonReader reader, String sourceId, ZoneId zone, Consumer<Demographics> onPatient)
+      throws IOException {
     Fact.Builder fact = Fact.newBuilder().setSourceId(sourceId);
     boolean hasRevision = false;
     boolean hasValidFrom = false;
@@ -34,7 +40,11 @@ public final class FactJson {
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       hasRevision |= field.equals("revision");
       hasValidFrom |= field.equals("validFrom");
-      readField(reader, field, fact, zone);
+      switch (field) {
+        case "patient" -> onPatient.accept(readPatient(reader));
+        case "formerReading" -> fact.setFormerReading(readFormerReading(reader, zone));
+        default -> readField(reader, field, fact, zone);
+      }
     }
     reader.requireField(!fact.getPatientId().isEmpty(), "patientId");
     reader.requireField(!fact.getRecordId().isEmpty(), "recordId");
@@ -123,6 +133,32 @@ public final class FactJson {
               () -> fact.addQualifiers(Texts.checkIdentifier(reader.getString())));
       default -> throw InvalidValueException.ofUnknownField();
     }
+  }
+
+  private static Demographics readPatient(JsonReader reader) throws IOException {
+    Demographics.Builder patient = Demographics.newBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "name" -> patient.setName(Texts.checkLabel(reader.getString()));
+        case "birthDate" -> patient.setBirthDate(MemberJson.checkBirthDate(reader.getString()));
+        case "sex" -> patient.setSex(Texts.checkLabel(reader.getString()));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    return patient.build();
+  }
+
+  private static FormerReading readFormerReading(JsonReader reader, ZoneId zone)
+      throws IOException {
+    Fact.Builder former = Fact.newBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      readField(reader, field, former, zone);
+    }
+    return FormerReading.newBuilder()
+        .setDigest(FormerReadings.computeDigest(former.build()))
+        .build();
   }
 
   private static Coding readCoding(JsonReader reader) throws IOException {

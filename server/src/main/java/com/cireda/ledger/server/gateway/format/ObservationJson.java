@@ -1,36 +1,51 @@
 package com.cireda.ledger.server.gateway.format;
 
+import com.cireda.ledger.core.model.ArchivedMessage;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.ingestion.PatientCheck;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The body of {@code POST /v1/sources/{sourceId}/observations}. */
 public final class ObservationJson {
   public static final int MAX_ROW_COUNT = 10_000;
-  private static final int MAX_QUARANTINED_CONTENT_BYTES = 1 << 20;
+  private static final int MAX_CONTENT_BYTES = 1 << 20;
   private static final int MAX_QUARANTINED_PATIENT_COUNT = 8;
 
   private ObservationJson() {}
 
   /** Throws a 400 or 413 problem that names the row and field. Dates are read in {@code zone}. */
   public static IngestionService.Batch decodeBatch(byte[] body, String sourceId, ZoneId zone) {
-    return JsonReader.decode(body, reader -> readBatch(reader, sourceId, zone));
+    return JsonReader.decode(body, reader -> readBatch(reader, body, sourceId, zone));
   }
 
-  private static IngestionService.Batch readBatch(JsonReader reader, String sourceId, ZoneId zone)
-      throws IOException {
+  private static IngestionService.Batch readBatch(
+      JsonReader reader, byte[] body, String sourceId, ZoneId zone) throws IOException {
     List<Fact> facts = new ArrayList<>();
     List<QuarantineItem> quarantined = new ArrayList<>();
     List<String> resolvedIds = new ArrayList<>();
+    List<ArchivedMessage> archived = new ArrayList<>();
+    List<PatientCheck> checks = new ArrayList<>();
+    Supplier<List<String>> rowTexts =
+        Suppliers.memoize(() -> JsonReader.decode(body, ObservationJson::readRowTexts));
+    Consumer<Demographics> onPatient =
+        demographics -> {
+          int index = facts.size();
+          checks.add(new PatientCheck(index, demographics, () -> rowTexts.get().get(index)));
+        };
     OptionalLong watermark = OptionalLong.empty();
     boolean hasObservations = false;
     reader.beginObject();
@@ -39,11 +54,13 @@ public final class ObservationJson {
         case "observations" -> {
           hasObservations = true;
           reader.readArray(
-              MAX_ROW_COUNT, () -> facts.add(FactJson.readFact(reader, sourceId, zone)));
+              MAX_ROW_COUNT, () -> facts.add(FactJson.readFact(reader, sourceId, zone, onPatient)));
         }
         case "watermark" -> watermark = OptionalLong.of(Times.parseTime(reader.getString()));
         case "quarantine" ->
             reader.readArray(MAX_ROW_COUNT, () -> quarantined.add(readQuarantined(reader)));
+        case "archive" ->
+            reader.readArray(MAX_ROW_COUNT, () -> archived.add(readArchived(reader, sourceId)));
         case "resolve" ->
             reader.readArray(
                 MAX_ROW_COUNT, () -> resolvedIds.add(Texts.checkIdentifier(reader.getString())));
@@ -51,7 +68,37 @@ public final class ObservationJson {
       }
     }
     reader.requireField(hasObservations, "observations");
-    return new IngestionService.Batch(sourceId, facts, watermark, quarantined, resolvedIds);
+    return new IngestionService.Batch(
+        sourceId, facts, watermark, quarantined, resolvedIds, archived, checks);
+  }
+
+  private static List<String> readRowTexts(JsonReader reader) throws IOException {
+    List<String> texts = new ArrayList<>();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      if (field.equals("observations")) {
+        reader.readArray(MAX_ROW_COUNT, () -> texts.add(reader.readRawValue()));
+      } else {
+        reader.skipValue();
+      }
+    }
+    return texts;
+  }
+
+  private static ArchivedMessage readArchived(JsonReader reader, String sourceId)
+      throws IOException {
+    ArchivedMessage.Builder message = ArchivedMessage.newBuilder().setSourceId(sourceId);
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "messageId" -> message.setMessageId(Texts.checkIdentifier(reader.getString()));
+        case "content" ->
+            message.setContent(Texts.checkText(reader.getString(), MAX_CONTENT_BYTES));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(!message.getMessageId().isEmpty(), "messageId");
+    reader.requireField(!message.getContent().isEmpty(), "content");
+    return message.build();
   }
 
   private static QuarantineItem readQuarantined(JsonReader reader) throws IOException {
@@ -72,8 +119,7 @@ public final class ObservationJson {
             reader.readArray(
                 Fact.Type.CLAIM_VALUE,
                 () -> item.addTypes(FactJson.TYPES.parse(reader.getString())));
-        case "content" ->
-            item.setContent(Texts.checkText(reader.getString(), MAX_QUARANTINED_CONTENT_BYTES));
+        case "content" -> item.setContent(Texts.checkText(reader.getString(), MAX_CONTENT_BYTES));
         default -> throw InvalidValueException.ofUnknownField();
       }
     }
