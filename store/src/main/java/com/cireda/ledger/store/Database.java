@@ -3,6 +3,7 @@ package com.cireda.ledger.store;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.Arena;
@@ -61,6 +62,7 @@ final class Database implements AutoCloseable {
 
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private volatile @Nullable StoreException failure;
+  private volatile boolean isEdited;
 
   Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
     this.families = families;
@@ -228,10 +230,26 @@ final class Database implements AutoCloseable {
     return BatchEncoder.encodeBatch(records, state, factsFamilyId);
   }
 
-  /** Writes atomically. */
+  /** Finds a write by another program, which raises the sequence number but not its stored copy. */
+  void detectEdit() {
+    byte[] stored = get(StoreKeys.SEQUENCE);
+    isEdited = stored != null && Longs.fromByteArray(stored) < getSequence();
+  }
+
+  boolean isEdited() {
+    return isEdited;
+  }
+
+  void markVerified() {
+    isEdited = false;
+  }
+
+  /** Writes atomically. One thread at a time calls this. */
   void writeBatch(byte[] encoded) {
     runNativeCall(() -> {
       try (WriteBatch batch = new WriteBatch(encoded)) {
+        long sequence = database.getLatestSequenceNumber() + batch.count() + 1;
+        batch.put(StoreKeys.SEQUENCE, Longs.toByteArray(isEdited ? -1 : sequence));
         database.write(writeOptions, batch);
       }
       return null;

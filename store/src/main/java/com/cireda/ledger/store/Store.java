@@ -34,6 +34,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   Store(Database database, int bufferBytes, Executor drainExecutor, BackgroundRunner background) {
     this.database = database;
     try {
+      database.detectEdit();
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
       buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor, background);
@@ -73,6 +74,16 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   public StoreState getState() {
     return buffer.getState();
+  }
+
+  /** Returns whether another program has written to the store since {@link #markVerified}. */
+  public boolean isEdited() {
+    return database.isEdited();
+  }
+
+  /** Records that the content equals that of another replica. */
+  public void markVerified() {
+    database.markVerified();
   }
 
   /** Returns the index that the store would at least have after a crash. */

@@ -8,6 +8,10 @@ import java.util.stream.Stream;
 final class StoreKeys {
   static final byte[] STATE = {0, 1};
   static final byte[] ATTACHMENT = {0, 2};
+
+  /** RocksDB's sequence number after the last batch; negative while an edit is unverified. */
+  static final byte[] SEQUENCE = {0, 3};
+
   static final byte[] FIRST_ROW = {1};
 
   /** The tables whose keys start with an id, and that are scanned by that id. */

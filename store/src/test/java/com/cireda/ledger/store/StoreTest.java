@@ -17,6 +17,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -32,6 +33,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ConfigOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.OptionsUtil;
+import org.rocksdb.RocksDB;
 
 class StoreTest {
   private static final byte[] KEY = Keys.encode("key");
@@ -51,6 +57,70 @@ class StoreTest {
   void closeStore() {
     store.close();
     engine.close();
+  }
+
+  @Test
+  void writeOfAnotherProgramMarksTheStoreUntilItIsVerified() throws Exception {
+    commitAndReopen(1);
+    assertThat(store.isEdited()).isFalse();
+    store.close();
+    String path = directory.resolve("store").toString();
+    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
+    try (var configOptions = new ConfigOptions();
+        var options = new DBOptions()) {
+      OptionsUtil.loadLatestOptions(configOptions, path, options, descriptors);
+      try (RocksDB database = RocksDB.open(options, path, descriptors, new ArrayList<>())) {
+        database.delete(StoreKeys.encode(Table.EVENTS, KEY));
+      }
+    }
+    store = engine.openStore(directory.resolve("store"));
+    assertThat(store.isEdited()).isTrue();
+
+    commitAndReopen(2);
+    assertThat(store.isEdited()).isTrue();
+
+    store.markVerified();
+    commitAndReopen(3);
+    assertThat(store.isEdited()).isFalse();
+  }
+
+  @Test
+  void lossOfUnflushedWritesIsNoEdit() {
+    for (int round = 0; round < 10; round++) {
+      Path checkpoint = directory.resolve("checkpoint-" + round);
+      var maintenance =
+          CompletableFuture.runAsync(
+              () -> {
+                store.flush();
+                store.compact();
+                store.createCheckpoint(checkpoint);
+              },
+              task -> Thread.ofPlatform().start(task));
+      while (!maintenance.isDone()) {
+        commitLargeValue(store.getState().position().index() + 1);
+      }
+      maintenance.join();
+      store.close();
+      store = engine.openStore(directory.resolve("store"));
+      assertThat(store.isEdited()).isFalse();
+      try (Store copy = engine.openStore(checkpoint)) {
+        assertThat(copy.isEdited()).isFalse();
+      }
+    }
+  }
+
+  /** The value exceeds the ring, so it reaches RocksDB at once. */
+  private void commitLargeValue(long index) {
+    var writes = new WriteSet();
+    writes.put(index % 2 == 0 ? Table.CHARTS : Table.EVENTS, KEY, new byte[140_000]);
+    store.commit(new Position(index, index), writes);
+  }
+
+  private void commitAndReopen(long index) {
+    commitLargeValue(index);
+    store.flush();
+    store.close();
+    store = engine.openStore(directory.resolve("store"));
   }
 
   @ParameterizedTest

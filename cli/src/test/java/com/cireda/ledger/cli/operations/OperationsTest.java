@@ -136,18 +136,18 @@ class OperationsTest {
   }
 
   @Test
-  void storeEditedBehindItsDigestIsRebuilt() throws Exception {
+  void storeEditedBehindItsDigestIsRebuiltBeforeItAnswers() throws Exception {
     cluster.stopNode("n2");
     deleteFirstFactRow(getStorePath("n2", "partition-0"));
-    Path quarantined = getStorePath("n2", "diverged");
+    Instant asOf = writer.writeBatch();
 
     try (var _ = writer.writeInBackground()) {
       cluster.startNodes("n2");
-      EmbeddedCluster.POLLING.waitForValue(
-          "the edited store is set aside", () -> quarantined, Files::exists);
+      writer.assertFacts(cluster, "n2", asOf);
       cluster.waitUntilHealthy();
     }
 
+    assertThat(getStorePath("n2", "diverged")).exists();
     writer.assertFacts(cluster, "n2", writer.writeBatch());
     assertThat(getStorePath("n3", "diverged")).doesNotExist();
   }

@@ -98,6 +98,10 @@ public final class DigestAudit {
       divergenceCount += wasDisputed ? 0 : 1;
       return VerificationState.DISPUTED;
     }
+    if (replica.getStore().isEdited() && !peerIds.isEmpty()) {
+      // The digest does not cover the edit, so only the scrubber can confirm this store.
+      return VerificationState.UNCONFIRMED;
+    }
     audit.isConfirmed =
         audit.isConfirmed || (replica.isCaughtUp() && canConfirm(replica, audit, peerIds));
     if (audit.isConfirmed) {

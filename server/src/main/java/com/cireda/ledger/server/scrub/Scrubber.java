@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,8 @@ public final class Scrubber {
     // Nodes that start together would otherwise each begin a scrub of the same stores.
     var shuffled = new ArrayList<>(targets);
     Collections.shuffle(shuffled);
+    // An edited store answers nothing until it is compared.
+    shuffled.sort(Comparator.comparing(target -> !target.store().isEdited()));
     shuffled.stream()
         .filter(target -> !target.peers().isEmpty())
         .filter(target -> nowNanos - dueNanos.getOrDefault(target.store(), nowNanos) >= 0)
@@ -168,6 +171,9 @@ public final class Scrubber {
   private void recordFinding(ScrubTarget target, @Nullable Finding finding) {
     Duration delay = finding == Finding.NO_DIFFERENCE ? SCRUB_INTERVAL : RETRY_DELAY;
     dueNanos.put(target.store(), System.nanoTime() + delay.toNanos());
+    if (finding == Finding.NO_DIFFERENCE) {
+      target.store().markVerified();
+    }
     if (finding != null
         && findings.put(target.store(), finding) != finding
         && finding != Finding.NO_DIFFERENCE) {
