@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.cluster;
 import static com.cireda.ledger.cli.cluster.ClusterDefinition.TLS_FILES;
 
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.runtime.NodeStatus;
@@ -24,6 +25,24 @@ record ClusterDirectory(Path root) {
   /** Opens {@code path}, creating it if necessary. */
   static ClusterDirectory create(Path path) throws IOException {
     return new ClusterDirectory(PrivateFiles.createDirectories(path).toRealPath());
+  }
+
+  /**
+   * Reads a node's configuration, unless a cluster directory around it shows that it is outdated.
+   */
+  static NodeConfig readCurrentConfig(Path configFile) throws IOException {
+    NodeConfig config = NodeConfig.read(configFile);
+    HistoryId history = config.resolveHistoryId();
+    var directory = new ClusterDirectory(configFile.toAbsolutePath().resolve("../..").normalize());
+    if (config.initialVoters().size() == 1 && Files.isReadable(directory.getDefinitionFile())) {
+      HistoryId defined = directory.readDefinition().toNodeConfig(config.node()).resolveHistoryId();
+      if (defined.equals(history.getSuccessor())) {
+        throw new IOException(
+            "%s has historyId %s, but the cluster has grown and continues with %s; write the current one with cluster start or cluster configure"
+                .formatted(configFile, history, defined));
+      }
+    }
+    return config;
   }
 
   Path getCaFile() {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.cluster;
 
-import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -20,7 +19,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ClassArchive.scheduleCreation();
-    Node node = Node.start(NodeConfig.read(configFile));
+    Node node = Node.start(ClusterDirectory.readCurrentConfig(configFile));
     Runtime.getRuntime().addShutdownHook(new Thread(node::close, "shutdown"));
     node.awaitTermination();
     return 0;

@@ -16,6 +16,7 @@ import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -56,7 +57,39 @@ class HistoryIdentityTest {
   }
 
   @Test
-  void diskFromBeforeTheGrowthWaitsForTheOtherVotersAndIsRebuilt() throws Exception {
+  void formerSoleVoterNeverServesItsOldOrAnEmptyDisk() throws Exception {
+    Path configFile = cluster.getDirectory().resolve("n1/node.json");
+    String oldConfig = Files.readString(configFile);
+    growCluster();
+    String currentConfig = Files.readString(configFile);
+    Instant asOf = writer.writeBatch();
+
+    // The whole machine is rolled back, with its configuration.
+    cluster.stopNode("n1");
+    restoreOldCopy("");
+    Files.writeString(configFile, oldConfig);
+    assertThat(runCommand("node", "--config", configFile).errorOutput())
+        .contains("the cluster has grown");
+    cluster.startNodes("n1");
+    assertWaitsFor("the current node.json");
+    assertThat(dataDirectory.resolve("log/committed"))
+        .as("commit index")
+        .hasSameBinaryContentAs(directory.resolve("old/log/committed"));
+    List.of("n1", "n2", "n3").forEach(cluster::stopNode);
+    cluster.startNodes("n1");
+    assertWaitsFor("the current node.json");
+    cluster.stopNode("n1");
+
+    Files.writeString(configFile, currentConfig);
+    assertRebuiltFromOtherVoters(asOf);
+    assertThat(dataDirectory.resolve("log/superseded/raft-1")).isNotEmptyDirectory();
+
+    List.of("n1", "n2", "n3").forEach(cluster::stopNode);
+    StoreDirectory.deleteRecursively(dataDirectory);
+    assertRebuiltFromOtherVoters(asOf);
+  }
+
+  private void growCluster() throws IOException {
     cluster.configureCluster(3, "configure");
     var adding =
         CompletableFuture.supplyAsync(
@@ -77,17 +110,14 @@ class HistoryIdentityTest {
     cluster.stopNode("n1");
     cluster.startNodes("n1", "n2", "n3");
     adding.join().requireSuccess();
-    Instant asOf = writer.writeBatch();
-    List.of("n1", "n2", "n3").forEach(cluster::stopNode);
+  }
 
-    restoreOldCopy("");
+  private void assertRebuiltFromOtherVoters(Instant asOf) throws Exception {
     cluster.startNodes("n1");
     assertWaitsFor("log voters [n2, n3]");
-
     cluster.startNodes("n2", "n3");
     cluster.waitUntilHealthy();
     writer.assertFacts(cluster, "n1", asOf);
-    assertThat(dataDirectory.resolve("log/superseded/raft-1")).isNotEmptyDirectory();
   }
 
   @Test

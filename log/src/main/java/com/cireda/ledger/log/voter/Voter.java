@@ -56,12 +56,12 @@ public final class Voter implements AutoCloseable {
   private final RpcTransport transport;
   private final ClusterView view;
   private final OptionalInt initialStateHash;
+  private final SuccessorFence successorFence;
   private final Truncator truncator = new Truncator();
   private volatile VoteGate gate = new VoteGate();
   private volatile @Nullable RaftSession session;
   private volatile @Nullable String waitReason;
   private volatile boolean vouched;
-  private volatile boolean superseded;
   private volatile boolean startedAsSoleVoter;
   private volatile long retainedBytes;
   private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
@@ -78,6 +78,7 @@ public final class Voter implements AutoCloseable {
     this.directory = directory;
     this.transport = transport;
     this.view = view;
+    this.successorFence = new SuccessorFence(config);
     this.cleanStop = directory.readCleanStop();
     LogState initialState = config.initialState();
     this.initialStateHash =
@@ -164,9 +165,9 @@ public final class Voter implements AutoCloseable {
     }
   }
 
-  /** Stops this voter until the process ends, because a node of the history's successor exists. */
+  /** Stops this voter for good, because a node of the history's successor exists. */
   public void markSuperseded() {
-    superseded = true;
+    successorFence.markSuperseded();
   }
 
   public void vouchForDisk() {
@@ -184,11 +185,11 @@ public final class Voter implements AutoCloseable {
     try {
       RaftSession current = session;
       String failure = current == null ? null : current.findFailure();
-      if (superseded) {
-        waitReason =
-            "a restart with the current node.json, because the cluster continues with historyId "
-                + config.historyId().getSuccessor();
-        close();
+      if (successorFence.isClosed()) {
+        if (current != null) {
+          close();
+        }
+        waitReason = successorFence.recordWaitReason();
       } else if (isRemoved() && directory.hasRaftDirectory()) {
         LOG.info("Node {} is no longer a voter", config.self().nodeId());
         close();
