@@ -6,6 +6,7 @@ import com.cireda.ledger.core.rules.FactIndex;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
+import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import java.util.List;
@@ -63,6 +64,11 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   @Override
   public Assessment evaluateFactsInHand(int ruleIndex, RuleInput input) {
     throw new IndexOutOfBoundsException(ruleIndex);
+  }
+
+  @Override
+  public Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
+    return evaluateFactsInHand(ruleIndex, input);
   }
 
   @Override

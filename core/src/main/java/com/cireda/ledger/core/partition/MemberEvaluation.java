@@ -156,30 +156,36 @@ final class MemberEvaluation {
     if (standing == null) {
       return false;
     }
-    Assessment inHand =
-        environment.rules().evaluateFactsInHand(ruleIndex, createInput(relevantFacts, Set.of()));
+    // Cited fills count as they do while a pharmacy is behind, so falling behind changes no
+    // version.
+    var input =
+        new RuleInput(
+            member.getDemographics(),
+            relevantFacts,
+            freshness.systemTime(),
+            Set.of(),
+            _ -> standing.getSupportingList());
+    var finding =
+        new RuleOutcome.Fires(
+            standing.getSeverity(),
+            standing.getSummary(),
+            standing.getSupportingList(),
+            standing.getContradictingList(),
+            List.of());
+    Assessment inHand = environment.rules().evaluateFactsInHand(ruleIndex, input);
     recordDependencies(inHand);
+    if (!(inHand.outcomes().getFirst() instanceof RuleOutcome.Fires)) {
+      inHand = environment.rules().evaluateStanding(ruleIndex, input, finding);
+      recordDependencies(inHand);
+      if (inHand.outcomes().getFirst().equals(finding)) {
+        return true;
+      }
+    }
     if (inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires) {
       issueIfChanged(rule, fires);
       return true;
     }
-    var effective = new HashSet<>(relevantFacts);
-    if (!effective.containsAll(standing.getSupportingList())) {
-      return false;
-    }
-    if (!effective.containsAll(standing.getContradictingList())) {
-      List<Fact> contradicting =
-          standing.getContradictingList().stream().filter(effective::contains).toList();
-      issueIfChanged(
-          rule,
-          new RuleOutcome.Fires(
-              standing.getSeverity(),
-              standing.getSummary(),
-              standing.getSupportingList(),
-              contradicting,
-              List.of()));
-    }
-    return true;
+    return false;
   }
 
   /** Decides as {@link #reviseStanding} for engine version 1, which kept the version unchanged. */

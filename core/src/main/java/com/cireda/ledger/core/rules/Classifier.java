@@ -155,7 +155,9 @@ record Classifier(
       if (IndexedFact.isResult(fact.getType())) {
         return code.isValidLoinc() && !hasDistinctiveUnit();
       }
-      return !ValueSet.isDrugOrAllergy(fact) && code.hasStandardSystem();
+      return !ValueSet.isDrugOrAllergy(fact)
+          && (code.hasStandardSystem()
+              || (fact.getType() != Fact.Type.CONDITION && code.isUnrelatedService()));
     }
 
     private boolean hasDistinctiveUnit() {

@@ -122,6 +122,20 @@ final class CompiledBundle implements RuleBundle {
         List.of(compiledRules.get(ruleIndex)), input, /* readsUnknownFacts= */ false);
   }
 
+  @Override
+  public Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
+    var context =
+        createContext(
+            input, indexFacts(input.facts()), DateBound.WIDEST, /* readsUnknownFacts= */ false);
+    context.suspendExpiry(standing.supporting());
+    CompiledRule rule = compiledRules.get(ruleIndex);
+    RuleOutcome outcome = rule.evaluate(input, context);
+    if (!(outcome instanceof RuleOutcome.Fires)) {
+      outcome = rule.updateContradicting(standing, context);
+    }
+    return new Assessment(List.of(outcome), context.getNextChangeAt(), context.getReadSetBits());
+  }
+
   private Assessment evaluateRules(
       List<CompiledRule> selectedRules, RuleInput input, boolean readsUnknownFacts) {
     FactIndex facts = indexFacts(input.facts());

@@ -8,11 +8,14 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import dev.cel.runtime.CelUnknownSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A rule that fires when any of its clauses does.
@@ -71,6 +74,43 @@ record CompiledRule(
       outcome = new RuleOutcome.Unknown(isIndeterminate, listRecords(candidates));
     }
     return context.hasError() ? INDETERMINATE : outcome;
+  }
+
+  /**
+   * Returns {@code standing} without replaced contradicting facts and with new ones, or clear if a
+   * supporting fact was replaced. Its supporting facts must be non-expiring in {@code context}.
+   */
+  RuleOutcome updateContradicting(RuleOutcome.Fires standing, EvaluationContext context) {
+    var effective = new HashSet<>(context.getInputFacts());
+    if (!effective.containsAll(standing.supporting())) {
+      return CLEAR;
+    }
+    Set<RecordKey> supportingKeys =
+        standing.supporting().stream().map(RecordKey::of).collect(Collectors.toSet());
+    var added =
+        new LinkedHashSet<>(
+            FactList.selectItems(
+                context.getInputFacts(), fact -> supportingKeys.contains(RecordKey.of(fact))));
+    for (Clause clause : clauses) {
+      if (streamFacts(clause.supporting, context).anyMatch(context::isNonExpiring)) {
+        streamFacts(clause.contradicting, context).forEach(fact -> added.add(fact.fact()));
+      }
+    }
+    standing.supporting().forEach(added::remove);
+    var contradicting = new LinkedHashSet<>(standing.contradicting());
+    contradicting.retainAll(effective);
+    contradicting.addAll(added);
+    return new RuleOutcome.Fires(
+        standing.severity(),
+        standing.summary(),
+        standing.supporting(),
+        List.copyOf(contradicting),
+        List.of());
+  }
+
+  private static Stream<IndexedFact> streamFacts(
+      List<Expression> expressions, EvaluationContext context) {
+    return expressions.stream().flatMap(expression -> evaluateFacts(expression, context).stream());
   }
 
   private static List<UnknownRecords.Item> listRecords(List<Candidate> candidates) {

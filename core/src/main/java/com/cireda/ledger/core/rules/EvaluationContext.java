@@ -8,6 +8,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class EvaluationContext {
   private @Nullable Object age;
   private long nextChangeAt = Long.MAX_VALUE;
   private long readSetBits = SetBits.UNKNOWN_CODE;
+  private Set<Fact> nonExpiringFacts = Set.of();
 
   // The rule being evaluated.
   private boolean isBehind;
@@ -82,6 +84,24 @@ final class EvaluationContext {
     unknownFacts.clear();
   }
 
+  /** Must precede the first rule. */
+  void suspendExpiry(List<Fact> facts) {
+    nonExpiringFacts = Set.copyOf(facts);
+  }
+
+  boolean hasNonExpiringFacts() {
+    return !nonExpiringFacts.isEmpty();
+  }
+
+  boolean isNonExpiring(IndexedFact fact) {
+    return hasNonExpiringFacts() && nonExpiringFacts.contains(fact.fact());
+  }
+
+  /** Returns whether {@code fact}, which expires at {@code expiryTime}, still counts. */
+  boolean isUnexpired(IndexedFact fact, long expiryTime) {
+    return isNonExpiring(fact) || isBefore(expiryTime);
+  }
+
   void beginRule(boolean isBehind, Map<RecordKey, Fact> retainedFacts) {
     this.isBehind = isBehind;
     this.retainedFacts = retainedFacts;
@@ -127,12 +147,8 @@ final class EvaluationContext {
       // Only a marker's membership in the predefined set is uncertain.
       return FactList.selectItems(unknownFacts, Candidate::isWildcard);
     }
-    List<Candidate> withoutConditions =
-        FactList.selectItems(
-            unknownFacts, item -> item.fact().fact().getType() != Fact.Type.CONDITION);
-    return withoutConditions.size() == unknownFacts.size() || valueSet.listsDiagnoses()
-        ? unknownFacts
-        : withoutConditions;
+    return FactList.selectItems(
+        unknownFacts, item -> valueSet.mayContain(item.fact().fact().getType()));
   }
 
   /** Returns an unknown from which {@link #listCandidates} recovers {@code candidates}. */

@@ -94,13 +94,9 @@ record IndexedFact(
             this, hasUnknownCode() ? Reason.UNCLASSIFIED_CODE : null, Candidate.Mode.FILTERED);
   }
 
-  /**
-   * Returns whether {@code fact} is unknown, rather than unrelated, if its code is unclassified.
-   */
+  /** A retraction has neither a type nor a code. */
   static boolean needsClassification(Fact fact) {
-    return ValueSet.isDrugOrAllergy(fact)
-        || isResult(fact.getType())
-        || fact.getType() == Fact.Type.CONDITION;
+    return fact.getType() != Fact.Type.TYPE_UNSPECIFIED;
   }
 
   static boolean isResult(Fact.Type type) {

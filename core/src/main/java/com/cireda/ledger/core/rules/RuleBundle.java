@@ -49,6 +49,13 @@ public interface RuleBundle {
   /** Evaluates one rule as if the records that are not understood were absent. */
   Assessment evaluateFactsInHand(int ruleIndex, RuleInput input);
 
+  /**
+   * As {@link #evaluateFactsInHand}, but the supporting facts of {@code standing} do not expire. If
+   * the rule still does not fire although they are all effective, the outcome is {@code standing}
+   * with its contradicting evidence updated.
+   */
+  Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing);
+
   /** Returns a bundle of the rules that {@code other} lacks or has in another version. */
   RuleBundle removeRulesOf(RuleBundle other);
 

@@ -76,7 +76,7 @@ final class Selectors {
                 return context.isRetainedFill(fact)
                     || context.isBefore(fact.start() + supply + grace + shift);
               }
-              return !fact.fact().hasValidTo() || context.isBefore(fact.end() + shift);
+              return !fact.fact().hasValidTo() || context.isUnexpired(fact, fact.end() + shift);
             });
     return separateUnconfirmedOrders(current, shift);
   }
@@ -96,7 +96,7 @@ final class Selectors {
         current.filterFacts(fact ->
             fact.fact().getType() == Fact.Type.MEDICATION_ORDER
                 && !fact.fact().hasValidTo()
-                && !current.context().isBefore(fact.start() + expiry + shift));
+                && !current.context().isUnexpired(fact, fact.start() + expiry + shift));
     return unconfirmed.isEmpty()
         ? current
         : current
@@ -115,7 +115,8 @@ final class Selectors {
         fact ->
             codes
                 .context()
-                .isBefore(
+                .isUnexpired(
+                    fact,
                     fact.fact().getType() == Fact.Type.CLAIM
                         ? fact.start() + CLAIM_DIAGNOSIS_MICROS
                         : fact.end()));
@@ -130,7 +131,7 @@ final class Selectors {
             fact.fact().getType() == Fact.Type.CLAIM
                 // A drug's own code on a claim means that it was given.
                 ? fact.classification().ingredients().isEmpty()
-                : codes.context().isBefore(fact.end()));
+                : codes.context().isUnexpired(fact, fact.end()));
   }
 
   static FactList selectResults(FactList codes) {

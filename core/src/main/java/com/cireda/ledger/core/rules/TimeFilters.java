@@ -25,7 +25,11 @@ final class TimeFilters {
 
   static FactList selectWithin(FactList list, long days) {
     long window = convertDaysToMicros(days);
-    Predicate<IndexedFact> isRecent = fact -> list.context().isBefore(fact.start() + window);
+    Predicate<IndexedFact> isRecent =
+        fact -> list.context().isUnexpired(fact, fact.start() + window);
+    if (list.context().hasNonExpiringFacts()) {
+      return list.filter(isRecent);
+    }
     FactList recent =
         list.filterCandidates(isRecent)
             .filterByStart(list.context().getNow() - window + 1, Long.MAX_VALUE);
@@ -37,7 +41,7 @@ final class TimeFilters {
   }
 
   static FactList selectActive(FactList list) {
-    return list.filter(fact -> list.context().isBefore(fact.end()));
+    return list.filter(fact -> list.context().isUnexpired(fact, fact.end()));
   }
 
   static FactList selectLatest(FactList list) {
@@ -76,7 +80,7 @@ final class TimeFilters {
     long lastEnd = findLastEnd(ended);
     return ended.filter(fact ->
         fact.getFirstInstantOfEnd() >= lastEnd
-            && list.context().isBefore(fact.getFirstInstantOfEnd() + window));
+            && list.context().isUnexpired(fact, fact.getFirstInstantOfEnd() + window));
   }
 
   static FactList selectAfterEndOf(FactList list, FactList reference) {

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.terminology.Code;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 
 /**
  * A named set of codes.
@@ -50,9 +51,28 @@ record ValueSet(
    */
   record Unit(String name, double factor, double offset, boolean isDistinctive) {}
 
-  /** Returns whether a condition with an unclassified code may belong to the set. */
-  boolean listsDiagnoses() {
-    return patterns.stream().anyMatch(pattern -> pattern.system().equals(Code.ICD_10));
+  /**
+   * Returns whether a fact of {@code type} with an unclassified code may belong to the set. The
+   * listed systems tell what the set is about; SNOMED CT alone does not.
+   */
+  boolean mayContain(Fact.Type type) {
+    return switch (type) {
+      case CONDITION -> listsSystem(Code.ICD_10) || hasAmbiguousDomain();
+      case CLAIM -> listsSystem(Code.ICD_10) || listsSystem(Code.CPT) || hasAmbiguousDomain();
+      case PROCEDURE -> listsSystem(Code.CPT) || hasAmbiguousDomain();
+      case ENCOUNTER -> listsSystem(Code.ACT_CODE) || hasAmbiguousDomain();
+      default -> true;
+    };
+  }
+
+  private boolean hasAmbiguousDomain() {
+    return listsSystem(Code.SNOMED)
+        && Stream.of(Code.ICD_10, Code.CPT, Code.ACT_CODE).noneMatch(this::listsSystem);
+  }
+
+  private boolean listsSystem(String system) {
+    SortedSet<Pattern> tail = patterns.tailSet(new Pattern(system, "", false));
+    return !tail.isEmpty() && tail.first().system().equals(system);
   }
 
   static boolean isDrugOrAllergy(Fact fact) {

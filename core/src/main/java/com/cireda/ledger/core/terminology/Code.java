@@ -45,6 +45,23 @@ public record Code(String system, String code) {
       Pattern.compile(
           "^(urn:cireda:local:|urn:oid:|https?://(www\\.)?)|\\|.*|%[0-9a-f]{2}|[^a-z0-9.]");
 
+  /**
+   * Standard codes for vaccines, inpatient and dental procedures, billing and outpatient visits.
+   */
+  private static final Map<String, Pattern> UNRELATED_SERVICE_CODES_BY_ALIAS =
+      indexCodePatterns(
+          Map.of(
+              ".+",
+              "2.16.840.1.113883.12.292 CVX hl7.org/fhir/sid/cvx"
+                  + " 2.16.840.1.113883.6.4 ICD-10-PCS I10P cms.gov/Medicare/Coding/ICD10"
+                  + " 2.16.840.1.113883.6.13 CDT ada.org/cdt"
+                  + " 2.16.840.1.113883.6.301.3 NUBC nubc.org/CodeSystem/RevenueCodes"
+                  + " HIPPS cms.gov/Medicare/Medicare-Fee-for-Service-Payment/ProspMedicareFeeSvcPmtGen/HIPPSCodes",
+              "[EOPRCN]",
+              "HL70004 terminology.hl7.org/CodeSystem/v2-0004",
+              "not-applicable",
+              "terminology.hl7.org/CodeSystem/data-absent-reason"));
+
   private static final int MAX_CACHED_SYSTEM_COUNT = 4096;
   private static final Map<String, String> SYSTEMS_BY_ALIAS = indexAliases();
   private static final Map<String, String> SYSTEMS_BY_SPELLING = new ConcurrentHashMap<>();
@@ -79,6 +96,12 @@ public record Code(String system, String code) {
     return ALIASES_BY_SYSTEM.containsKey(system);
   }
 
+  /** Returns whether this is a standard code that is neither a diagnosis, a test nor a stay. */
+  public boolean isUnrelatedService() {
+    Pattern codes = UNRELATED_SERVICE_CODES_BY_ALIAS.get(toAlias(system));
+    return codes != null && codes.matcher(code).matches();
+  }
+
   /** Returns whether this is a LOINC code with a correct check digit. */
   public boolean isValidLoinc() {
     int hyphenIndex = code.length() - 2;
@@ -98,6 +121,16 @@ public record Code(String system, String code) {
 
   private static String toAlias(String system) {
     return IGNORED_IN_SYSTEM.matcher(system.strip().toLowerCase(Locale.ROOT)).replaceAll("");
+  }
+
+  private static Map<String, Pattern> indexCodePatterns(Map<String, String> aliasesByRegex) {
+    var patterns = new HashMap<String, Pattern>();
+    aliasesByRegex.forEach((regex, aliases) -> {
+      for (String alias : aliases.split(" ", -1)) {
+        patterns.put(toAlias(alias), Pattern.compile(regex));
+      }
+    });
+    return patterns;
   }
 
   private static Map<String, String> indexAliases() {

@@ -80,7 +80,7 @@ class NextChangeTest {
         if (outcomes.get(index) instanceof RuleOutcome.Fires fires) {
           Fact cited = fires.supporting().get(seed % fires.supporting().size());
           Fact hidden =
-              IndexedFact.needsClassification(cited) && seed % 3 > 0
+              seed % 3 > 0
                   ? cited.toBuilder().setSystem("hidden").build()
                   : Fact.newBuilder()
                       .setQuarantineId("item")

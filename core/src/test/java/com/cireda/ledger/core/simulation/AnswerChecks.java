@@ -13,8 +13,8 @@ import com.cireda.ledger.core.model.Verdict.Reason;
 import com.cireda.ledger.core.model.Watermark;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.service.SyncService;
-import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.reads.ReadService.FactFilter;
 import com.cireda.ledger.core.simulation.MemberModel.IssuedPackage;
 import com.cireda.ledger.core.simulation.MemberModel.SavedAction;
@@ -29,6 +29,7 @@ import com.cireda.ledger.core.view.RecommendationView.Disposition;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.core.view.Trace;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -40,7 +41,7 @@ import java.util.stream.Stream;
 import org.assertj.core.groups.Tuple;
 
 /** Compares the core's answers with the reference model at the same system time. */
-record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
+record AnswerChecks(Coverage coverage) {
   private static final Set<Reason> CONFLICTS =
       EnumSet.range(Reason.IDENTITY_CHANGED, Reason.ALREADY_DECIDED);
 
@@ -55,12 +56,7 @@ record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
         .map(view -> convertVersion(view.version()))
         .containsExactlyInAnyOrderElementsOf(member.standing.values());
     advice.recommendations().forEach(view -> checkDecisions(member, view, time));
-    if (member.isOutdated(model.bundle, readEvaluationTime(member.memberId, time), time)) {
-      coverage.recordSituation("pendingRecompute");
-      assertThat(advice.staleness().pendingRecompute())
-          .as("pendingRecompute of %s at %d", member.memberId, time)
-          .isTrue();
-    }
+    checkPendingFlag(model, member, advice, time);
     Set<Source.Kind> behindKinds = model.facts.listBehindKinds(member.identifiers, time);
     assertThat(advice.staleness().isSourceBehind()).isEqualTo(!behindKinds.isEmpty());
     for (Rule rule : model.bundle.getRules()) {
@@ -95,6 +91,40 @@ record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
         }
       }
     }
+  }
+
+  /** The flag needs a changed input, and an answer without it must equal a new evaluation. */
+  private void checkPendingFlag(
+      ReferenceModel model, MemberModel member, Advice advice, long time) {
+    if (advice.staleness().pendingRecompute()) {
+      coverage.recordSituation("pendingRecompute");
+      assertThat(
+              member.hasInputChanged(model.bundle, model.rulesActivatedAt, time)
+                  || advice.reassessAt().orElse(Long.MAX_VALUE) <= time)
+          .as("%s is pending at %d and has a changed input", member.memberId, time)
+          .isTrue();
+      return;
+    }
+    assertThat(member.isOutdated(model.bundle, time))
+        .as("%s is outdated at %d without pendingRecompute", member.memberId, time)
+        .isFalse();
+    Set<Source.Kind> behindKinds = model.facts.listBehindKinds(member.identifiers, time);
+    List<RuleOutcome> outcomes = member.evaluateRules(model.bundle, time);
+    var expected = new ArrayList<Tuple>();
+    for (int index = 0; index < outcomes.size() && member.mergedInto.isEmpty(); index++) {
+      Rule rule = model.bundle.getRules().get(index);
+      RuleOutcome outcome = outcomes.get(index);
+      if (Collections.disjoint(behindKinds, rule.neededKinds())
+          && (outcome instanceof RuleOutcome.Unknown || !outcome.unknownRecords().isEmpty())) {
+        coverage.recordSituation("unknown record");
+        expected.add(tuple(rule.id(), outcome.unknownRecords().size()));
+      }
+    }
+    assertThat(advice.cannotAssess())
+        .filteredOn(item -> !item.staleness().isSourceBehind())
+        .map(item -> tuple(item.ruleId(), item.records().recordCount()))
+        .as("cannotAssess of %s at %d", member.memberId, time)
+        .isEqualTo(expected);
   }
 
   void checkFacts(ReferenceModel model, String memberId, FactFilter filter, List<FactView> views) {
@@ -317,6 +347,7 @@ record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
             version.getRuleVersion(),
             version.getIdentityVersion(),
             version.getSeverity(),
+            version.getSummary(),
             Set.copyOf(version.getSupportingList()),
             Set.copyOf(version.getContradictingList())),
         version.getWatermarksList().stream()
@@ -336,14 +367,5 @@ record AnswerChecks(SimulatedCluster cluster, Coverage coverage) {
 
   private static Tuple convertAction(SavedAction saved) {
     return tuple(saved.deviceId(), saved.time(), saved.action(), saved.reason());
-  }
-
-  private long readEvaluationTime(String memberId, long asOf) {
-    return new Transactions(cluster.connectGateway(_ -> {}), null)
-        .awaitSnapshot(cluster.getLastPosition())
-        .rewindTo(asOf)
-        .readState(memberId)
-        .getEvaluation()
-        .getSystemTime();
   }
 }

@@ -153,6 +153,7 @@ class BoundedWorkTest {
             ALLERGY.toBuilder()
                 .setRecordId("r" + index)
                 .setType(Fact.Type.PROCEDURE)
+                .setSystem("CPT")
                 .setDisplay("d".repeat(16_000)));
     ingestFacts(1, _ -> ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED));
 

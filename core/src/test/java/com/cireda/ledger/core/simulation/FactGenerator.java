@@ -21,7 +21,7 @@ final class FactGenerator {
       new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "860975");
   private static final Concept DIABETES =
       new Concept(Fact.Type.CONDITION, "http://snomed.info/sct", "44054006");
-  private static final Concept IRRELEVANT = new Concept(Fact.Type.PROCEDURE, "urn:local", "1");
+  private static final Concept IRRELEVANT = new Concept(Fact.Type.PROCEDURE, "CPT", "1");
   private static final Map<String, List<Concept>> CONCEPTS_BY_SOURCE =
       Map.of(
           "lab", List.of(new Concept(Fact.Type.LAB, "http://loinc.org", "33914-3")),

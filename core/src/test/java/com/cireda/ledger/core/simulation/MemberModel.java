@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Verdict;
-import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** One member in the reference model. It keeps whole histories and searches them linearly. */
 final class MemberModel {
@@ -27,6 +25,7 @@ final class MemberModel {
       int ruleVersion,
       int identityVersion,
       Severity severity,
+      String summary,
       Set<Fact> supporting,
       Set<Fact> contradicting) {}
 
@@ -58,7 +57,7 @@ final class MemberModel {
   Map<String, Version> standing = Map.of();
 
   private final FactModel facts;
-  private final Map<Long, EvaluationInput> inputsByTime = new TreeMap<>();
+  private EvaluationInput lastInput;
 
   MemberModel(String memberId, FactModel facts) {
     this.memberId = memberId;
@@ -68,19 +67,27 @@ final class MemberModel {
   void evaluateMember(RuleBundle bundle, long time) {
     standing = computeStanding(bundle, time);
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
-    inputsByTime.put(
-        time,
+    lastInput =
         new EvaluationInput(
-            time, Set.copyOf(listRelevantFacts(bundle)), facts.listBehindKinds(identifiers, time)));
+            time, Set.copyOf(listRelevantFacts(bundle)), facts.listBehindKinds(identifiers, time));
   }
 
-  /** {@code evaluatedAt} is that of the ledger, which skips some of this model's evaluations. */
-  boolean isOutdated(RuleBundle bundle, long evaluatedAt, long time) {
-    EvaluationInput last = inputsByTime.get(evaluatedAt);
-    return !listRelevantFacts(bundle).containsAll(last.facts)
-        || !repeatEvaluation(bundle, last, _ -> true)
-            .equals(repeatEvaluation(bundle, last, last.facts::contains))
-        || !standing.equals(computeStanding(bundle, time));
+  /** Returns whether an evaluation at {@code time} would issue or withdraw a version. */
+  boolean isOutdated(RuleBundle bundle, long time) {
+    return !standing.equals(computeStanding(bundle, time));
+  }
+
+  /** Returns whether facts or rules changed, or a source recovered, since the last evaluation. */
+  boolean hasInputChanged(RuleBundle bundle, long rulesActivatedAt, long time) {
+    return rulesActivatedAt > lastInput.time
+        || !lastInput.facts.equals(Set.copyOf(listRelevantFacts(bundle)))
+        || !facts.listBehindKinds(identifiers, time).containsAll(lastInput.behindKinds);
+  }
+
+  List<RuleOutcome> evaluateRules(RuleBundle bundle, long time) {
+    return bundle
+        .evaluate(createInput(bundle, time, facts.listBehindKinds(identifiers, time)))
+        .outcomes();
   }
 
   List<SavedAction> listApplied(Version version) {
@@ -103,10 +110,7 @@ final class MemberModel {
 
   private Map<String, Version> computeStanding(RuleBundle bundle, long time) {
     var result = new TreeMap<String, Version>();
-    List<RuleOutcome> outcomes =
-        bundle
-            .evaluate(createInput(bundle, time, facts.listBehindKinds(identifiers, time)))
-            .outcomes();
+    List<RuleOutcome> outcomes = evaluateRules(bundle, time);
     for (int index = 0; index < outcomes.size() && mergedInto.isEmpty(); index++) {
       Rule rule = bundle.getRules().get(index);
       Version current = standing.get(rule.id());
@@ -132,20 +136,26 @@ final class MemberModel {
   /** Returns what stands while the rule is unknown, or null. It cites no replaced fact. */
   private Content reviseContent(RuleBundle bundle, int ruleIndex, Content current, long time) {
     Rule rule = bundle.getRules().get(ruleIndex);
-    RuleInput input = createInput(bundle, time, Set.of());
+    List<Fact> supporting = List.copyOf(current.supporting);
+    var input =
+        new RuleInput(demographics, listRelevantFacts(bundle), time, Set.of(), _ -> supporting);
     if (bundle.evaluateFactsInHand(ruleIndex, input).outcomes().getFirst()
         instanceof RuleOutcome.Fires fires) {
       return createContent(rule, fires);
     }
-    List<Fact> effective = listRelevantFacts(bundle);
-    if (!effective.containsAll(current.supporting)) {
-      return null;
+    var finding =
+        new RuleOutcome.Fires(
+            current.severity,
+            current.summary,
+            supporting,
+            List.copyOf(current.contradicting),
+            List.of());
+    if (bundle.evaluateStanding(ruleIndex, input, finding).outcomes().getFirst()
+        instanceof RuleOutcome.Fires fires) {
+      Content revised = createContent(rule, fires);
+      return revised.equals(createContent(rule, finding)) ? current : revised;
     }
-    var contradicting = new LinkedHashSet<>(current.contradicting);
-    return contradicting.retainAll(effective)
-        ? new Content(
-            rule.version(), identityVersion, current.severity, current.supporting, contradicting)
-        : current;
+    return null;
   }
 
   private Content createContent(Rule rule, RuleOutcome.Fires fires) {
@@ -153,6 +163,7 @@ final class MemberModel {
         rule.version(),
         identityVersion,
         fires.severity(),
+        fires.summary(),
         Set.copyOf(fires.supporting()),
         Set.copyOf(fires.contradicting()));
   }
@@ -162,14 +173,6 @@ final class MemberModel {
         1 + (int) versions.stream().filter(version -> version.ruleId.equals(rule.id())).count();
     return new Version(
         rule.id(), number, time, content, facts.listWatermarks(rule.neededKinds(), identifiers));
-  }
-
-  /** Evaluates the current facts that pass {@code filter} under the conditions of {@code last}. */
-  private Assessment repeatEvaluation(
-      RuleBundle bundle, EvaluationInput last, Predicate<Fact> filter) {
-    List<Fact> selected = listRelevantFacts(bundle).stream().filter(filter).toList();
-    return bundle.evaluate(
-        new RuleInput(demographics, selected, last.time, last.behindKinds, _ -> List.of()));
   }
 
   private RuleInput createInput(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {

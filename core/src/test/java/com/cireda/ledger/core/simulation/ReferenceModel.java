@@ -48,6 +48,7 @@ final class ReferenceModel {
   final List<SavedAction> actions = new ArrayList<>();
   final List<SavedAction> actionsUnderminedBySplit = new ArrayList<>();
   RuleBundle bundle;
+  long rulesActivatedAt;
 
   private final Map<List<Object>, String> packageIds;
 

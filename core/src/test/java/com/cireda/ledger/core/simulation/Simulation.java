@@ -40,7 +40,7 @@ final class Simulation {
     scheduler = new Scheduler(random);
     cluster = new SimulatedCluster(random, scheduler, coverage, START_TIME);
     client = new Client(cluster, coverage);
-    var checks = new AnswerChecks(cluster, coverage);
+    var checks = new AnswerChecks(coverage);
     writers = new Writers(random, client, cluster);
     readers = new Readers(client, checks, random);
     writers.setUp();

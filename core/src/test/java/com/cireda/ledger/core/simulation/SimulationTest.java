@@ -46,6 +46,7 @@ class SimulationTest {
             "incomplete sync",
             "facts routed by the catalog",
             "pendingRecompute",
+            "unknown record",
             "stale recommendation",
             "fresh recommendation",
             "memo applied",

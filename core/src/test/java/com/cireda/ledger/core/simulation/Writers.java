@@ -183,9 +183,11 @@ final class Writers {
   private void activateBundle(String source) {
     client.executeWrite(
         ledger -> ledger.getRules().activateBundle(ROOT, source),
-        (model, _) ->
-            model.bundle =
-                SimulatedNode.compileBundle(source).withVocabulary(SmallDrugTable.VOCABULARY));
+        (model, time) -> {
+          model.bundle =
+              SimulatedNode.compileBundle(source).withVocabulary(SmallDrugTable.VOCABULARY);
+          model.rulesActivatedAt = time;
+        });
   }
 
   private void putSource(String sourceId) {

@@ -269,14 +269,12 @@ public final class VersionTracker {
   private @Nullable Conclusion reviseConclusion(
       Conclusion current, Step step, Set<Evidence> retained) {
     Conclusion inHand = evaluateRule(step, retained, /* isInHand= */ true).conclusion();
-    Set<Evidence> effective = listEvidence(step.chart);
-    if (inHand != null || !effective.containsAll(current.supporting())) {
+    if (inHand != null) {
       return inHand;
     }
-    Set<Evidence> contradicting = new HashSet<>(current.contradicting());
-    contradicting.retainAll(effective);
-    return new Conclusion(
-        current.severity(), current.supporting(), contradicting, current.variantsHash());
+    Rule.Evaluation revised = rule.evaluateStanding(step.chart, step.situation.time(), current);
+    nextChangeTime = Math.min(nextChangeTime, revised.nextChangeTime());
+    return revised.conclusion();
   }
 
   /** With {@code isInHand}, late sources and unclassified records are assumed to hide nothing. */
@@ -286,7 +284,7 @@ public final class VersionTracker {
         new Input(
             step.chart,
             rule.isBehind(behindKinds),
-            step.behindKinds.contains("pharmacy") ? retained : Set.of(),
+            isInHand || step.behindKinds.contains("pharmacy") ? retained : Set.of(),
             !isInHand);
     Rule.Evaluation evaluation = evaluations.get(input);
     if (evaluation == null || evaluation.nextChangeTime() <= step.situation.time()) {

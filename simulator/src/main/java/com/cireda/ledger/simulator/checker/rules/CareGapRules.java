@@ -19,7 +19,7 @@ final class CareGapRules {
   static Outcome evaluateInrOverdue(Terms terms) {
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.WARFARIN);
     LatestResults latest = LatestResults.of(terms, ValueSet.INR);
-    return Outcome.of(
+    return new Outcome(
         terms
             .isTaking(ValueSet.WARFARIN)
             .and(terms.wasTaking(ValueSet.WARFARIN, 56))
@@ -43,9 +43,9 @@ final class CareGapRules {
             .containsAny()
             .not()
             .and(latest.meetsThreshold(value -> value >= 8));
-    return Outcome.of(
+    return new Outcome(
         terms
-            .containsDiagnosis(diagnoses, terms::isActive)
+            .containsDiagnosis(diagnoses, terms::isCurrentDiagnosis)
             .and(latest.selectWithinDays(180).containsAny().not().or(overdueWhileUncontrolled)),
         () ->
             createFinding(
@@ -71,9 +71,9 @@ final class CareGapRules {
             && terms.selectPalliativeCare().isEmpty()
             && terms.selectAllergies(terms.getFacts(ValueSet.STATIN)).isEmpty()
             && terms.selectDiagnoses(ValueSet.DIALYSIS).isEmpty();
-    return Outcome.of(
+    return new Outcome(
         Truth.of(isEligible)
-            .and(terms.containsDiagnosis(diagnoses, terms::isActive))
+            .and(terms.containsDiagnosis(diagnoses, terms::isCurrentDiagnosis))
             .and(terms.isTaking(ValueSet.STATIN).not()),
         () ->
             createFinding(
@@ -92,7 +92,8 @@ final class CareGapRules {
     int unknownFillCount =
         terms.selectWithinDays(180, terms.selectUnclassified(Fact::isDispense)).size();
     List<List<Fact>> supporting = new ArrayList<>();
-    List<Fact> statements = new ArrayList<>();
+    List<ValueSet> classesWithGap = new ArrayList<>();
+    List<ValueSet> citedClasses = new ArrayList<>();
     for (ValueSet drugClass :
         List.of(ValueSet.STATIN, ValueSet.ACE_INHIBITOR_OR_ARB, ValueSet.DIABETES_DRUG)) {
       List<Fact> fills =
@@ -104,13 +105,19 @@ final class CareGapRules {
       anyGap = anyGap.or(gap);
       if (gap == Truth.TRUE) {
         supporting.add(fills);
-        statements.addAll(
-            terms.selectFacts(
-                drugClass,
-                fact -> fact.type().equals("medicationStatement") && terms.isActive(fact)));
+        classesWithGap.add(drugClass);
+      } else if (fills.stream().anyMatch(terms::isNonExpiring)) {
+        citedClasses.add(drugClass);
       }
     }
-    return Outcome.of(
+    List<Fact> statements = new ArrayList<>();
+    for (ValueSet drugClass : classesWithGap.isEmpty() ? citedClasses : classesWithGap) {
+      statements.addAll(
+          terms.selectFacts(
+              drugClass,
+              fact -> fact.type().equals("medicationStatement") && terms.isActive(fact)));
+    }
+    return new Outcome(
         anyGap,
         () ->
             createFinding(
@@ -124,14 +131,14 @@ final class CareGapRules {
   static Outcome evaluateDischarge(Terms terms) {
     List<Fact> stays =
         terms.selectFacts(ValueSet.INPATIENT_STAY, fact -> fact.type().equals("encounter"));
-    List<Fact> discharges =
+    Predicate<Fact> hasEndedRecently =
+        fact ->
+            terms.hasReached(fact.validToStart())
+                && terms.isUnexpired(fact, fact.validToStart() + 30 * DAY);
+    List<Fact> lastEnded =
         Terms.selectMaximal(
-            filterFacts(
-                stays,
-                fact ->
-                    terms.hasReached(fact.validToStart())
-                        && !terms.hasReached(fact.validToStart() + 30 * DAY)),
-            Fact::validToStart);
+            filterFacts(stays, fact -> terms.hasReached(fact.validToStart())), Fact::validToStart);
+    List<Fact> discharges = filterFacts(lastEnded, hasEndedRecently);
     long dischargeTime = discharges.isEmpty() ? Micros.NEVER : discharges.getFirst().validToStart();
     Predicate<Fact> isAfterDischarge =
         fact ->
@@ -139,8 +146,28 @@ final class CareGapRules {
                 || (!fact.hasYearOrMonthPrecision() && fact.validFromEnd() > dischargeTime);
     List<Fact> reconciliations =
         filterFacts(terms.selectEvents(ValueSet.RECONCILIATION), isAfterDischarge);
-    return Outcome.of(
-        terms.containsAny(discharges).and(terms.containsAny(reconciliations).not()),
+    boolean mayHaveLaterDischarge =
+        !terms
+            .selectUnclassified(fact ->
+                fact.type().equals("encounter")
+                    && hasEndedRecently.test(fact)
+                    && (discharges.isEmpty() || fact.validToStart() >= dischargeTime))
+            .isEmpty();
+    boolean mayBeReconciled =
+        !terms
+            .selectUnclassified(fact ->
+                List.of("procedure", "claim").contains(fact.type()) && isAfterDischarge.test(fact))
+            .isEmpty();
+    return new Outcome(
+        mayHaveLaterDischarge
+            ? terms.markUnknown(true)
+            : terms
+                .containsAny(discharges)
+                .and(
+                    terms
+                        .containsAny(reconciliations)
+                        .or(terms.markUnknown(mayBeReconciled))
+                        .not()),
         () ->
             createFinding(
                 "warning",

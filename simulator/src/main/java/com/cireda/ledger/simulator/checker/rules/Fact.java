@@ -139,6 +139,13 @@ public record Fact(
     return type.equals("lab") || type.equals("vital");
   }
 
+  boolean isEvent() {
+    return switch (type) {
+      case "procedure", "encounter", "claim", "condition" -> true;
+      default -> false;
+    };
+  }
+
   boolean isDispense() {
     return type.equals("medicationDispense");
   }

@@ -7,11 +7,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
-/** A rule's result; {@code finding} is present exactly if {@code truth} is true. */
-record Outcome(Truth truth, @Nullable Finding finding) {
-  static final Outcome CLEAR = new Outcome(Truth.FALSE, null);
+/** A rule's result, and what it would cite if {@code truth} were true. */
+record Outcome(Truth truth, Supplier<Finding> finding) {
+  static final Outcome CLEAR = new Outcome(Truth.FALSE, () -> new Finding("", Set.of(), Set.of()));
 
   /** The severity and the facts that a firing rule cites. */
   record Finding(String severity, Set<Fact> supporting, Set<Fact> contradicting) {
@@ -34,11 +33,6 @@ record Outcome(Truth truth, @Nullable Finding finding) {
     private static Set<Evidence> toEvidence(Set<Fact> facts) {
       return facts.stream().map(Fact::toEvidence).collect(Collectors.toSet());
     }
-  }
-
-  /** Calls {@code finding} only if the rule fires. */
-  static Outcome of(Truth truth, Supplier<Finding> finding) {
-    return new Outcome(truth, truth == Truth.TRUE ? finding.get() : null);
   }
 
   static Finding createFinding(

@@ -3,6 +3,7 @@ package com.cireda.ledger.simulator.checker.rules;
 import com.cireda.ledger.simulator.checker.wire.Evidence;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -85,20 +86,47 @@ public enum Rule {
     List<Fact> unclassified = readsUnclassified ? chart.getUnclassifiedFacts() : List.of();
     var terms = new Terms(chart, unclassified, now, isBehind(behindKinds), retained);
     Outcome outcome = terms.hasReached(chart.getDeceasedAt()) ? Outcome.CLEAR : logic.apply(terms);
+    Conclusion conclusion =
+        outcome.truth() == Truth.TRUE ? outcome.finding().get().toConclusion(chart) : null;
     long nextChangeTime = terms.getNextChangeTime();
     Chart lateAlternative = chart.getLateAlternative();
     if (lateAlternative != null) {
       Evaluation late = evaluate(lateAlternative, now, behindKinds, retained, readsUnclassified);
       nextChangeTime = Math.min(nextChangeTime, late.nextChangeTime());
       if (late.truth() != outcome.truth()) {
-        outcome = new Outcome(Truth.UNKNOWN, null);
+        return new Evaluation(Truth.UNKNOWN, null, terms.hasUnknownRecord(), nextChangeTime);
       }
     }
-    Outcome.Finding finding = outcome.finding();
-    return new Evaluation(
-        outcome.truth(),
-        finding == null ? null : finding.toConclusion(chart),
-        terms.hasUnknownRecord(),
-        nextChangeTime);
+    return new Evaluation(outcome.truth(), conclusion, terms.hasUnknownRecord(), nextChangeTime);
+  }
+
+  /**
+   * Returns what replaces {@code standing}, whose supporting facts do not expire, when the rule is
+   * unknown and the facts in hand do not fire it.
+   */
+  public Evaluation evaluateStanding(Chart chart, long now, Conclusion standing) {
+    Set<Evidence> supporting = standing.supporting();
+    var terms = new Terms(chart, List.of(), now, false, supporting);
+    terms.suspendExpiry(supporting);
+    Outcome outcome = logic.apply(terms);
+    Outcome.Finding finding = outcome.finding().get();
+    Conclusion revised = finding.toConclusion(chart);
+    if (outcome.truth() != Truth.TRUE) {
+      Set<Fact> contradicting = new HashSet<>(finding.contradicting());
+      contradicting.removeIf(terms::isNonExpiring);
+      contradicting.addAll(
+          Terms.filterFacts(
+              chart.getFacts(), fact -> standing.contradicting().contains(fact.toEvidence())));
+      revised =
+          new Outcome.Finding(
+                  standing.severity(),
+                  Set.copyOf(Terms.filterFacts(chart.getFacts(), terms::isNonExpiring)),
+                  contradicting)
+              .toConclusion(chart);
+      if (!revised.supporting().equals(supporting)) {
+        revised = null;
+      }
+    }
+    return new Evaluation(Truth.of(revised != null), revised, false, terms.getNextChangeTime());
   }
 }

@@ -35,7 +35,7 @@ final class SafetyRules {
     List<Fact> results = terms.selectResults(ValueSet.EGFR);
     LatestResults recent = LatestResults.of(terms, ValueSet.EGFR).selectWithinDays(365);
     List<Fact> latest = recent.results();
-    return Outcome.of(
+    return new Outcome(
         terms.isTaking(ValueSet.METFORMIN).and(recent.meetsThreshold(value -> value < 45)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value < 30);
@@ -47,7 +47,7 @@ final class SafetyRules {
               List.of(
                   subtractFacts(latest, low),
                   selectMeeting(
-                      selectPreceding(results, latest.getFirst(), 90 * DAY), value -> value >= 45),
+                      Terms.selectPrecedingLatest(results, latest, 90 * DAY), value -> value >= 45),
                   terms.selectNegatedSince(ValueSet.METFORMIN, drugs)));
         });
   }
@@ -57,7 +57,7 @@ final class SafetyRules {
     List<Fact> results = terms.selectResults(ValueSet.POTASSIUM);
     LatestResults recent = LatestResults.of(terms, ValueSet.POTASSIUM).selectWithinDays(30);
     List<Fact> latest = recent.results();
-    return Outcome.of(
+    return new Outcome(
         terms.isTaking(ValueSet.RAAS_INHIBITOR).and(recent.meetsThreshold(value -> value > 5.5)),
         () -> {
           List<Fact> critical = selectMeeting(latest, value -> value >= 6);
@@ -75,7 +75,7 @@ final class SafetyRules {
                   subtractFacts(latest, high),
                   filterFacts(latest, fact -> fact.qualifiers().contains("hemolyzed")),
                   selectMeeting(
-                      selectPreceding(results, latest.getFirst(), DAY), value -> value <= 5.5),
+                      Terms.selectPrecedingLatest(results, latest, DAY), value -> value <= 5.5),
                   terms.selectNegatedSince(ValueSet.RAAS_INHIBITOR, drugs)));
         });
   }
@@ -83,7 +83,7 @@ final class SafetyRules {
   static Outcome evaluateAnticoagulantNsaid(Terms terms) {
     List<Fact> anticoagulants = terms.selectActiveMedications(ValueSet.ANTICOAGULANT);
     List<Fact> nsaids = terms.selectActiveMedications(ValueSet.NSAID);
-    return Outcome.of(
+    return new Outcome(
         terms.isTaking(ValueSet.ANTICOAGULANT).and(terms.isTaking(ValueSet.NSAID)),
         () -> {
           List<Fact> bleeds = terms.selectDiagnoses(ValueSet.BLEEDING);
@@ -103,7 +103,7 @@ final class SafetyRules {
   static Outcome evaluateOpioidBenzodiazepine(Terms terms) {
     List<Fact> opioids = terms.selectActiveMedications(ValueSet.OPIOID);
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
-    return Outcome.of(
+    return new Outcome(
         Truth.of(
                 terms.hasReachedAge(18)
                     && terms.selectWithinDays(90, terms.selectEvents(ValueSet.HOSPICE)).isEmpty())
@@ -126,7 +126,7 @@ final class SafetyRules {
   static Outcome evaluateFallRisk(Terms terms) {
     List<Fact> falls = terms.selectWithinDays(365, terms.selectEvents(ValueSet.FALL));
     List<Fact> drugs = terms.selectActiveMedications(ValueSet.FALL_RISK_DRUG);
-    return Outcome.of(
+    return new Outcome(
         Truth.of(terms.hasReachedAge(65) && terms.selectPalliativeCare().isEmpty())
             .and(terms.containsDiagnosis(falls, fact -> terms.isWithin(365, fact)))
             .and(terms.isTaking(ValueSet.FALL_RISK_DRUG)),
@@ -144,8 +144,7 @@ final class SafetyRules {
     List<Fact> weights = terms.selectResults(ValueSet.WEIGHT);
     LatestResults recent = LatestResults.of(terms, ValueSet.WEIGHT).selectWithinDays(7);
     List<Fact> latest = recent.results();
-    List<Fact> earlier =
-        latest.isEmpty() ? List.of() : selectPreceding(weights, latest.getFirst(), 180 * HOUR);
+    List<Fact> earlier = Terms.selectPrecedingLatest(weights, latest, 180 * HOUR);
     List<Fact> highest =
         Terms.selectMaximal(
             filterFacts(latest, SafetyRules::isExact),
@@ -162,8 +161,8 @@ final class SafetyRules {
     Truth gain =
         (earlier.isEmpty() ? terms.containsAny(earlier) : Truth.of(!baselines.isEmpty()))
             .or(terms.markUnknown(mayHaveGained));
-    return Outcome.of(
-        terms.containsDiagnosis(diagnoses, terms::isActive).and(gain),
+    return new Outcome(
+        terms.containsDiagnosis(diagnoses, terms::isCurrentDiagnosis).and(gain),
         () ->
             createFinding(
                 "warning",
@@ -191,7 +190,7 @@ final class SafetyRules {
         matcher.accept(terms.getFacts(drugSet), terms.getFacts(allergySet)));
     List<Fact> sharedCodeClass = terms.selectSharedCodeClass();
     matcher.accept(sharedCodeClass, sharedCodeClass);
-    return Outcome.of(
+    return new Outcome(
         terms.containsAny(supporting).or(terms.markUnknown(mayMatchUnknownRecord(terms))),
         () -> createFinding("critical", List.of(supporting), List.of(contradicting)));
   }
@@ -209,7 +208,7 @@ final class SafetyRules {
                 && unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, isOpioid, 0));
     // A condition may state an allergy to the classes that have a diagnosis code for it.
     boolean mayMatchCondition =
-        terms.hasUnclassifiedCondition(terms::isActive)
+        terms.hasUnclassifiedDiagnosis(fact -> fact.type().equals("claim") || terms.isActive(fact))
             && (unclassified.stream().anyMatch(fact -> terms.isCurrent(fact, false, 0))
                 || Stream.of(
                         ValueSet.PENICILLIN,

@@ -28,6 +28,7 @@ final class Terms {
   private final Set<Evidence> retainedDispenses;
   private long nextChangeTime = Micros.NEVER;
   private boolean hasUnknownRecord;
+  private Set<Evidence> nonExpiring = Set.of();
 
   /**
    * Creates the terms as of {@code now}.
@@ -47,6 +48,18 @@ final class Terms {
     this.now = now;
     this.isBehind = isBehind;
     this.retainedDispenses = retainedDispenses;
+  }
+
+  void suspendExpiry(Set<Evidence> evidence) {
+    nonExpiring = evidence;
+  }
+
+  boolean isNonExpiring(Fact fact) {
+    return !nonExpiring.isEmpty() && nonExpiring.contains(fact.toEvidence());
+  }
+
+  boolean isUnexpired(Fact fact, long expiryTime) {
+    return isNonExpiring(fact) || !hasReached(expiryTime);
   }
 
   long getNextChangeTime() {
@@ -88,14 +101,15 @@ final class Terms {
     return hasUnknownRecord;
   }
 
-  /** As {@link #containsAny}, but an unclassified condition that {@code mayCount} could be one. */
+  /** As {@link #containsAny}, but an unclassified diagnosis that {@code mayCount} could be one. */
   Truth containsDiagnosis(List<Fact> diagnoses, Predicate<Fact> mayCount) {
     return containsAny(diagnoses)
-        .or(markUnknown(diagnoses.isEmpty() && hasUnclassifiedCondition(mayCount)));
+        .or(markUnknown(diagnoses.isEmpty() && hasUnclassifiedDiagnosis(mayCount)));
   }
 
-  boolean hasUnclassifiedCondition(Predicate<Fact> predicate) {
-    return !selectUnclassified(fact -> fact.type().equals("condition") && predicate.test(fact))
+  boolean hasUnclassifiedDiagnosis(Predicate<Fact> predicate) {
+    return !selectUnclassified(
+            fact -> List.of("condition", "claim").contains(fact.type()) && predicate.test(fact))
         .isEmpty();
   }
 
@@ -123,7 +137,7 @@ final class Terms {
     return fact.isMedication()
         && !fact.negated()
         && hasReached(fact.validFrom() + timeShift)
-        && (!hasReached(endOfUse + timeShift) || isRetained(fact));
+        && (isUnexpired(fact, endOfUse + timeShift) || isRetained(fact));
   }
 
   List<Fact> selectUnclassified(Predicate<Fact> predicate) {
@@ -155,7 +169,12 @@ final class Terms {
   }
 
   boolean isActive(Fact fact) {
-    return !hasReached(fact.validTo());
+    return isUnexpired(fact, fact.validTo());
+  }
+
+  boolean isCurrentDiagnosis(Fact fact) {
+    return (fact.type().equals("condition") && isActive(fact))
+        || (fact.type().equals("claim") && isWithin(365, fact));
   }
 
   List<Fact> selectActiveMedications(ValueSet set) {
@@ -206,12 +225,7 @@ final class Terms {
 
   List<Fact> selectDiagnoses(ValueSet set) {
     return selectPerSourceAndCode(
-        selectFacts(
-            set,
-            fact ->
-                (fact.type().equals("condition") && isActive(fact))
-                    || (fact.type().equals("claim") && isWithin(365, fact))),
-        fact -> -fact.validFrom());
+        selectFacts(set, this::isCurrentDiagnosis), fact -> -fact.validFrom());
   }
 
   List<Fact> selectAllergies(List<Fact> candidates) {
@@ -240,8 +254,7 @@ final class Terms {
   }
 
   List<Fact> selectEvents(ValueSet set) {
-    return selectFacts(
-        set, fact -> List.of("procedure", "encounter", "claim", "condition").contains(fact.type()));
+    return selectFacts(set, Fact::isEvent);
   }
 
   List<Fact> selectPalliativeCare() {
@@ -267,6 +280,10 @@ final class Terms {
         fact ->
             fact.validFrom() < reference.validFrom()
                 && fact.validFrom() >= reference.validFrom() - duration);
+  }
+
+  static List<Fact> selectPrecedingLatest(List<Fact> facts, List<Fact> latest, long duration) {
+    return latest.isEmpty() ? List.of() : selectPreceding(facts, latest.getFirst(), duration);
   }
 
   static List<Fact> subtractFacts(List<Fact> facts, List<Fact> excluded) {
@@ -296,7 +313,7 @@ final class Terms {
   private boolean isUnconfirmedOrder(Fact fact, long timeShift) {
     return fact.type().equals("medicationOrder")
         && fact.validTo() == Micros.NEVER
-        && hasReached(fact.validFrom() + ORDER_EXPIRY_DAYS * DAY + timeShift);
+        && !isUnexpired(fact, fact.validFrom() + ORDER_EXPIRY_DAYS * DAY + timeShift);
   }
 
   private boolean isRetained(Fact drug) {
@@ -304,7 +321,7 @@ final class Terms {
   }
 
   boolean isWithin(int days, Fact fact) {
-    return !hasReached(fact.validFrom() + days * DAY);
+    return isUnexpired(fact, fact.validFrom() + days * DAY);
   }
 
   private List<Fact> selectNegated(List<Fact> candidates, Predicate<Fact> predicate) {

@@ -92,7 +92,7 @@ enum ValueSet {
 
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
-    if (fact.type().equals("condition")) {
+    if (fact.isEvent()) {
       return !SYSTEM_NAMES.containsKey(fact.system());
     }
     return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
