@@ -1,5 +1,5 @@
 # Ten times the members: 60,000 full syncs in 60 seconds and a 30M-row backfill on 24 nodes. On
-# separate machines, stop one node's machine 30 seconds after --start-at.
+# separate machines, stop one node's machine 30 seconds into the timed part.
 cluster: {nodeCount: 24}
 population: {memberCount: 24000000, visitedMemberCount: 1800000, factCount: 300000000}
 devices: {count: 80000}

@@ -43,9 +43,9 @@ public record SimulationOptions(
     if (shard.count() > 1) {
       if (clusterDirectory == null
           || steps.size() > 1
-          || (steps.contains(Step.RUN) && startAt == null)) {
+          ) {
         throw new IllegalArgumentException(
-            "--shard-count above 1 needs --dir and a single step in --steps, and the step run needs --start-at");
+            "--shard-count above 1 needs --dir and a single step in --steps");
       }
       if (scenario.syncs().isRelativeToCapacity()
           && scenario.search().capacity() == 0

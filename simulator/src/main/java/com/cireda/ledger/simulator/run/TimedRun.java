@@ -107,7 +107,7 @@ final class TimedRun implements AutoCloseable {
 
   private void warmUp(double syncsPerSecond) throws IOException, InterruptedException {
     if (scenario.syncs().warmupSeconds() > 0) {
-      runPhase(Instant.now().plus(START_DELAY), syncsPerSecond, Phase.Kind.WARMUP);
+      runPhase(awaitEarliestStart(), syncsPerSecond, Phase.Kind.WARMUP);
     }
   }
 
@@ -213,8 +213,13 @@ final class TimedRun implements AutoCloseable {
     return result;
   }
 
-  private Instant chooseStart() throws IOException, InterruptedException {
-    Instant earliest = Instant.now().plus(START_DELAY);
+  /** Without {@code --start-at}, waits for the other shards. */
+private Instant awaitEarliestStart() throws IOException, InterruptedException {
+Instant earliest = Instant.now().plus(START_DELAY);
+return options.shard().count() == 1 || options.startAt() != null ? earliest : new ShardBarrier(context.plan(), options.shard()).agreeOnStart(results.size(), earliest);
+}
+
+private Instant chooseStart() throws IOException, InterruptedException { Instant earliest = awaitEarliestStart();
     Instant startAt = options.startAt();
     if (startAt == null
         || results.stream().anyMatch(result -> result.phase().kind() != Phase.Kind.WARMUP)) {
