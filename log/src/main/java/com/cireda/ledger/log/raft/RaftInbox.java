@@ -49,7 +49,9 @@ public final class RaftInbox {
     CodedInputStream input = UnsafeByteOperations.unsafeWrap(body).newCodedInput();
     input.enableAliasing(true);
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(input);
-    long minTerm = requireMinTerm();
+    // Ratis would log a warning for each of the hundreds of requests that a deposed leader has
+    // sent.
+    long minTerm = Math.max(requireMinTerm(), division.getInfo().getCurrentTerm());
     if (request.getLeaderTerm() < minTerm) {
       return CompletableFuture.completedFuture(
           AppendEntriesReplyProto.newBuilder()
@@ -58,9 +60,7 @@ public final class RaftInbox {
               .build()
               .toByteArray());
     }
-    if (request.getLeaderTerm() >= division.getInfo().getCurrentTerm()) {
-      lastRequestNanos = System.nanoTime();
-    }
+    lastRequestNanos = System.nanoTime();
     boolean hasEntries = request.getEntriesCount() > 0;
     // Ratis learns a request's commit index only after it has synced that request's entries.
     AppendEntriesRequestProto notice =

@@ -63,6 +63,7 @@ public final class Gateway implements AutoCloseable {
                 tokens,
                 ledger.getAccess()::authenticatePrincipal,
                 runtime::isReady,
+                () -> runtime.hasSlowLink() && admission.isBehindPeers(),
                 admission,
                 priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
                 meters));

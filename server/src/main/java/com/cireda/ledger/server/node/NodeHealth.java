@@ -69,6 +69,11 @@ final class NodeHealth {
     return replicas.getTopology().findMember(nodeId).isPresent();
   }
 
+  boolean hasSlowLink() {
+    Health own = log.getMonitor().getHealth(nodeId);
+    return started && (own == Health.SLOW_RESPONSES || own == Health.UNRESPONSIVE);
+  }
+
   void updateReadiness(long dispatchLagNanos) {
     boolean wasReady = ready;
     ready =

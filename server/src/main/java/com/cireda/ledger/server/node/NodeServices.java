@@ -5,6 +5,7 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
@@ -282,8 +283,13 @@ final class NodeServices implements NodeRuntime {
 
   @Override
   public boolean isDegraded() {
-    return log.getMonitor().getHealth(config.node().id()).isDegraded()
+    return log.getMonitor().getHealth(config.node().id()) != Health.HEALTHY
         || budget.isStraggler(reports.getLast(config.node().id()));
+  }
+
+  @Override
+  public boolean hasSlowLink() {
+    return health.hasSlowLink();
   }
 
   @Override

@@ -41,9 +41,7 @@ public record SimulationOptions(
   public SimulationOptions {
 
     if (shard.count() > 1) {
-      if (clusterDirectory == null
-          || steps.size() > 1
-          ) {
+      if (clusterDirectory == null || steps.size() > 1) {
         throw new IllegalArgumentException(
             "--shard-count above 1 needs --dir and a single step in --steps");
       }

@@ -214,12 +214,15 @@ final class TimedRun implements AutoCloseable {
   }
 
   /** Without {@code --start-at}, waits for the other shards. */
-private Instant awaitEarliestStart() throws IOException, InterruptedException {
-Instant earliest = Instant.now().plus(START_DELAY);
-return options.shard().count() == 1 || options.startAt() != null ? earliest : new ShardBarrier(context.plan(), options.shard()).agreeOnStart(results.size(), earliest);
-}
+  private Instant awaitEarliestStart() throws IOException, InterruptedException {
+    Instant earliest = Instant.now().plus(START_DELAY);
+    return options.shard().count() == 1 || options.startAt() != null
+        ? earliest
+        : new ShardBarrier(context.plan(), options.shard()).agreeOnStart(results.size(), earliest);
+  }
 
-private Instant chooseStart() throws IOException, InterruptedException { Instant earliest = awaitEarliestStart();
+  private Instant chooseStart() throws IOException, InterruptedException {
+    Instant earliest = awaitEarliestStart();
     Instant startAt = options.startAt();
     if (startAt == null
         || results.stream().anyMatch(result -> result.phase().kind() != Phase.Kind.WARMUP)) {

@@ -5,18 +5,35 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Holds a connection's first bytes until the event loop has seen whether its client has already
  * closed it. Otherwise, clients that time out in the accept queue would each still cost a key
  * exchange, and so keep that queue long.
+ *
+ * <p>A node with a slow link holds them until a client with other gateways has connected to one. A
+ * refusal would have to cross that link, and wait for its retransmissions.
  */
 final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
+  static final long SLOW_LINK_DELAY_MILLIS = 300;
+
   private final List<Object> heldMessages = new ArrayList<>(2);
+  private final boolean hasSlowLink;
+
+  AbandonedHandshakeFilter(boolean hasSlowLink) {
+    this.hasSlowLink = hasSlowLink;
+  }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (heldMessages.isEmpty()) {
+    if (heldMessages.isEmpty() && hasSlowLink) {
+      var _ =
+          context
+              .executor()
+              .schedule(
+                  () -> forwardMessages(context), SLOW_LINK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (heldMessages.isEmpty()) {
       context.executor().execute(() -> forwardMessages(context));
     }
     heldMessages.add(message);

@@ -19,6 +19,7 @@ public record ExchangeContext(
     Tokens tokens,
     Function<Principal, Credential> authenticator,
     BooleanSupplier readiness,
+    BooleanSupplier hasSlowLink,
     Admission admission,
     Function<Priority, Executor> workers,
     MeterRegistry meters) {}

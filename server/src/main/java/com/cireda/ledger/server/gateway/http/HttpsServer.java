@@ -152,7 +152,7 @@ public final class HttpsServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new AbandonedHandshakeFilter(),
+            new AbandonedHandshakeFilter(services.node().hasSlowLink().getAsBoolean()),
             tlsHandler,
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
             new Connection(channel, services));

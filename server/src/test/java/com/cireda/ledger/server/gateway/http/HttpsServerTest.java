@@ -129,6 +129,7 @@ class HttpsServerTest {
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
                 () -> isReady,
+                () -> false,
                 ADMISSION,
                 _ -> Thread::startVirtualThread,
                 new SimpleMeterRegistry()));
@@ -246,7 +247,7 @@ class HttpsServerTest {
 
     assertThatThrownBy(() ->
             new HttpsServer(
-                binding, List.of(), new ExchangeContext(null, null, null, null, null, null)))
+                binding, List.of(), new ExchangeContext(null, null, null, null, null, null, null)))
         .hasMessageContaining("Cannot serve HTTPS on 127.0.0.1:" + port.getNumber());
   }
 
