@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.hl7;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextFiles;
+import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class Hl7Reader implements FeedReader {
   static final int MESSAGE_LENGTH_MAX = 16 << 20;
 
-  private static final Pattern FRAMING = Pattern.compile("[\\x0b\\x1c\\x1a\\ufeff]");
+  private static final CharMatcher FRAMING =
+      CharMatcher.anyOf("\u000b\u001c\u001a\ufeff").precomputed();
   private static final Pattern BATCH_SEGMENT = Pattern.compile("(FHS|BHS|BTS|FTS)(\\W.*)?");
 
   private static final Pattern BATCH_COUNT = Pattern.compile("BTS\\W(\\d{1,9})(\\W.*)?");
@@ -49,8 +51,7 @@ public final class Hl7Reader implements FeedReader {
     String expectedTrailer = "";
     for (String line = text.readLine(); line != null; line = text.readLine()) {
       lineCount++;
-      String segment =
-          FRAMING.matcher(line.replace(UTF_8_BYTE_ORDER_MARK, "")).replaceAll("").stripLeading();
+      String segment = FRAMING.removeFrom(line.replace(UTF_8_BYTE_ORDER_MARK, "")).stripLeading();
       if (segment.isEmpty()) {
         continue;
       }

@@ -1,8 +1,5 @@
 package com.cireda.ledger.feeds.hl7;
 
-import ca.uhn.hl7v2.HL7Exception;
-import ca.uhn.hl7v2.model.Segment;
-import ca.uhn.hl7v2.util.Terser;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
@@ -23,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of a segment. An absent field, and the HL7 null, read as an empty string. */
-record Hl7Segment(String name, @Nullable Segment segment, @Nullable ZoneId zone) {
+record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId zone) {
   private static final String NULL = "\"\"";
   private static final Pattern TIME =
       Pattern.compile(
@@ -52,23 +49,13 @@ record Hl7Segment(String name, @Nullable Segment segment, @Nullable ZoneId zone)
   }
 
   private String getRawText(int field, int repetition, int component, int subcomponent) {
-    if (segment == null || repetition >= countRepetitions(field)) {
-      return "";
-    }
-    try {
-      return Objects.toString(Terser.get(segment, field, repetition, component, subcomponent), "")
-          .strip();
-    } catch (HL7Exception e) {
-      throw new InvalidRecordException(name + "-" + field + ": " + e.getMessage());
-    }
+    return segment == null
+        ? ""
+        : segment.getValue(field, repetition, component, subcomponent).strip();
   }
 
   int countRepetitions(int field) {
-    try {
-      return segment == null || field > segment.numFields() ? 0 : segment.getField(field).length;
-    } catch (HL7Exception e) {
-      throw new InvalidRecordException(name + "-" + field + ": " + e.getMessage());
-    }
+    return segment == null ? 0 : segment.countRepetitions(field);
   }
 
   /** Returns the first component of each repetition. */

@@ -1,14 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
-import ca.uhn.hl7v2.DefaultHapiContext;
-import ca.uhn.hl7v2.HL7Exception;
-import ca.uhn.hl7v2.HapiContext;
-import ca.uhn.hl7v2.model.GenericMessage;
-import ca.uhn.hl7v2.model.GenericSegment;
 import ca.uhn.hl7v2.parser.EncodingCharacters;
-import ca.uhn.hl7v2.parser.GenericModelClassFactory;
-import ca.uhn.hl7v2.parser.PipeParser;
-import ca.uhn.hl7v2.validation.impl.ValidationContextFactory;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -20,8 +12,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits a message into segments. HAPI parses each as a generic segment, because the fields read
- * here have kept their positions from version 2.3 to 2.8 while the grammars have not.
+ * Splits a message into segments. It uses no grammar, because the fields read here have kept their
+ * positions from version 2.3 to 2.8 while the grammars have not.
  */
 final class MessageParser {
   private static final Pattern HEADER = Pattern.compile("MSH([^\\w\\s]|\\t)([^\\w\\s]{4})#?\\1");
@@ -29,14 +21,10 @@ final class MessageParser {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[A-Z][A-Z0-9]{2}");
   private static final Pattern OFFSET = Pattern.compile("\\d{10}[\\d.]*([+-]\\d{4})");
 
-  private final PipeParser parser;
   private final @Nullable ZoneId sourceZone;
 
   MessageParser(@Nullable ZoneId sourceZone) {
     this.sourceZone = sourceZone;
-    HapiContext context = new DefaultHapiContext(new GenericModelClassFactory());
-    context.setValidationContext(ValidationContextFactory.noValidation());
-    parser = context.getPipeParser();
   }
 
   List<Hl7Segment> parseSegments(String message) {
@@ -47,8 +35,6 @@ final class MessageParser {
     }
     char separator = header.group(1).charAt(0);
     var encoding = new EncodingCharacters(separator, header.group(2));
-    var parent = new GenericMessage.V251(parser.getFactory());
-    parent.setParser(parser);
     List<Hl7Segment> segments = new ArrayList<>();
     // An ADD segment continues the one before it.
     for (String line : message.replace("\rADD" + separator, "").lines().toList()) {
@@ -66,13 +52,7 @@ final class MessageParser {
                 + separator
                 + "'");
       }
-      var segment = new GenericSegment(parent, name);
-      try {
-        parser.parse(segment, line, encoding);
-      } catch (HL7Exception e) {
-        throw new InvalidRecordException(
-            "segment " + (segments.size() + 1) + ": " + e.getMessage());
-      }
+      var segment = SegmentFields.parseLine(line, encoding);
       segments.add(
           new Hl7Segment(
               name,
