@@ -10,4 +10,10 @@ public interface BackgroundRunner {
    * CPU time, the next ones must run at the caller's priority.
    */
   <T> T runTask(Supplier<T> task);
+
+  /**
+   * Lets requests preempt the calling thread and those that it starts, but leaves them a share of
+   * the CPU.
+   */
+  default void lowerThreadPriority() {}
 }

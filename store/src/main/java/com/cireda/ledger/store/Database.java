@@ -24,6 +24,8 @@ import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -279,6 +281,39 @@ final class Database implements AutoCloseable {
     });
   }
 
+  /**
+   * Replaces adjacent {@code runs} by one. Only the last level has the family's strongest
+   * compression.
+   */
+  void mergeRuns(int familyIndex, List<SortedRuns.Run> runs, boolean includesOldest) {
+    runNativeCall(() -> {
+      ColumnFamilyHandle family = families.listHandles().get(familyIndex);
+      try (var mergeOptions = new CompactionOptions()) {
+        return database.compactFiles(
+            mergeOptions.setCompression(
+                includesOldest
+                    ? CompressionType.DISABLE_COMPRESSION_OPTION
+                    : CompressionType.LZ4_COMPRESSION),
+            family,
+            runs.stream().flatMap(run -> run.fileNames().stream()).toList(),
+            includesOldest ? database.numberLevels(family) - 1 : runs.getLast().level(),
+            0,
+            null);
+      }
+    });
+  }
+
+  /** Returns {@code known} if it is current. */
+  SortedRuns readRuns(int familyIndex, SortedRuns known) {
+    return runNativeCall(() -> {
+      ColumnFamilyHandle family = families.listHandles().get(familyIndex);
+      long version = database.getLongProperty(family, "rocksdb.current-super-version-number");
+      return version == known.version()
+          ? known
+          : known.withFiles(database.getColumnFamilyMetaData(family), version);
+    });
+  }
+
   void createCheckpoint(Path directory) {
     runNativeCall(() -> {
       try (Checkpoint checkpoint = Checkpoint.create(database)) {
@@ -313,20 +348,6 @@ final class Database implements AutoCloseable {
     });
   }
 
-  double getCompactionDebt() {
-    int excessCount =
-        Math.max(
-            countLevel0Files(families.other()) - StorageEngine.HISTORY_COMPACTION_RUN_COUNT,
-            countLevel0Files(families.facts()) - StorageEngine.COMPACTION_RUN_COUNT);
-    int tolerated = StorageEngine.COMPACTION_RUN_COUNT;
-    return Math.clamp((excessCount - tolerated) / (2.0 * tolerated), 0, 1);
-  }
-
-  private int countLevel0Files(ColumnFamilyHandle family) {
-    return runNativeCall(
-        () -> Integer.parseInt(database.getProperty(family, "rocksdb.num-files-at-level0")));
-  }
-
   void checkOpen() {
     if (closed.get()) {
       throw new StoreException(StoreException.Reason.CLOSED, "store is closed", null);
@@ -339,6 +360,8 @@ final class Database implements AutoCloseable {
       checkOpen();
       return call.call();
     } catch (RocksDBException e) {
+      // Closing cancels flushes and merges.
+      checkOpen();
       StoreException translated = StoreException.from(e);
       failure = translated;
       throw translated;
@@ -354,6 +377,7 @@ final class Database implements AutoCloseable {
       return;
     }
     compactOptions.setCanceled(true);
+    database.cancelAllBackgroundWork(false);
     long stamp = closeLock.writeLock();
     try {
       snapshots.forEach(database::releaseSnapshot);

@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -17,7 +19,6 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
@@ -34,12 +35,10 @@ import org.rocksdb.WriteBufferManager;
 
 /** Opens stores that share one memory budget and one set of background threads. */
 public final class StorageEngine implements AutoCloseable {
-  /** Sorted runs at which a compaction starts, and at which RocksDB starts to delay writes. */
-  static final int COMPACTION_RUN_COUNT = 5;
+  /** For {@link MergePolicy}, by column family. A family that is read more often has fewer runs. */
+  private static final List<Double> PARTITION_WIDTHS = List.of(10.0, 6.0);
 
-  static final int HISTORY_COMPACTION_RUN_COUNT = 10;
-
-  static final int SLOWDOWN_RUN_COUNT = 32;
+  private static final List<Double> CATALOG_WIDTHS = List.of(3.0, 3.0);
 
   /**
    * Concatenation in linear time. The operator behind {@code StringAppendOperator} copies the whole
@@ -52,7 +51,7 @@ public final class StorageEngine implements AutoCloseable {
   private static final int DICTIONARY_BYTES = 16 << 10;
   private static final int WRITE_BUFFERS_PER_BUDGET = 128;
   private static final int CATALOG_BUFFERS_PER_BUDGET = 12;
-  private static final int CATALOG_JOB_COUNT = 4;
+
   private static final long MIN_WRITE_BUFFER_BYTES = 2 << 20;
   private static final int HEAP_BYTES_PER_RING_BYTE = 16;
   private static final int MIN_RING_BYTES = 16 << 10;
@@ -69,8 +68,7 @@ public final class StorageEngine implements AutoCloseable {
   private final Cache bufferCharges;
   private final WriteBufferManager writeBufferManager;
   private final BloomFilter bloomFilter;
-  private final CompactionOptionsUniversal compactionOptions;
-  private final CompactionOptionsUniversal historyCompactionOptions;
+  private final CompactionThreads compactionThreads;
   private final CompressionOptions compressionOptions;
 
   /**
@@ -97,18 +95,6 @@ public final class StorageEngine implements AutoCloseable {
     bufferCharges = new LRUCache(memoryBudgetBytes / 2);
     writeBufferManager = new WriteBufferManager(memoryBudgetBytes / 2, bufferCharges);
     bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
-    // Appends leave little to free, so full compactions can be rare
-    // (journal/incremental-evaluation.md).
-    compactionOptions =
-        new CompactionOptionsUniversal()
-            .setMaxSizeAmplificationPercent(300)
-            .setMinMergeWidth(3)
-            .setSizeRatio(20);
-    historyCompactionOptions =
-        new CompactionOptionsUniversal()
-            .setMaxSizeAmplificationPercent(100_000)
-            .setMinMergeWidth(4)
-            .setSizeRatio(20);
     // Small blocks repeat the same code systems, which a dictionary per file stores once.
     compressionOptions =
         new CompressionOptions()
@@ -122,15 +108,21 @@ public final class StorageEngine implements AutoCloseable {
         Integer.highestOneBit(Math.clamp(heapShare, MIN_RING_BYTES, MAX_RING_BYTES))
             - ARRAY_HEADER_BYTES;
     int threadCount = Math.clamp(processorCount / 2, 1, 8);
+    ThreadFactory factory = Thread.ofPlatform().name("store-drain-", 0).daemon().factory();
     drainThreads =
         Executors.newFixedThreadPool(
-            threadCount, Thread.ofPlatform().name("store-drain-", 0).daemon().factory());
-    Env.getDefault().setBackgroundThreads(Math.clamp(processorCount / 2, 1, 4), Priority.HIGH);
-    // RocksDB would add any missing threads for the catalog's jobs with the opener's policy.
-    int compactionThreadCount = Math.max(threadCount, CATALOG_JOB_COUNT - 1);
-    var _ =
-        background.runTask(
-            () -> Env.getDefault().setBackgroundThreads(compactionThreadCount, Priority.LOW));
+            threadCount,
+            task ->
+                factory.newThread(() -> {
+                  background.lowerThreadPriority();
+                  task.run();
+                }));
+    // The threads that flush inherit the priority of the one that starts them.
+    CompletableFuture.runAsync(
+            () -> Env.getDefault().setBackgroundThreads(Math.min(threadCount, 4), Priority.HIGH),
+            drainThreads)
+        .join();
+    compactionThreads = new CompactionThreads(threadCount, background);
   }
 
   /** Creates an empty store in {@code directory}, which must not contain one. */
@@ -150,12 +142,11 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   /**
-   * Opens a store that receives the writes of all partitions' members. With a partition's buffer
-   * and one compaction at a time, enrolment stalls it (journal/ingestion.md).
+   * Opens a store that receives the writes of all partitions' members. With a partition's buffer,
+   * enrolment outpaces its compaction (journal/ingestion.md).
    */
   public Store openCatalogStore(Path directory) {
-    DBOptions options = createDatabaseOptions().setMaxBackgroundJobs(CATALOG_JOB_COUNT);
-    return openStore(directory, options, true);
+    return openStore(directory, createDatabaseOptions(), true);
   }
 
   private Store openStore(Path directory, DBOptions options, boolean isCatalog) {
@@ -165,15 +156,10 @@ public final class StorageEngine implements AutoCloseable {
     long bufferBytes = ThreadLocalRandom.current().nextLong(maxBufferBytes / 2, maxBufferBytes);
     ColumnFamilyOptions familyOptions =
         createFamilyOptions(bufferBytes, BLOCK_BYTES)
-            .setCompactionOptionsUniversal(compactionOptions)
-            .setLevel0FileNumCompactionTrigger(COMPACTION_RUN_COUNT)
             .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
             .setBottommostCompressionOptions(compressionOptions);
-    // Events are never overwritten, so compacting them frees nothing (journal/history-layout.md).
-    ColumnFamilyOptions historyOptions =
-        createFamilyOptions(bufferBytes, 2 * BLOCK_BYTES)
-            .setCompactionOptionsUniversal(historyCompactionOptions)
-            .setLevel0FileNumCompactionTrigger(HISTORY_COMPACTION_RUN_COUNT);
+
+    ColumnFamilyOptions historyOptions = createFamilyOptions(bufferBytes, 2 * BLOCK_BYTES);
     List<AbstractNativeReference> resources = List.of(familyOptions, historyOptions, options);
     var handles = new ArrayList<ColumnFamilyHandle>();
     try {
@@ -184,8 +170,11 @@ public final class StorageEngine implements AutoCloseable {
               new ColumnFamilyDescriptor(ColumnFamilies.FACTS_NAME.getBytes(UTF_8), familyOptions));
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
       var families = new ColumnFamilies(handles.get(0), handles.get(1));
-      return new Store(
-          new Database(database, families, resources), ringBytes, drainThreads, background);
+      var opened = new Database(database, families, resources);
+      var compactor = new Compactor(opened, isCatalog ? CATALOG_WIDTHS : PARTITION_WIDTHS);
+      var store = new Store(opened, compactor, ringBytes, drainThreads, background);
+      compactionThreads.addCompactor(compactor);
+      return store;
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);
       throw StoreException.from(e);
@@ -208,8 +197,7 @@ public final class StorageEngine implements AutoCloseable {
         .setWriteBufferSize(bufferBytes)
         .setMaxWriteBufferNumber(4)
         .setCompactionStyle(CompactionStyle.UNIVERSAL)
-        .setLevel0SlowdownWritesTrigger(SLOWDOWN_RUN_COUNT)
-        .setLevel0StopWritesTrigger(2 * SLOWDOWN_RUN_COUNT)
+        .setDisableAutoCompactions(true)
         .setCompressionType(CompressionType.LZ4_COMPRESSION);
   }
 
@@ -234,9 +222,9 @@ public final class StorageEngine implements AutoCloseable {
   @Override
   public void close() {
     drainThreads.close();
+    compactionThreads.close();
     compressionOptions.close();
-    compactionOptions.close();
-    historyCompactionOptions.close();
+
     bloomFilter.close();
     writeBufferManager.close();
     bufferCharges.close();

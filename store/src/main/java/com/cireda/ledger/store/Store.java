@@ -25,14 +25,21 @@ public final class Store implements KeyValueReader, AutoCloseable {
   static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final Database database;
+  private final Compactor compactor;
   private final WriteBuffer buffer;
   private final AtomicLong flushedIndex = new AtomicLong();
   private final PriorityQueue<ContentScan> uncapturedScans =
       new PriorityQueue<>(Comparator.comparingLong(ContentScan::getSystemTime));
   private volatile long nextCaptureTime = Long.MAX_VALUE;
 
-  Store(Database database, int bufferBytes, Executor drainExecutor, BackgroundRunner background) {
+  Store(
+      Database database,
+      Compactor compactor,
+      int bufferBytes,
+      Executor drainExecutor,
+      BackgroundRunner background) {
     this.database = database;
+    this.compactor = compactor;
     try {
       database.detectEdit();
       byte[] stored = database.get(StoreKeys.STATE);
@@ -171,7 +178,12 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Rewrites the store as one sorted run, which joins appended values and drops deleted ones. */
   public void compact() {
     buffer.drainToDatabase();
-    database.compact();
+    compactor.mergeAllRuns();
+  }
+
+  /** Runs the merges that are due, which otherwise happens in the background. */
+  void runDueMerges() {
+    while (compactor.runMerges(false)) {}
   }
 
   /** Flushes, then hard-links a consistent copy into {@code directory}, which must not exist. */
@@ -194,9 +206,9 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return database.estimateBytes(table);
   }
 
-  /** Returns 0 while compaction keeps up, rising to 1 before the backlog delays writes. */
+  /** Returns 0 while compaction keeps up, rising to 1 as the backlog slows reads. */
   public double getCompactionDebt() {
-    return database.getCompactionDebt();
+    return compactor.computeDebt();
   }
 
   /** Waits for running operations, and drops what has not been flushed. */

@@ -97,7 +97,7 @@ final class WriteBuffer {
     }
   }
 
-  /** The write holds the lock that a commit to a full ring needs, so it has normal priority. */
+  /** The write holds the lock that a commit to a full ring needs, so it is no idle task. */
   private void drainInBackground() {
     try {
       Batch batch = background.runTask(this::collectBatch);

@@ -152,10 +152,11 @@ class StoreTest {
         }
       }
       store.commit(new Position(index, index), writes);
-      if (index % 700 == 0) {
+      if (index % 1700 == 0) {
         store.compact();
-      } else if (index % 300 == 0) {
+      } else if (index % 30 == 0) {
         store.flush();
+        store.runDueMerges();
       }
 
       byte[] stored = store.get(table, key);
@@ -190,6 +191,32 @@ class StoreTest {
       assertThat(byteLimit.isReachedBy(rows.subList(0, Math.max(0, rows.size() - 1)))).isFalse();
       assertThat(store.decodeValue(table, key, ByteString::toStringUtf8))
           .isEqualTo(expected.getOrDefault(key, ""));
+    }
+  }
+
+  @Test
+  void mergesBoundTheFileCountAndKeepTheOrderOfAppends() throws IOException {
+    var random = new Random(1);
+    var expected = new StringBuilder();
+    for (int index = 1; index <= 120; index++) {
+      // Runs of unequal size are merged from the middle of the list too.
+      byte[] padding = new byte[random.nextInt(3) == 0 ? 300_000 : 10];
+      random.nextBytes(padding);
+      var writes = new WriteSet();
+      writes.put(Table.RECORDS, Keys.encode(index), padding);
+      writes.append(Table.CHARTS, KEY, (index + ",").getBytes(UTF_8));
+      store.commit(new Position(index, index), writes);
+      store.flush();
+      store.runDueMerges();
+      assertThat(store.get(Table.CHARTS, KEY))
+          .asString(UTF_8)
+          .isEqualTo(expected.append(index).append(',').toString());
+    }
+    reopenStore();
+
+    assertThat(store.get(Table.CHARTS, KEY)).asString(UTF_8).isEqualTo(expected.toString());
+    try (var files = Files.list(directory.resolve("store"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".sst"))).hasSizeLessThan(60);
     }
   }
 

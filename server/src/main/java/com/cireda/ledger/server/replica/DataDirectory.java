@@ -50,7 +50,7 @@ public final class DataDirectory implements AutoCloseable {
     return new StorageEngine(
         (long) config.memoryBudgetMiB() << 20,
         config.partitionCount(),
-        new IdleExecutor("store-idle-")::runTask,
+        new IdleExecutor("store-idle-"),
         root.resolve("lib"));
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.scheduling;
 
+import com.cireda.ledger.store.BackgroundRunner;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,7 +16,7 @@ import java.util.function.Supplier;
  * took n times the tolerated duration, tasks run on their caller's thread until n squared times its
  * duration has passed.
  */
-public final class IdleExecutor {
+public final class IdleExecutor implements BackgroundRunner {
   static final Duration TOLERATED_DURATION = Duration.ofMillis(250);
 
   /** A longer task has met a pause of the process, not a lack of idle time. */
@@ -38,10 +39,16 @@ public final class IdleExecutor {
     bypassedUntilNanos = new AtomicLong(nanoClock.getAsLong());
   }
 
+  @Override
+  public void lowerThreadPriority() {
+    PreemptibleThreads.lowerPriority();
+  }
+
   /**
    * Returns the result of {@code task}, or throws what it threw. A virtual thread runs it itself,
    * because an idle thread must not wake one.
    */
+  @Override
   public <T> T runTask(Supplier<T> task) {
     long startNanos = nanoClock.getAsLong();
     if (Thread.currentThread().isVirtual() || startNanos - bypassedUntilNanos.get() < 0) {

@@ -1,0 +1,80 @@
+package com.cireda.ledger.server.scheduling;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * Makes a thread yield to those that serve requests, without the starvation of {@link IdleThreads}.
+ * Since Linux 6.12, a waking thread preempts one with a longer time slice (journal/compaction.md).
+ * Older kernels apply only the nice value, and other systems nothing.
+ */
+public final class PreemptibleThreads {
+  private static final Duration TIME_SLICE = Duration.ofMillis(20);
+
+  /** Leaves a thread a fifth of a normal one's share. */
+  private static final int NICE_INCREMENT = 7;
+
+  /** Of sched_setattr, which sched_getattr follows. Only glibc 2.41 has functions for them. */
+  private static final Map<String, Long> SYSTEM_CALL_NUMBERS =
+      Map.of("Linux amd64", 314L, "Linux aarch64", 274L);
+
+  // The layout of struct sched_attr.
+  private static final long ATTRIBUTES_BYTES = 48;
+  private static final int FLAGS_OFFSET = 8;
+  private static final int NICE_OFFSET = 16;
+  private static final int RUNTIME_OFFSET = 24;
+  private static final long RESET_ON_FORK = 1;
+
+  private PreemptibleThreads() {}
+
+  /** Keeps the calling thread's share of the CPU. Threads that it starts are ordinary ones. */
+  public static void lengthenTimeSlice() {
+    setAttributes(0, RESET_ON_FORK);
+  }
+
+  /**
+   * Also raises the calling thread's nice value. New threads inherit that, so it must not wake a
+   * virtual thread, which can start a carrier.
+   */
+  public static void lowerPriority() {
+    setAttributes(NICE_INCREMENT, 0);
+  }
+
+  /** A kernel that refuses leaves the thread as it is. */
+  @SuppressWarnings("restricted")
+  private static void setAttributes(int niceIncrement, long flags) {
+    Long number =
+        SYSTEM_CALL_NUMBERS.get(
+            System.getProperty("os.name") + " " + System.getProperty("os.arch"));
+    if (number == null) {
+      return;
+    }
+    Linker linker = Linker.nativeLinker();
+    MethodHandle systemCall =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("syscall"),
+            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG),
+            Linker.Option.firstVariadicArg(1));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if ((long) systemCall.invokeExact(number + 1, 0L, attributes, ATTRIBUTES_BYTES, 0L) == 0) {
+        attributes.set(JAVA_LONG, FLAGS_OFFSET, flags);
+        attributes.set(
+            JAVA_INT, NICE_OFFSET, attributes.get(JAVA_INT, NICE_OFFSET) + niceIncrement);
+        attributes.set(JAVA_LONG, RUNTIME_OFFSET, TIME_SLICE.toNanos());
+        var _ = (long) systemCall.invokeExact((long) number, 0L, attributes, 0L, 0L);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call sched_setattr", e);
+    }
+  }
+}

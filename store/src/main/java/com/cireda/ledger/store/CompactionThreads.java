@@ -1,0 +1,67 @@
+package com.cireda.ledger.store;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Runs the merges of all stores in idle time. One thread that cannot starve takes those that are
+ * overdue, so a node without idle time merges more runs at once, which costs less, and never stops
+ * its writes.
+ */
+final class CompactionThreads implements AutoCloseable {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final Set<Compactor> compactors = ConcurrentHashMap.newKeySet();
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(
+          Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
+
+  CompactionThreads(int idleThreadCount, BackgroundRunner background) {
+    threads.execute(() -> {
+      background.lowerThreadPriority();
+      runMerges(true);
+    });
+    var _ =
+        background.runTask(() -> {
+          for (int index = 0; index < idleThreadCount; index++) {
+            threads.execute(() -> runMerges(false));
+          }
+          return threads;
+        });
+  }
+
+  void addCompactor(Compactor compactor) {
+    compactors.add(compactor);
+  }
+
+  private void runMerges(boolean onlyOverdue) {
+    try {
+      while (!threads.isShutdown()) {
+        boolean hasMerged = false;
+        for (Compactor compactor : List.copyOf(compactors)) {
+          try {
+            hasMerged |= compactor.runMerges(onlyOverdue);
+          } catch (StoreException _) {
+            // The store is closed, or has recorded the failure and will be replaced.
+            compactors.remove(compactor);
+          }
+        }
+        if (!hasMerged) {
+          Thread.sleep(POLL_INTERVAL);
+        }
+      }
+    } catch (InterruptedException _) {
+      // Only close interrupts.
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    threads.close();
+  }
+}
