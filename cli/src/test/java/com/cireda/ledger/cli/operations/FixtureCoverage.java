@@ -109,6 +109,8 @@ final class FixtureCoverage {
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
         // Only engine version 1 wrote this table, so the fixture of 0.1.0 covers it.
         .filter(name -> !name.equals(Table.LEGACY_CHARTS.name()))
+        // Only a chart that 0.1.0 stored past the limits has this field; see ReleasedChartTest.
+        .filter(name -> !name.equals("cireda.ChartIndex.streamed_legacy_bytes"))
         // Only a cluster that 0.1.0 created stores this field.
         .filter(name -> !name.equals("cireda.Fact.former_reading"))
         .toList();

@@ -57,6 +57,10 @@ public final class Triggers {
       Freshness freshness,
       StoredChart chart,
       long chartTime) {
+    if (chart.isStreamed()
+        && isSurelyCurrent(evaluation, environment, freshness, chart, chartTime)) {
+      return false;
+    }
     if (!chart.isStreamed() || environment.engineVersion() > 1) {
       StoredChart narrowed = narrowChart(chart, chartTime, environment, List.of());
       return findChanges(evaluation, environment, freshness, narrowed, chartTime) != null;
@@ -78,13 +82,7 @@ public final class Triggers {
       Freshness freshness,
       StoredChart chart,
       long chartTime) {
-    if (listWithoutFacts(evaluation, environment, freshness).isEmpty()
-        && !ChartChanges.mayDiffer(
-            chart,
-            evaluation.getSystemTime(),
-            chartTime,
-            environment.rules()::isRelevant,
-            fact -> isRead(fact, evaluation, environment))) {
+    if (isSurelyCurrent(evaluation, environment, freshness, chart, chartTime)) {
       return null;
     }
     return findChanges(
@@ -93,6 +91,21 @@ public final class Triggers {
         freshness,
         new RelevantChart(
             chart, chartTime, environment.rules(), needsAllRecords(evaluation, environment)));
+  }
+
+  private static boolean isSurelyCurrent(
+      Evaluation evaluation,
+      Environment environment,
+      Freshness freshness,
+      StoredChart chart,
+      long chartTime) {
+    return listWithoutFacts(evaluation, environment, freshness).isEmpty()
+        && !ChartChanges.mayDiffer(
+            chart,
+            evaluation.getSystemTime(),
+            chartTime,
+            environment.rules()::isRelevant,
+            fact -> isRead(fact, evaluation, environment));
   }
 
   static @Nullable Input findChanges(

@@ -6,16 +6,16 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.view.AsOf;
-import com.google.common.collect.Iterables;
 import com.google.protobuf.MessageLite;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,11 +56,19 @@ public final class SectionPager {
     }
   }
 
-  /** Returns this page's part of the facts that {@code reader} lists. */
-  public List<Fact> collectFacts(Supplier<Iterable<Fact>> reader) {
+  /** Returns this page's share of the facts that {@code reader} lists from a start index on. */
+  public List<Fact> collectFacts(IntFunction<Iterable<ChartRecords.Part<Fact>>> reader) {
     var facts = new ArrayList<Fact>();
-    if (beginSection()) {
-      addItems(Keys.FIRST, reader.get(), Fact::getSerializedSize, facts);
+    if (!beginSection()) {
+      return List.of();
+    }
+    long startIndex = startKey.length == Long.BYTES ? Keys.decodeNumber(startKey) : 0;
+    for (var part : reader.apply(Math.clamp(startIndex, 0, Integer.MAX_VALUE))) {
+      byte[] key = part.startIndex() == 0 ? Keys.FIRST : Keys.encode((long) part.startIndex());
+      addItems(key, part.items(), Fact::getSerializedSize, facts);
+      if (nextCursor != null) {
+        break;
+      }
     }
     return facts;
   }
@@ -130,18 +138,20 @@ public final class SectionPager {
 
   private <T> void addItems(
       byte[] key, Iterable<T> items, ToIntFunction<T> measureBytes, List<T> page) {
-    int index = skipCount;
-    for (T item : Iterables.skip(items, skipCount)) {
-      if (limit.isReachedBy(itemCount, itemBytes)) {
+    int index = 0;
+    for (T item : items) {
+      if (skipCount > 0) {
+        skipCount--;
+      } else if (limit.isReachedBy(itemCount, itemBytes)) {
         endPage(key, index);
         break;
+      } else {
+        page.add(item);
+        itemCount++;
+        itemBytes += measureBytes.applyAsInt(item);
       }
-      page.add(item);
       index++;
-      itemCount++;
-      itemBytes += measureBytes.applyAsInt(item);
     }
-    skipCount = 0;
   }
 
   private void endPage(byte[] key, int itemIndex) {

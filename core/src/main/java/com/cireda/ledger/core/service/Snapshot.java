@@ -20,12 +20,9 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
-import com.cireda.ledger.core.timeline.ChartRecords;
-import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordTooLargeException;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.view.ActionView;
-import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -152,11 +149,6 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     } catch (RecordTooLargeException e) {
       throw new LedgerException(Code.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()));
     }
-  }
-
-  /** Passes a chart's records to {@code selector}, which must not keep the iterable. */
-  public <T> T readRecords(String holder, Function<FluentIterable<RecordHistory>, T> selector) {
-    return readChart(holder, chart -> selector.apply(new ChartRecords(chart).iterateRecords(asOf)));
   }
 
   public MemberState readState(String memberId) {

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FactOutline;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.storage.Messages;
+import com.google.common.collect.FluentIterable;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.Parser;
@@ -34,15 +35,14 @@ public final class ChartChanges {
       long laterTime,
       Predicate<Fact> isRelevant,
       Predicate<Fact> isRead) {
-    if (chart.isStreamed()) {
-      return true;
+    FluentIterable<ChartOutline.Block> blocks = chart.iterateOutlines(laterTime);
+    if (!chart.isStreamed()) {
+      blocks = FluentIterable.from(blocks.toList());
     }
-    var blocks = new ArrayList<ChartOutline.Block>();
-    chart.segments().forEach(segment -> blocks.addAll(StoredChart.listBlocks(segment)));
     var addedRecordIds = new HashSet<ByteString>();
     for (ChartOutline.Block block : blocks) {
-      if (block.getSystemTime() > earlierTime && block.getSystemTime() <= laterTime) {
-        if (block.getUnlinkedCount() > 0) {
+      if (block.getSystemTime() > earlierTime) {
+        if (block.getUnlinkedCount() > 0 || addedRecordIds.size() > ChartLimits.MAX_FACT_COUNT) {
           return true;
         }
         for (ByteString encoded : block.getFactsList()) {
@@ -55,11 +55,10 @@ public final class ChartChanges {
       }
     }
     return !addedRecordIds.isEmpty()
-        && blocks.stream()
+        && blocks
             .filter(block -> block.getSystemTime() <= earlierTime)
-            .flatMap(block -> block.getFactsList().stream())
-            .filter(encoded ->
-                addedRecordIds.contains(Messages.parse(OUTLINE_PARSER, encoded).getRecordId()))
+            .transformAndConcat(ChartOutline.Block::getFactsList)
+            .filter(encoded -> addedRecordIds.contains(parseOutline(encoded).getRecordId()))
             .anyMatch(encoded -> isRelevant.test(Messages.parse(Fact.parser(), encoded)));
   }
 
@@ -82,14 +81,23 @@ public final class ChartChanges {
     return Timeline.ofBlocks(newestFirst.reversed(), _ -> true);
   }
 
-  private static ChartBlock selectFacts(
-      ChartOutline.Block block, Set<ByteString> selectedIds, boolean selectsAll) {
-    var selected = ChartBlock.newBuilder().setSystemTime(block.getSystemTime());
+  static FactOutline parseOutline(ByteString fact) {
+    return Messages.parse(OUTLINE_PARSER, fact);
+  }
+
+  static ChartBlock.Builder copyWithoutFacts(ChartOutline.Block block) {
+    var copy = ChartBlock.newBuilder().setSystemTime(block.getSystemTime());
     block
         .getUnlinkedList()
-        .forEach(encoded -> selected.addUnlinked(Messages.parse(Identifier.parser(), encoded)));
+        .forEach(encoded -> copy.addUnlinked(Messages.parse(Identifier.parser(), encoded)));
+    return copy;
+  }
+
+  private static ChartBlock selectFacts(
+      ChartOutline.Block block, Set<ByteString> selectedIds, boolean selectsAll) {
+    ChartBlock.Builder selected = copyWithoutFacts(block);
     for (ByteString encoded : block.getFactsList()) {
-      FactOutline outline = Messages.parse(OUTLINE_PARSER, encoded);
+      FactOutline outline = parseOutline(encoded);
       if (selectsAll) {
         selectedIds.add(outline.getRecordId());
       }

@@ -2,13 +2,18 @@ package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Iterables;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Iterates over a chart of any size in bounded memory, in the order of its {@link Timeline}. */
 public final class ChartRecords {
+  /** Items with which an iteration from {@code startIndex} begins. The first part's is zero. */
+  public record Part<T>(int startIndex, Iterable<T> items) {}
+
   private final StoredChart chart;
   private final int maxWindowHeapBytes;
   private final Map<Long, Timeline> timelinesByTime = new HashMap<>();
@@ -23,28 +28,48 @@ public final class ChartRecords {
   }
 
   public FluentIterable<RecordHistory> iterateRecords(long asOf) {
-    return iterateWindows(asOf, asOf).transformAndConcat(RecordWindows.Window::records);
+    return iterateWindows(asOf, asOf, 0).transformAndConcat(RecordWindows.Window::records);
+  }
+
+  /**
+   * Iterates over the items that {@code expand} finds in the records from {@code startIndex} on.
+   */
+  public <T> Iterable<Part<T>> iterateParts(
+      long asOf, int startIndex, Function<RecordHistory, Iterable<T>> expand) {
+    return iterateWindows(asOf, asOf, startIndex).transform(window -> expandWindow(window, expand));
   }
 
   /**
    * Iterates over the observations that are effective as of {@code asOf} but not {@code
    * comparedTime}.
    */
-  public Iterable<Fact> iterateDifference(long asOf, long comparedTime) {
-    return iterateWindows(asOf, comparedTime)
-        .transformAndConcat(window ->
-            FluentIterable.from(window.records())
-                .transformAndConcat(record -> subtractEffective(record, window.comparedRecords())))
-        .filter(Timeline::isObservation);
+  public Iterable<Part<Fact>> iterateDifference(long asOf, long comparedTime, int startIndex) {
+    return iterateWindows(asOf, comparedTime, startIndex)
+        .transform(window ->
+            expandWindow(
+                window,
+                record ->
+                    Iterables.filter(
+                        subtractEffective(record, window.comparedRecords()),
+                        Timeline::isObservation)));
   }
 
-  private FluentIterable<RecordWindows.Window> iterateWindows(long asOf, long comparedTime) {
-    if (chart.isStreamed()) {
+  private static <T> Part<T> expandWindow(
+      RecordWindows.Window window, Function<RecordHistory, Iterable<T>> expand) {
+    return new Part<>(
+        window.startIndex(),
+        FluentIterable.from(window.records()).transformAndConcat(expand::apply));
+  }
+
+  private FluentIterable<RecordWindows.Window> iterateWindows(
+      long asOf, long comparedTime, int startIndex) {
+    if (chart.isStreamed() || startIndex > 0) {
       return FluentIterable.from(
-          () -> new RecordWindows(chart, asOf, comparedTime, maxWindowHeapBytes));
+          () -> new RecordWindows(chart, asOf, comparedTime, startIndex, maxWindowHeapBytes));
     }
     return FluentIterable.of(
-        new RecordWindows.Window(List.copyOf(getRecords(asOf).values()), getRecords(comparedTime)));
+        new RecordWindows.Window(
+            0, List.copyOf(getRecords(asOf).values()), getRecords(comparedTime)));
   }
 
   private Map<RecordKey, RecordHistory> getRecords(long asOf) {

@@ -1,9 +1,16 @@
 package com.cireda.ledger.core.timeline;
 
 import com.cireda.ledger.core.model.ChartBlock;
+import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FactOutline;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
-import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Collections2;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   /**
+   * @param startIndex where an iteration can resume with these records
    * @param records in order of first arrival
    * @param comparedRecords the same records as of the compared time
    */
-  record Window(List<RecordHistory> records, Map<RecordKey, RecordHistory> comparedRecords) {}
+  record Window(
+      int startIndex, List<RecordHistory> records, Map<RecordKey, RecordHistory> comparedRecords) {}
 
   private record Selection(List<RecordHistory> records, Timeline timeline) {}
 
@@ -33,6 +43,7 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   private static final int MAX_RECORD_HEAP_BYTES = 600 << 20;
 
   private static final int TYPICAL_RECORD_HEAP_BYTES = 800;
+  private static final int ID_FILTER_BIT_COUNT = 1 << 21;
   private static final int RESIZE_FACTOR = 4;
 
   private final StoredChart chart;
@@ -42,7 +53,8 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   private int maxKeyCount;
   private int startIndex;
 
-  RecordWindows(StoredChart chart, long asOf, long comparedTime, int maxHeapBytes) {
+  RecordWindows(StoredChart chart, long asOf, long comparedTime, int startIndex, int maxHeapBytes) {
+    this.startIndex = startIndex;
     this.chart = chart;
     this.asOf = asOf;
     this.comparedTime = comparedTime;
@@ -64,19 +76,24 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
               ? own
               : selectRecords(keys, comparedTime, 0, Integer.MAX_VALUE);
       if (own != null && compared != null) {
+        var window = new Window(startIndex, own.records(), compared.timeline().getRecords());
         startIndex = endIndex;
         long heapBytes =
             Math.max(own.timeline().estimateHeapBytes(), compared.timeline().estimateHeapBytes());
         if (heapBytes * RESIZE_FACTOR < maxHeapBytes) {
           maxKeyCount = Math.min(maxKeyCount * RESIZE_FACTOR, getLargestKeyCount());
         }
-        return new Window(own.records(), compared.timeline().getRecords());
+        return window;
       }
       if (keys.size() == 1) {
         throw new RecordTooLargeException();
       }
       maxKeyCount = Math.ceilDiv(keys.size(), RESIZE_FACTOR);
     }
+  }
+
+  private static int getFilterBit(ByteString recordId) {
+    return Keys.getSlot(recordId.hashCode(), ID_FILTER_BIT_COUNT);
   }
 
   private int getLargestKeyCount() {
@@ -86,11 +103,12 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   /** Adds the keys of the facts from {@code startIndex} up to the returned index. */
   private int collectKeys(Set<RecordKey> keys) {
     int endIndex = startIndex;
-    for (Fact fact :
-        FluentIterable.from(chart.parseBlocks(asOf))
-            .transformAndConcat(ChartBlock::getFactsList)
+    for (ByteString fact :
+        chart
+            .iterateOutlines(asOf)
+            .transformAndConcat(ChartOutline.Block::getFactsList)
             .skip(startIndex)) {
-      var key = RecordKey.of(fact);
+      var key = RecordKey.of(Messages.parse(Fact.parser(), fact));
       if (keys.size() == maxKeyCount && !keys.contains(key)) {
         break;
       }
@@ -107,24 +125,31 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   private @Nullable Selection selectRecords(
       Set<RecordKey> keys, long time, int fromIndex, int toIndex) {
     long heapLimit = keys.size() == 1 ? MAX_RECORD_HEAP_BYTES : maxHeapBytes;
-    var recordIds = new TreeSet<String>();
-    keys.forEach(key -> recordIds.add(key.recordId()));
+    var idFilter = new BitSet();
+    keys.forEach(key -> idFilter.set(getFilterBit(ByteString.copyFromUtf8(key.recordId()))));
+    Supplier<TreeSet<String>> recordIds =
+        Suppliers.memoize(() -> new TreeSet<>(Collections2.transform(keys, RecordKey::recordId)));
     var isSelectedByKey = new HashMap<RecordKey, Boolean>();
     var timeline = new Timeline();
     int index = 0;
-    for (ChartBlock block : chart.parseBlocks(time)) {
+    for (ChartOutline.Block block : chart.iterateOutlines(time)) {
+      ChartBlock.Builder selected = ChartChanges.copyWithoutFacts(block);
       if (block.getUnlinkedCount() > 0) {
-        var unlinked = new HashSet<>(block.getUnlinkedList());
+        var unlinked = new HashSet<>(selected.getUnlinkedList());
         isSelectedByKey.keySet().removeIf(key -> unlinked.contains(key.toIdentifier()));
       }
-      ChartBlock.Builder selected = block.toBuilder().clearFacts();
-      for (Fact fact : block.getFactsList()) {
-        var key = RecordKey.of(fact);
+      for (ByteString encoded : block.getFactsList()) {
         boolean isInRange = index >= fromIndex && index < toIndex;
         index++;
+        FactOutline outline = ChartChanges.parseOutline(encoded);
+        if (!outline.getPrefix() && !idFilter.get(getFilterBit(outline.getRecordId()))) {
+          continue;
+        }
+        Fact fact = Messages.parse(Fact.parser(), encoded);
+        var key = RecordKey.of(fact);
         if ((keys.contains(key) && isSelectedByKey.computeIfAbsent(key, _ -> isInRange))
             || (fact.getPrefix()
-                && Objects.requireNonNullElse(recordIds.ceiling(key.recordId()), "")
+                && Objects.requireNonNullElse(recordIds.get().ceiling(key.recordId()), "")
                     .startsWith(key.recordId()))) {
           selected.addFacts(fact);
         }

@@ -108,6 +108,12 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
     return new StoredChart(loaded);
   }
 
+  FluentIterable<ChartOutline.Block> iterateOutlines(long asOf) {
+    return FluentIterable.from(iterateSegments())
+        .transformAndConcat(StoredChart::listBlocks)
+        .filter(block -> block.getSystemTime() <= asOf);
+  }
+
   static List<ChartOutline.Block> listBlocks(byte[] segment) {
     return Messages.parseAliased(ChartOutline.parser(), segment).getBlocksList();
   }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -63,9 +65,19 @@ class ChartChangesTest {
       assertThat(streamed.iterateRecords(asOf).transform(ChartChangesTest::describeRecord).toList())
           .isEqualTo(
               whole.getRecords().values().stream().map(ChartChangesTest::describeRecord).toList());
-      assertThat(streamed.iterateDifference(asOf, comparedTime))
+      assertThat(joinParts(streamed.iterateDifference(asOf, comparedTime, 0)))
           .containsExactlyElementsOf(whole.listEffective(fact -> !compared.contains(fact)));
+      var parts = Lists.newArrayList(streamed.iterateParts(asOf, 0, RecordHistory::getRevisions));
+      if (parts.size() > 1) {
+        int startIndex = parts.get(1).startIndex();
+        assertThat(joinParts(streamed.iterateParts(asOf, startIndex, RecordHistory::getRevisions)))
+            .isEqualTo(joinParts(parts.subList(1, parts.size())));
+      }
     }
+  }
+
+  private static List<Fact> joinParts(Iterable<ChartRecords.Part<Fact>> parts) {
+    return FluentIterable.from(parts).transformAndConcat(ChartRecords.Part::items).toList();
   }
 
   private static List<List<Fact>> describeRecord(RecordHistory record) {

@@ -23,7 +23,6 @@ import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartRecords;
-import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.AsOf;
@@ -84,13 +83,17 @@ final class Tracer {
         before.readChart(
             change.getFromMemberId(),
             chart ->
-                pager.collectFacts(() ->
+                pager.collectFacts(start ->
                     new ChartRecords(chart)
-                        .iterateRecords(before.asOf())
-                        .filter(
-                            record -> Timeline.isFrom(record.getRevisions().getFirst(), movedSet))
-                        .transformAndConcat(RecordHistory::getRevisions)
-                        .filter(Timeline::isObservation)));
+                        .iterateParts(
+                            before.asOf(),
+                            start,
+                            record ->
+                                Iterables.filter(
+                                    record.getRevisions(),
+                                    fact ->
+                                        Timeline.isObservation(fact)
+                                            && Timeline.isFrom(fact, movedSet)))));
     identifiersByMember.forEach((memberId, identifiers) -> {
       Member member = before.findMember(memberId);
       if (member != null) {

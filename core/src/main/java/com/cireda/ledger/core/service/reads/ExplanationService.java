@@ -153,8 +153,9 @@ public final class ExplanationService {
             chart -> {
               var records = new ChartRecords(chart);
               return new FactChanges(
-                  pager.collectFacts(() -> records.iterateDifference(after.asOf(), from)),
-                  pager.collectFacts(() -> records.iterateDifference(from, after.asOf())));
+                  pager.collectFacts(start -> records.iterateDifference(after.asOf(), from, start)),
+                  pager.collectFacts(
+                      start -> records.iterateDifference(from, after.asOf(), start)));
             });
     MemberState stateBefore = before.readState(memberId);
     MemberState stateAfter = after.readState(memberId);

@@ -22,6 +22,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -31,10 +32,14 @@ import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.FactView;
 import com.cireda.ledger.core.view.MemberView;
 import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.FluentIterable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** As-of reads. Each read of patient data is audited. */
 public final class ReadService {
@@ -46,6 +51,9 @@ public final class ReadService {
           && (validAt.isEmpty() || Timeline.isValidAt(fact, validAt.getAsLong()));
     }
   }
+
+  /** The start index of a chart's part, unless it is the first, and a count of facts to skip. */
+  private static final Pattern FACT_CURSOR = Pattern.compile("(?:([0-9]{1,9})\\.)?([0-9]{0,9})");
 
   private final Transactions transactions;
 
@@ -166,28 +174,38 @@ public final class ReadService {
       FactFilter filter,
       Predicate<RecordKey> includesRecord,
       PageRequest page) {
-    if (!page.cursor().matches("[0-9]{0,9}")) {
+    Matcher cursor = FACT_CURSOR.matcher(page.cursor());
+    if (!cursor.matches()) {
       throw PageRequest.createCursorError();
     }
-    int start = Integer.parseInt('0' + page.cursor());
+    int startIndex = cursor.group(1) == null ? 0 : Integer.parseInt(cursor.group(1));
+    Function<RecordHistory, Iterable<FactView>> listViews =
+        record ->
+            FluentIterable.from(record.getRevisions())
+                .filter(
+                    fact -> includesRecord.test(RecordKey.of(fact)) && filter.matches(fact, record))
+                .transform(fact -> new FactView(fact, record.isContradicted(fact)));
     ScanLimit limit = ScanLimit.ofPage(page.limit());
-    return snapshot.readRecords(
+    return snapshot.readChart(
         holder,
-        records -> {
+        chart -> {
+          int skipCount = Integer.parseInt('0' + cursor.group(2));
           var facts = new ArrayList<FactView>();
-          int index = 0;
           long byteCount = 0;
-          for (RecordHistory history : records) {
-            for (Fact fact : history.getRevisions()) {
-              if (includesRecord.test(RecordKey.of(fact))
-                  && filter.matches(fact, history)
-                  && index++ >= start) {
-                if (limit.isReachedBy(facts.size(), byteCount)) {
-                  return new Page<>(snapshot.asOf(), facts, Integer.toString(index - 1));
-                }
-                facts.add(new FactView(fact, history.isContradicted(fact)));
-                byteCount += fact.getSerializedSize();
+          for (var part :
+              new ChartRecords(chart).iterateParts(snapshot.asOf(), startIndex, listViews)) {
+            int index = 0;
+            for (FactView view : part.items()) {
+              if (skipCount > 0) {
+                skipCount--;
+              } else if (limit.isReachedBy(facts.size(), byteCount)) {
+                String prefix = part.startIndex() == 0 ? "" : part.startIndex() + ".";
+                return new Page<>(snapshot.asOf(), facts, prefix + index);
+              } else {
+                facts.add(view);
+                byteCount += view.fact().getSerializedSize();
               }
+              index++;
             }
           }
           return new Page<>(snapshot.asOf(), facts, null);
