@@ -22,6 +22,8 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
   /** Large, because RocksDB reads the whole value, into native memory, for each page. */
   private static final int PAGE_BYTES = 32 << 20;
 
+  private static final int MAX_HEADER_BYTES = 6;
+
   static int countPages(int legacyBytes) {
     return Math.ceilDiv(legacyBytes, PAGE_BYTES);
   }
@@ -52,7 +54,7 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
   /** Returns the system time of the last block of {@code legacy}, or zero. */
   static long findLastBlockTime(ByteString legacy) {
     long[] lastTime = {0};
-    visitBlocks(legacy, (_, block) -> lastTime[0] = readBlockTime(block.newCodedInput()));
+    visitBlocks(legacy, (_, block) -> lastTime[0] = readBlockTime(openStream(block)));
     return lastTime[0];
   }
 
@@ -62,16 +64,25 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
 
   private static void visitBlocks(ByteString legacy, BlockVisitor visitor) {
     try {
-      CodedInputStream input = legacy.newCodedInput();
-      while (input.readTag() != 0) {
-        int length = input.readRawVarint32();
-        int offset = input.getTotalBytesRead();
+      for (int offset = 0; offset < legacy.size(); ) {
+        CodedInputStream header =
+            openStream(
+                legacy.substring(
+                    offset, offset + Math.min(MAX_HEADER_BYTES, legacy.size() - offset)));
+        var _ = header.readTag();
+        int length = header.readRawVarint32();
+        offset += header.getTotalBytesRead();
         visitor.visitBlock(offset, legacy.substring(offset, offset + length));
-        input.skipRawBytes(length);
+        offset += length;
       }
     } catch (IOException e) {
       throw new IllegalStateException("corrupt stored chart", e);
     }
+  }
+
+  /** {@link ByteString#newCodedInput} would copy all of a native buffer to the heap. */
+  private static CodedInputStream openStream(ByteString bytes) {
+    return CodedInputStream.newInstance(bytes.newInput(), Math.clamp(bytes.size(), 16, 64 << 10));
   }
 
   private static long readBlockTime(CodedInputStream block) throws IOException {
@@ -87,7 +98,7 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
    */
   private static void addSegments(ByteString block, long start, List<byte[]> segments)
       throws IOException {
-    CodedInputStream input = block.newCodedInput();
+    CodedInputStream input = openStream(block);
     var facts = ChartOutline.Block.newBuilder().setSystemTime(readBlockTime(input));
     ChartOutline.Block.Builder unlinked = facts.clone();
     int firstIndex = segments.size();
