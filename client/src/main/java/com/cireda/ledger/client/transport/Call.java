@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused or partitioned gateway is indistinguishable from a slow one, so an unanswered attempt
  * is hedged on the next gateway, not abandoned. Each gateway has at most one attempt in flight.
  *
- * <p>If the first gateway is slow even to complete its handshake, the second is tried much sooner.
+ * <p>If a gateway is slow even to complete its handshake, the next is tried much sooner.
  * Only the one that connects first gets the request.
  *
  * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
@@ -81,7 +81,7 @@ final class Call {
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
   private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
 
-  private boolean hasConnected;
+  
   private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
@@ -149,12 +149,8 @@ final class Call {
         && (inFlightCount == 0 || request.idempotent())) {
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
-        long delayMillis = hedgeDelayMillis << inFlightCount;
-        hedgeAtMillis =
-            nowMillis
-                + (attemptCount == 0
-                    ? Math.min(delayMillis, getConnectDelayMillis())
-                    : delayMillis);
+        long delayMillis = hasConnection() ? hedgeDelayMillis : Math.min(hedgeDelayMillis, getConnectDelayMillis());
+hedgeAtMillis = nowMillis + (delayMillis << inFlightCount);
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
@@ -164,7 +160,9 @@ final class Call {
     timerId = vertx.setTimer(wakeMillis - nowMillis, _ -> scheduleAttempts());
   }
 
-  /** Returns how long a handshake may take on this link before a second gateway is tried. */
+  private boolean hasConnection() { return targets.stream().anyMatch(target -> target.progress != null); }
+
+/** Returns how long a handshake may take on this link before a second gateway is tried. */
   private long getConnectDelayMillis() {
     return hedgeDelayMillis / 10 + 2 * gateways.getUsualHandshakeMillis();
   }
@@ -214,8 +212,7 @@ final class Call {
 
   private Future<Boolean> requestPermit(
       Target target, ProgressMonitor progress, long handshakeMillis) {
-    if (!hasConnected) {
-      hasConnected = true;
+    if (!hasConnection()) {
       gateways.recordHandshake(handshakeMillis);
       hedgeAtMillis = getElapsedMillis() - handshakeMillis + hedgeDelayMillis;
     }
