@@ -68,10 +68,10 @@ final class Explainer {
         || reason == Verdict.Reason.IDENTITY_CHANGED;
   }
 
-  /** Returns by sequence the explanations of one device's {@code conflicts}. */
-  Map<Long, Explanation> explainConflicts(List<ActionView> conflicts) {
+  /** Returns by sequence the explanations of one device's {@code conflicts}, whose cited and superseding versions are among {@code versions}. */
+  Map<Long, Explanation> explainConflicts(List<ActionView> conflicts, Map<VersionId, RecommendationVersion> versions) {
     List<Explanation> explanations =
-        explainAll(conflicts.stream().map(Explainer::getSubject).toList());
+        explainAll(conflicts.stream().map(Explainer::getSubject).toList(), versions);
     var bySequence = new HashMap<Long, Explanation>();
     for (int i = 0; i < conflicts.size(); i++) {
       bySequence.put(conflicts.get(i).action().getSequence(), explanations.get(i));
@@ -150,7 +150,9 @@ final class Explainer {
         versionIds.add(id);
       }
     }
-    Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(versionIds);
+    return explainAll(subjects, snapshot.readVersions(versionIds)); }
+
+private List<Explanation> explainAll(List<Subject> subjects, Map<VersionId, RecommendationVersion> versions) {
     var explanations = new HashMap<Subject, Explanation>();
     return subjects.stream()
         .map(subject ->

@@ -65,7 +65,7 @@ final class SyncAssembly {
         unreadVersionIds.add(SyncReply.getReplacementId(result));
       }
       if (Explainer.isOutdated(result) && isOwn(result)) {
-        outdatedResults.add(result);
+        outdatedResults.add(result); unreadVersionIds.add(result.getCitedVersionId());
       }
     }
     recalls = new Recalls(snapshot, deviceId, assignments, request.held(), events);
@@ -98,7 +98,7 @@ final class SyncAssembly {
         true,
         Arrays.asList(results),
         versions,
-        outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults),
+        outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults, versions),
         packages,
         recalls.readRecalls(),
         noticeReader.needsReads()
