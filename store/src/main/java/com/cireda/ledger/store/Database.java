@@ -1,5 +1,6 @@
 package com.cireda.ledger.store;
 
+import com.cireda.ledger.core.storage.HistoryVisitor;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
@@ -161,6 +162,14 @@ final class Database implements AutoCloseable {
     // An iterator also becomes invalid on a read error.
     iterator.status();
     return rows;
+  }
+
+  void visitFlushedHistory(Table table, HistoryVisitor visitor) {
+    runNativeCall(() -> {
+      ColumnFamilyHandle family = families.selectHandle(StoreKeys.encode(table, Keys.FIRST));
+      RecentHistoryScan.visitRuns(database, family, table, visitor);
+      return null;
+    });
   }
 
   Snapshot openSnapshot() {

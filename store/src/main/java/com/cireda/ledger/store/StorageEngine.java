@@ -44,7 +44,7 @@ public final class StorageEngine implements AutoCloseable {
    * Concatenation in linear time. The operator behind {@code StringAppendOperator} copies the whole
    * value once per operand (journal/storage-engine.md).
    */
-  private static final String APPEND_OPERATOR = "id=stringappendtest;delimiter=";
+  static final String APPEND_OPERATOR = "id=stringappendtest;delimiter=";
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 4 << 10;

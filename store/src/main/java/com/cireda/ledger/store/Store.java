@@ -1,6 +1,7 @@
 package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.storage.HistoryVisitor;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
@@ -27,6 +28,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   private final Database database;
   private final Compactor compactor;
   private final WriteBuffer buffer;
+  private final long openedCommitIndex;
   private final AtomicLong flushedIndex = new AtomicLong();
   private final PriorityQueue<ContentScan> uncapturedScans =
       new PriorityQueue<>(Comparator.comparingLong(ContentScan::getSystemTime));
@@ -45,6 +47,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
       buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor, background);
+      openedCommitIndex = state.commitIndex();
       flushedIndex.set(state.position().index());
     } catch (StoreException e) {
       database.close();
@@ -72,6 +75,14 @@ public final class Store implements KeyValueReader, AutoCloseable {
         .stream()
         .map(row -> new Row(StoreKeys.decode(row.key()), row.value()))
         .toList();
+  }
+
+  /** Visits nothing after this instance's first commit, whose rows may not be in a file yet. */
+  @Override
+  public synchronized void visitRecentHistory(Table table, HistoryVisitor visitor) {
+    if (getState().commitIndex() == openedCommitIndex) {
+      database.visitFlushedHistory(table, visitor);
+    }
   }
 
   /** Returns the value of the latest {@link WriteSet#putAttachment}, or null. */

@@ -41,6 +41,8 @@ public final class Partition {
     charts = new ChartStore(number, reader, chartCache, this::recordFacts);
     evaluator = new Evaluator(store, charts, pending, scanner);
     memberUpdates = new MemberUpdates(store, charts, evaluator);
+    reader.visitRecentHistory(
+        Table.EVENTS, new HeadPreloader(store.getHeads(), pending, cacheBytes));
   }
 
   /** Lists what {@code slice} takes from other holders, to be read at the preceding index. */

@@ -22,6 +22,12 @@ public interface KeyValueReader {
   /** Returns the rows with {@code from <= key < to} up to {@code limit}, last first if reversed. */
   List<Row> scan(Table table, byte[] from, byte[] to, ScanLimit limit, boolean reverse);
 
+  /**
+   * Visits recently written rows of a table that is keyed by id and system time and only grows. The
+   * rows of an id come from its latest on, without gaps. It may end early, or visit none.
+   */
+  default void visitRecentHistory(Table table, HistoryVisitor visitor) {}
+
   default List<Row> scan(Table table, byte[] from, byte[] to, int rowCount, boolean reverse) {
     return scan(table, from, to, ScanLimit.ofRows(rowCount), reverse);
   }

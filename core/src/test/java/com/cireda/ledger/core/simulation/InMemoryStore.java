@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.storage.HistoryVisitor;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
@@ -46,6 +47,16 @@ final class InMemoryStore extends InMemoryWrites implements KeyValueReader {
       valueBytes += row.getValue().length;
     }
     return rows;
+  }
+
+  @Override
+  public void visitRecentHistory(Table table, HistoryVisitor visitor) {
+    for (var row : getRows(table).descendingMap().entrySet()) {
+      byte[] idKey = Arrays.copyOf(row.getKey(), row.getKey().length - Long.BYTES);
+      if (visitor.visitRow(idKey, row::getValue) == HistoryVisitor.Step.STOP) {
+        return;
+      }
+    }
   }
 
   void commit() {
