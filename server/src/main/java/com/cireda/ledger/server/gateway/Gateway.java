@@ -91,6 +91,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     @Override
+    public boolean isNodeReady() {
+      return runtime.isReady();
+    }
+
+    @Override
     public @Nullable Duration findPeerSyncWait() {
       return runtime.findPeerSyncWait();
     }

@@ -30,6 +30,9 @@ public final class Admission {
   /** A shorter wait is a burst or a pause, and says nothing about load. */
   static final Duration TOLERATED_DELAY = Duration.ofMillis(50);
 
+  /** A client whose handshake is held for longer has no other gateway to connect to. */
+  private static final Duration CONNECT_HEDGE_DELAY = Duration.ofMillis(150);
+
   static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
   /** An upload that takes longer must reserve its whole body, and is then never refused memory. */
@@ -48,6 +51,10 @@ public final class Admission {
     /** Whether this node applies the log later than the others, whatever the cluster's load. */
     default boolean isNodeImpaired() {
       return false;
+    }
+
+    default boolean isNodeReady() {
+      return true;
     }
 
     /** Returns the typical {@link #getSyncWait} of the other ready nodes, or null without any. */
@@ -76,6 +83,7 @@ public final class Admission {
   private final Map<Priority, Level> levels = new EnumMap<>(Priority.class);
   private final Set<Ticket> transfers = new LinkedHashSet<>();
   private final SequencedSet<Ticket> unansweredSyncs = new LinkedHashSet<>();
+  private final SlowStart slowStart;
   private final Backpressure backpressure;
   private final LongSupplier nanoClock;
   private volatile Duration syncWait = Duration.ZERO;
@@ -89,6 +97,24 @@ public final class Admission {
     }
     this.backpressure = backpressure;
     this.nanoClock = nanoClock;
+    slowStart = new SlowStart(2 * limits.apply(Priority.SYNC).slotCount(), nanoClock.getAsLong());
+  }
+
+  /** Returns false if the caller may proceed with {@code handshake}, which is then not called. */
+  public boolean tryHoldHandshake(Handshake handshake) {
+    if (!slowStart.isActive()) {
+      return false;
+    }
+    synchronized (this) {
+      boolean isHeld = slowStart.tryHold(handshake, nanoClock.getAsLong());
+      slowStart.releaseHandshakes(unansweredSyncs.size());
+      return isHeld;
+    }
+  }
+
+  public synchronized void finishHandshake() {
+    slowStart.finishHandshake();
+    slowStart.releaseHandshakes(unansweredSyncs.size());
   }
 
   /**
@@ -187,14 +213,17 @@ public final class Admission {
       }
     }
     List.copyOf(transfers).forEach(transfer -> checkTransfer(transfer, now));
+    slowStart.updatePhase(backpressure.isNodeReady(), now);
     dispatchTickets(now);
     // The median, because a single sync may be slow for its size or its members.
-    syncWait =
+    long medianNanos =
         unansweredSyncs.stream()
             .skip(unansweredSyncs.size() / 2 + 2L)
             .findFirst()
-            .map(ticket -> Duration.ofNanos(now - ticket.arrivalNanos))
-            .orElse(Duration.ZERO);
+            .map(ticket -> now - ticket.arrivalNanos)
+            .orElse(0L);
+    long heldNanos = slowStart.getDelayNanos(now) - CONNECT_HEDGE_DELAY.toNanos();
+    syncWait = Duration.ofNanos(Math.max(medianNanos, heldNanos));
   }
 
   /** Returns for how long most of this node's unanswered syncs have waited. */
@@ -246,6 +275,7 @@ public final class Admission {
       }
       higherCount += level.runningCount;
     }
+    slowStart.releaseHandshakes(unansweredSyncs.size());
   }
 
   private void checkTransfer(Ticket ticket, long now) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.http;
 
+import com.cireda.ledger.server.gateway.admission.Admission;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
@@ -20,8 +21,10 @@ final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
 
   private final List<Object> heldMessages = new ArrayList<>(2);
   private final boolean hasSlowLink;
+  private final Admission admission;
 
-  AbandonedHandshakeFilter(boolean hasSlowLink) {
+  AbandonedHandshakeFilter(boolean hasSlowLink, Admission admission) {
+    this.admission = admission;
     this.hasSlowLink = hasSlowLink;
   }
 
@@ -34,7 +37,11 @@ final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
               .schedule(
                   () -> forwardMessages(context), SLOW_LINK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     } else if (heldMessages.isEmpty()) {
-      context.executor().execute(() -> forwardMessages(context));
+      Runnable keyExchange = () -> forwardMessages(context);
+      if (!admission.tryHoldHandshake(
+          new HeldHandshake(context.channel(), admission, keyExchange))) {
+        context.executor().execute(keyExchange);
+      }
     }
     heldMessages.add(message);
   }

@@ -152,7 +152,8 @@ public final class HttpsServer implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
-            new AbandonedHandshakeFilter(services.node().hasSlowLink().getAsBoolean()),
+            new AbandonedHandshakeFilter(
+                services.node().hasSlowLink().getAsBoolean(), services.node().admission()),
             tlsHandler,
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
             new Connection(channel, services));

@@ -2,18 +2,43 @@ package com.cireda.ledger.server.gateway.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.server.gateway.admission.Admission;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AbandonedHandshakeFilterTest {
+  private final Admission admission =
+      new Admission(priority -> priority.computeLimits(1, 0), (_, _) -> true, () -> 0);
+
+  @Test
+  void holdsSurplusHandshakesOfAColdNodeUntilEarlierOnesEnd() {
+    var channels = new ArrayList<EmbeddedChannel>();
+    for (int index = 0; index < 30; index++) {
+      channels.add(new EmbeddedChannel(new AbandonedHandshakeFilter(false, admission)));
+      channels.getLast().freezeTime();
+      channels.getLast().writeInbound(Unpooled.buffer().writeInt(1));
+    }
+    assertThat(channels.getLast().inboundMessages()).isEmpty();
+
+    admission.handleTick();
+
+    for (EmbeddedChannel channel : channels) {
+      channel.runPendingTasks();
+      assertThat(channel.inboundMessages()).hasSize(1);
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+  }
+
   @Test
   void delaysTheHandshakeOnASlowLink() {
-    var channel = new EmbeddedChannel(new AbandonedHandshakeFilter(true));
+    var channel = new EmbeddedChannel(new AbandonedHandshakeFilter(true, admission));
     channel.freezeTime();
     assertThat(channel.writeInbound(Unpooled.buffer().writeInt(1))).isFalse();
 
@@ -32,7 +57,7 @@ class AbandonedHandshakeFilterTest {
             return isConnected;
           }
         };
-    channel.pipeline().addLast(new AbandonedHandshakeFilter(false));
+    channel.pipeline().addLast(new AbandonedHandshakeFilter(false, admission));
     ByteBuf clientHello = Unpooled.buffer().writeInt(1);
 
     assertThat(channel.writeInbound(clientHello)).isEqualTo(isConnected);
