@@ -49,6 +49,7 @@
     <junit.version>5.14.5</junit.version>
     <logback.version>1.6.8</logback.version>
     <micrometer.version>1.18.0</micrometer.version>
+    <netty.version>4.2.20.Final</netty.version>
     <nullaway.version>0.14.4</nullaway.version>
     <picocli.version>4.7.7</picocli.version>
     <postgresql.version>42.7.15</postgresql.version>
@@ -58,7 +59,6 @@
     <rocksdb.version>11.8.1</rocksdb.version>
     <slf4j.version>2.0.20</slf4j.version>
     <snakeyaml.version>2.7</snakeyaml.version>
-    <tcnative.version>2.0.86.Final</tcnative.version>
     <vertx.version>5.2.3</vertx.version>
     <!-- Later versions look their functions up by name, and can get those of the zstd inside RocksDB. -->
     <zstd.version>1.5.7-9</zstd.version>
@@ -69,6 +69,13 @@
 
   <dependencyManagement>
     <dependencies>
+      <dependency>
+        <groupId>io.netty</groupId>
+        <artifactId>netty-bom</artifactId>
+        <version>${netty.version}</version>
+        <type>pom</type>
+        <scope>import</scope>
+      </dependency>
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>

@@ -2,28 +2,19 @@ package com.cireda.ledger.server.gateway.auth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
 
 /** Derives values from the secret that all nodes share, so that no key is stored in the log. */
 public final class ClusterSecret {
-  private static final String ALGORITHM = "HmacSHA256";
-
-  private final SecretKeySpec key;
+  private final HashFunction hmac;
 
   public ClusterSecret(String secret) {
-    key = new SecretKeySpec(secret.getBytes(UTF_8), ALGORITHM);
+    hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
   }
 
   /** Returns 32 bytes. Values of different {@code purpose}s are independent of each other. */
   public byte[] deriveBytes(String purpose, String input) {
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
-      return mac.doFinal((purpose + '\0' + input).getBytes(UTF_8));
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(ALGORITHM + " is unavailable", e);
-    }
+    return hmac.hashString(purpose + '\0' + input, UTF_8).asBytes();
   }
 }

@@ -17,12 +17,8 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -56,7 +52,7 @@ public final class HttpsServer implements AutoCloseable {
 
   /** Returns once the port accepts connections. */
   public HttpsServer(Binding binding, List<Route> routes, ExchangeContext node) throws IOException {
-    tls = createTlsContext(binding);
+    tls = ServerTls.createContext(binding.certFile(), binding.keyFile());
     services =
         new Connection.Services(
             node, new Router(routes, node.meters()), new ReplyEncoder(), connections);
@@ -157,20 +153,5 @@ public final class HttpsServer implements AutoCloseable {
             tlsHandler,
             new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
             new Connection(channel, services));
-  }
-
-  /**
-   * BoringSSL for a server whose every sync is a new connection: without a finalizer, which carries
-   * each through two collections, and without compressing the certificate in each handshake.
-   */
-  private static SslContext createTlsContext(Binding binding) throws IOException {
-    return SslContextBuilder.forServer(binding.certFile().toFile(), binding.keyFile().toFile())
-        .sslProvider(SslProvider.OPENSSL_REFCNT)
-        .protocols("TLSv1.2", "TLSv1.3")
-        .option(OpenSslContextOption.USE_TASKS, false)
-        .option(
-            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-            OpenSslCertificateCompressionConfig.newBuilder().build())
-        .build();
   }
 }

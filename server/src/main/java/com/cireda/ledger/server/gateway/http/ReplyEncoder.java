@@ -40,7 +40,7 @@ final class ReplyEncoder {
 
   private static final class Workspace {
     final OutputBuffer plain = new OutputBuffer(16 * 1024);
-    final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
+    final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1).setMinMatch(7);
     byte[] compressed = new byte[0];
 
     Encoded encodeReply(Reply reply, ContentCoding accepted) throws IOException {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Finds the route of a request's method and target. */
 final class Router {
@@ -32,8 +31,8 @@ final class Router {
   Router(List<Route> routes, MeterRegistry meters) {
     entries =
         routes.stream()
-            .map(
-                route -> new Entry(route, new RouteMetrics(route, meters), splitPath(route.path())))
+            .map(route ->
+                new Entry(route, new RouteMetrics(route, meters), parseTemplate(route.path())))
             .toList();
   }
 
@@ -46,7 +45,8 @@ final class Router {
     List<String> segments = splitPath(decoder.rawPath());
     Map<String, List<String>> query;
     try {
-      segments.replaceAll(segment -> new QueryStringDecoder(segment).path());
+      segments.replaceAll(
+          segment -> segment.contains("%") ? new QueryStringDecoder(segment).path() : segment);
       query = decoder.parameters();
     } catch (IllegalArgumentException e) {
       throw Problem.INVALID_REQUEST.toException(
@@ -54,10 +54,10 @@ final class Router {
     }
     var allowedMethods = new StringJoiner(", ");
     for (Entry entry : entries) {
-      Map<String, String> parameters = matchTemplate(entry.template(), segments);
-      if (parameters != null) {
+      if (matchesTemplate(entry.template(), segments)) {
         List<HttpMethod> methods = entry.route().listAcceptedMethods();
         if (methods.contains(method)) {
+          Map<String, String> parameters = extractParameters(entry.template(), segments);
           return new Match(entry.route(), entry.metrics(), decoder.rawPath(), parameters, query);
         }
         methods.forEach(allowed -> allowedMethods.add(allowed.name()));
@@ -70,23 +70,35 @@ final class Router {
             .withHeader("Allow", allowedMethods.toString());
   }
 
-  private static @Nullable Map<String, String> matchTemplate(
-      List<String> template, List<String> segments) {
-    boolean hasWildcard = !template.isEmpty() && template.getLast().equals(WILDCARD);
-    int fixedCount = template.size() - (hasWildcard ? 1 : 0);
-    if (hasWildcard ? segments.size() < fixedCount : segments.size() != fixedCount) {
-      return null;
+  private static boolean matchesTemplate(List<String> template, List<String> segments) {
+    for (int index = 0; index < template.size(); index++) {
+      String expected = template.get(index);
+      if (expected.equals(WILDCARD)) {
+        return true;
+      }
+      if (index == segments.size()
+          || !(expected.equals(segments.get(index)) || expected.startsWith("{"))) {
+        return false;
+      }
     }
+    return segments.size() == template.size();
+  }
+
+  private static Map<String, String> extractParameters(
+      List<String> template, List<String> segments) {
     var parameters = new HashMap<String, String>();
-    for (int index = 0; index < fixedCount; index++) {
+    for (int index = 0; index < template.size(); index++) {
       String expected = template.get(index);
       if (expected.startsWith("{")) {
         parameters.put(expected.substring(1, expected.length() - 1), segments.get(index));
-      } else if (!expected.equals(segments.get(index))) {
-        return null;
       }
     }
     return parameters;
+  }
+
+  /** Interns the segments, so that a scan of all templates touches few cache lines. */
+  private static List<String> parseTemplate(String path) {
+    return splitPath(path).stream().map(String::intern).toList();
   }
 
   private static List<String> splitPath(String path) {

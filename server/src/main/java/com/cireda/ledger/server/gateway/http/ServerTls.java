@@ -1,0 +1,69 @@
+package com.cireda.ledger.server.gateway.http;
+
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslCredential;
+import io.netty.handler.ssl.OpenSslCredentialBuilder;
+import io.netty.handler.ssl.PemPrivateKey;
+import io.netty.handler.ssl.PemX509Certificate;
+import io.netty.handler.ssl.ReferenceCountedOpenSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSLContext;
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Configures BoringSSL for a server whose every sync is a new connection (journal/gateway.md). */
+final class ServerTls {
+  private ServerTls() {}
+
+  /** The caller must release the result. The arguments are PEM files. */
+  static SslContext createContext(Path certFile, Path keyFile) throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forServer(certFile.toFile(), keyFile.toFile())
+            // A finalizer would carry each connection through two collections.
+            .sslProvider(SslProvider.OPENSSL_REFCNT)
+            .protocols("TLSv1.2", "TLSv1.3")
+            .option(OpenSslContextOption.USE_TASKS, false)
+            .option(
+                OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                OpenSslCertificateCompressionConfig.newBuilder().build());
+    OpenSslCredential credential = readCredential(certFile, keyFile);
+    try {
+      SslContext context = builder.addCredential(credential).build();
+      // Netty's callback would select and import the same certificate again in each handshake.
+      SSLContext.setCertificateCallback(getNativeContext(context), (_, _, _) -> {});
+      return context;
+    } finally {
+      credential.release();
+    }
+  }
+
+  private static OpenSslCredential readCredential(Path certFile, Path keyFile) throws IOException {
+    try {
+      return OpenSslCredentialBuilder.forX509(
+              PemPrivateKey.valueOf(Files.readAllBytes(keyFile)),
+              PemX509Certificate.valueOf(Files.readAllBytes(certFile)))
+          .build();
+    } catch (IllegalStateException e) {
+      throw new IOException(
+          "Cannot use the key %s with the certificate %s: %s"
+              .formatted(keyFile, certFile, e.getCause()),
+          e);
+    }
+  }
+
+  /** Netty exposes it only to subclasses, and its own subclasses are final. */
+  private static long getNativeContext(SslContext context) {
+    try {
+      Field field = ReferenceCountedOpenSslContext.class.getDeclaredField("ctx");
+      field.setAccessible(true);
+      return field.getLong(context);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot read ReferenceCountedOpenSslContext.ctx", e);
+    }
+  }
+}
