@@ -1,11 +1,6 @@
 package com.cireda.ledger.client.transport;
 
 import com.cireda.ledger.client.api.Json;
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 
 /**
@@ -18,16 +13,7 @@ import java.time.Duration;
 public record Reply(int status, Duration retryAfter, boolean compressed, byte[] wireBody) {
   /** Returns the decompressed body; each call decompresses again. */
   public byte[] decodeBody() {
-    if (!compressed) {
-      return wireBody;
-    }
-    try (var input =
-        new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(wireBody), RecyclingBufferPool.INSTANCE)) {
-      return input.readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return compressed ? Compression.decompressBytes(wireBody) : wireBody;
   }
 
   public <T> T parseBody(Class<T> type) {

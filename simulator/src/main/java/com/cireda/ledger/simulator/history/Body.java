@@ -1,12 +1,6 @@
 package com.cireda.ledger.simulator.history;
 
-import com.github.luben.zstd.RecyclingBufferPool;
-import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import com.cireda.ledger.client.transport.Compression;
 
 /** An HTTP body in the content encoding in which it was transferred. The bytes are not copied. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -40,26 +34,12 @@ public record Body(Format format, Encoding encoding, byte[] bytes) {
 
   /** Returns the uncompressed content. */
   public byte[] decode() {
-    if (encoding == Encoding.IDENTITY) {
-      return bytes;
-    }
-    // A stream copies the content several times, but only it handles an unknown size.
-    if (Zstd.getFrameContentSize(bytes) > 0
-        && Zstd.findFrameCompressedSize(bytes) == bytes.length) {
-      return Zstd.decompress(bytes);
-    }
-    try (InputStream decoded =
-        new ZstdInputStreamNoFinalizer(
-            new ByteArrayInputStream(bytes), RecyclingBufferPool.INSTANCE)) {
-      return decoded.readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException("Cannot decode a body with encoding " + encoding, e);
-    }
+    return encoding == Encoding.IDENTITY ? bytes : Compression.decompressBytes(bytes);
   }
 
   public Body compress() {
     return encoding == Encoding.IDENTITY && bytes.length > COMPRESSION_THRESHOLD_BYTES
-        ? new Body(format, Encoding.ZSTD, Zstd.compress(bytes, 1))
+        ? new Body(format, Encoding.ZSTD, Compression.compressBytes(bytes, 1))
         : this;
   }
 }

@@ -8,10 +8,13 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Queue;
 import java.util.UUID;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +27,15 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryWriter implements AutoCloseable {
   private static final int QUEUED_BYTES_MAX = 256 << 20;
 
+  /** Waking the thread for each exchange would cost more than writing it. */
+  private static final long WRITE_INTERVAL_MILLIS = 10;
+
   private final DataOutputStream output;
   private final Semaphore queueCapacity = new Semaphore(QUEUED_BYTES_MAX);
-  private final ExecutorService executor =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("history").daemon().factory());
+  private final Queue<Exchange> queue = new ConcurrentLinkedQueue<>();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("history").daemon().factory());
   private volatile @Nullable Exception failure;
 
   public HistoryWriter(Path directory) throws IOException {
@@ -42,30 +50,43 @@ public final class HistoryWriter implements AutoCloseable {
                 Files.newOutputStream(file, StandardOpenOption.CREATE_NEW), 1 << 20));
     output.writeInt(History.MAGIC);
     output.writeUTF(clockId);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            this::writeQueued, 0, WRITE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Queues {@code exchange}, whose arrays must not change. Blocks while the queue is full. */
   public void appendExchange(Exchange exchange) {
-    int byteCount =
-        Math.min(
-            QUEUED_BYTES_MAX, exchange.request().bytes().length + exchange.reply().bytes().length);
-    queueCapacity.acquireUninterruptibly(byteCount);
-    executor.execute(() -> {
+    queueCapacity.acquireUninterruptibly(countBytes(exchange));
+    queue.add(exchange);
+    if (executor.isShutdown()) {
+      throw new IllegalStateException("the history is closed");
+    }
+  }
+
+  private void writeQueued() {
+    for (Exchange exchange; (exchange = queue.poll()) != null; ) {
       try {
         output.writeBoolean(true);
         exchange.writeTo(output);
       } catch (IOException | RuntimeException e) {
         failure = e;
       } finally {
-        queueCapacity.release(byteCount);
+        queueCapacity.release(countBytes(exchange));
       }
-    });
+    }
+  }
+
+  private static int countBytes(Exchange exchange) {
+    return Math.min(
+        QUEUED_BYTES_MAX, exchange.request().bytes().length + exchange.reply().bytes().length);
   }
 
   /** Writes the queued exchanges and the end marker, without which the file is unreadable. */
   @Override
   public void close() {
     executor.close();
+    writeQueued();
     try (output) {
       if (failure != null) {
         throw new IOException("an exchange was not recorded", failure);
