@@ -3,6 +3,7 @@ package com.cireda.ledger.client;
 import static com.cireda.ledger.client.StubGateways.sendJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.transport.ApiException;
@@ -17,6 +18,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -206,6 +209,88 @@ class TransportTest {
         .filteredOn(attempt -> attempt.gateway().equals(stalled))
         .isNotEmpty()
         .noneMatch(Attempt::sent);
+  }
+
+  @Test
+  void attemptThatLostIsClosedDuringItsHandshake() throws Exception {
+    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        var transport =
+            new Transport(
+                createOptions(
+                        URI.create("https://127.0.0.1:" + paused.getLocalPort()),
+                        startHealthyGateway())
+                    .withFailover(Duration.ofSeconds(2), Duration.ZERO)
+                    .withTimeouts(Duration.ofHours(1), Duration.ofMinutes(1)))) {
+      // Each gateway is the first choice of one request.
+      transport.execute(WRITE);
+      transport.execute(WRITE);
+      try (Socket socket = paused.accept()) {
+        socket.setSoTimeout(30_000);
+        assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
+  void concurrentRequestsShareABoundedPool() {
+    Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
+    URI gateway =
+        stubs.startGateway((request, _) -> {
+          clientPorts.add(request.remoteAddress().port());
+          sendJson(request, 200, request.path());
+        });
+    try (var transport = new Transport(createOptions(gateway).withConnections(true, 1))) {
+      List<String> paths = IntStream.range(0, 300).mapToObj(index -> "/" + index).toList();
+      var replies = paths.stream().map(path -> transport.send(Request.get(path, null))).toList();
+
+      assertThat(replies).map(reply -> reply.join().parseBody(String.class)).isEqualTo(paths);
+    }
+    assertThat(clientPorts).hasSizeLessThanOrEqualTo(128);
+  }
+
+  @Test
+  void connectionThatTheGatewayEndsIsNotReused() {
+    URI gateway =
+        stubs.startGateway(
+            (request, _) -> request.response().putHeader("Connection", "close").end());
+    try (var transport = new Transport(createOptions(gateway).withConnections(true, 1))) {
+      transport.execute(WRITE.withoutResend());
+      transport.execute(WRITE.withoutResend());
+    }
+    assertThat(attempts).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void truncatedReplyFailsTheAttempt(boolean isChunked) {
+    URI gateway =
+        stubs.startGateway((request, _) ->
+            (isChunked
+                    ? request.response().setChunked(true)
+                    : request.response().putHeader("Content-Length", "9"))
+                .write("{}")
+                .onComplete(_ -> request.response().reset()));
+    try (var transport = new Transport(createOptions(gateway))) {
+      Attempt attempt = transport.sendOnce(WRITE, gateway).join();
+
+      assertThat(attempt.sent()).isTrue();
+      assertThat(attempt.reply()).isNull();
+      assertThat(attempt.failure()).hasMessageContaining("closed");
+    }
+  }
+
+  @Test
+  void sendsNothingToAHostThatTheCertificateDoesNotName() {
+    URI gateway = URI.create("https://localhost:" + startHealthyGateway().getPort());
+    try (var transport = new Transport(createOptions(gateway))) {
+      Attempt attempt = transport.sendOnce(WRITE, gateway).join();
+
+      assertThat(attempt.sent()).isFalse();
+      assertThat(attempt.failure())
+          .isInstanceOf(SSLException.class)
+          .rootCause()
+          .hasMessageContaining("localhost");
+    }
   }
 
   @Test

@@ -1,14 +1,12 @@
 package com.cireda.ledger.client.transport;
 
-import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -20,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused or partitioned gateway is indistinguishable from a slow one, so an unanswered attempt
  * is hedged on the next gateway, not abandoned. Each gateway has at most one attempt in flight.
  *
- * <p>If a gateway is slow even to complete its handshake, the next is tried much sooner.
- * Only the one that connects first gets the request.
+ * <p>If a gateway is slow even to complete its handshake, the next is tried much sooner. Only the
+ * one that connects first gets the request.
  *
  * <p>A hedge must not compete with an upload that is still crossing a slow link, and socket buffers
  * hide how far an upload has come. So a hedge first opens a new connection. The duration of that
@@ -53,12 +51,13 @@ final class Call {
     long notBeforeMillis;
     long handshakeMillis;
     long sentAtMillis;
+    Connector.@Nullable Exchange exchange;
 
     /** Present from when the attempt in flight has connected. */
     @Nullable ProgressMonitor progress;
 
     /** Present while the attempt has connected and not sent. */
-    @Nullable Promise<Boolean> permit;
+    @Nullable CompletableFuture<Boolean> permit;
 
     boolean hasSent() {
       return progress != null && permit == null;
@@ -69,7 +68,6 @@ final class Call {
     }
   }
 
-  private final Vertx vertx;
   private final Connector connector;
   private final Gateways gateways;
   private final TransportOptions options;
@@ -81,22 +79,19 @@ final class Call {
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
   private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
 
-  
   private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
   private long hedgeAtMillis;
-  private long timerId = -1;
+  private @Nullable Future<?> timer;
   private @Nullable Attempt lastFailure;
 
   Call(
-      Vertx vertx,
       Connector connector,
       Gateways gateways,
       TransportOptions options,
       Request request,
       CompletableFuture<Reply> result) {
-    this.vertx = vertx;
     this.connector = connector;
     this.gateways = gateways;
     this.options = options;
@@ -108,7 +103,9 @@ final class Call {
 
   /** Starts the next attempt if one is due, and sets the timer for the next decision. */
   void scheduleAttempts() {
-    vertx.cancelTimer(timerId);
+    if (timer != null) {
+      timer.cancel(false);
+    }
     long nowMillis = getElapsedMillis();
     long timeoutMillis = options.timeouts().request().toMillis();
     // A transfer that progresses outlives the timeout.
@@ -117,7 +114,7 @@ final class Call {
       failRequest("no final reply within requestTimeout " + options.timeouts().request(), false);
     }
     for (Target target : targets) {
-      Promise<Boolean> permit = target.permit;
+      CompletableFuture<Boolean> permit = target.permit;
       if (permit != null) {
         long dueMillis = getSendDueMillis(target);
         if (dueMillis <= nowMillis || result.isDone()) {
@@ -131,10 +128,10 @@ final class Call {
       }
     }
     if (result.isDone()) {
-      // A closed connection frees the link, and lets its gateway drop the queued duplicate.
+      // A closed connection frees the link, and saves its gateway a key exchange or a duplicate.
       for (Target target : targets) {
-        if (target.progress != null) {
-          target.progress.closeSocket();
+        if (target.exchange != null) {
+          target.exchange.cancel();
         }
       }
       return;
@@ -149,20 +146,28 @@ final class Call {
         && (inFlightCount == 0 || request.idempotent())) {
       long dueMillis = Math.max(next.get().notBeforeMillis, hedgeAtMillis);
       if (dueMillis <= nowMillis) {
-        long delayMillis = hasConnection() ? hedgeDelayMillis : Math.min(hedgeDelayMillis, getConnectDelayMillis());
-hedgeAtMillis = nowMillis + (delayMillis << inFlightCount);
+        long delayMillis =
+            hasConnection()
+                ? hedgeDelayMillis
+                : Math.min(hedgeDelayMillis, getConnectDelayMillis());
+        hedgeAtMillis = nowMillis + (delayMillis << inFlightCount);
         startAttempt(next.get(), inFlightCount > 0);
         scheduleAttempts();
         return;
       }
       wakeMillis = Math.min(wakeMillis, dueMillis);
     }
-    timerId = vertx.setTimer(wakeMillis - nowMillis, _ -> scheduleAttempts());
+    timer =
+        connector
+            .getEventLoop()
+            .schedule(this::scheduleAttempts, wakeMillis - nowMillis, TimeUnit.MILLISECONDS);
   }
 
-  private boolean hasConnection() { return targets.stream().anyMatch(target -> target.progress != null); }
+  private boolean hasConnection() {
+    return targets.stream().anyMatch(target -> target.progress != null);
+  }
 
-/** Returns how long a handshake may take on this link before a second gateway is tried. */
+  /** Returns how long a handshake may take on this link before a second gateway is tried. */
   private long getConnectDelayMillis() {
     return hedgeDelayMillis / 10 + 2 * gateways.getUsualHandshakeMillis();
   }
@@ -198,30 +203,38 @@ hedgeAtMillis = nowMillis + (delayMillis << inFlightCount);
         attemptCount == 0 && targets.size() > 1
             ? Map.of("Idempotency-Key", idempotencyKey, "Prefer", "fail-fast")
             : Map.of("Idempotency-Key", idempotencyKey);
-    connector
-        .sendAttempt(
+    target.exchange =
+        connector.createExchange(
             request,
             ++attemptCount,
             options.gateways().get(target.index),
             headers,
-            isHedge,
-            progress -> requestPermit(target, progress, getElapsedMillis() - startMillis))
-        .onComplete(attempt -> finishAttempt(target, attempt), result::completeExceptionally)
-        .onComplete(_ -> scheduleAttempts());
+            progress -> requestPermit(target, progress, getElapsedMillis() - startMillis));
+    var _ =
+        target
+            .exchange
+            .start(isHedge)
+            .thenAccept(attempt -> finishAttempt(target, attempt))
+            .whenComplete((_, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(failure);
+              }
+              scheduleAttempts();
+            });
   }
 
-  private Future<Boolean> requestPermit(
+  private CompletableFuture<Boolean> requestPermit(
       Target target, ProgressMonitor progress, long handshakeMillis) {
     if (!hasConnection()) {
       gateways.recordHandshake(handshakeMillis);
       hedgeAtMillis = getElapsedMillis() - handshakeMillis + hedgeDelayMillis;
     }
-    Promise<Boolean> permit = Promise.promise();
+    CompletableFuture<Boolean> permit = new CompletableFuture<>();
     target.progress = progress;
     target.handshakeMillis = handshakeMillis;
     target.permit = permit;
     scheduleAttempts();
-    return permit.future();
+    return permit;
   }
 
   private void finishAttempt(Target target, Attempt attempt) {

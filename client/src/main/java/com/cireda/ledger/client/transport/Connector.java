@@ -1,205 +1,186 @@
 package com.cireda.ledger.client.transport;
 
-import com.cireda.ledger.protocol.CompactFormat;
-import io.vertx.core.Future;
-import io.vertx.core.Promise;
-import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.http.HttpClientAgent;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpConnectOptions;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Performs single HTTP exchanges. Its methods run on an event loop. */
+/** Performs single HTTP exchanges on one event loop. */
 final class Connector {
-  private static final int POOL_SIZE = 256;
-
   /** Decides whether and when an attempt that has connected sends its request. */
   interface SendGate {
     /** A result of false ends the attempt without sending. */
-    Future<Boolean> requestPermit(ProgressMonitor progress);
+    CompletableFuture<Boolean> requestPermit(ProgressMonitor progress);
   }
 
-  private final Vertx vertx;
-  private final HttpClientAgent client;
+  private final EventLoop eventLoop;
+  private final SslContext tls;
   private final TransportOptions options;
-  private final Set<Future<Attempt>> inFlight = ConcurrentHashMap.newKeySet();
+  private final Map<URI, ConnectionPool> pools = new HashMap<>();
+  private final Set<Exchange> inFlight = ConcurrentHashMap.newKeySet();
 
-  Connector(Vertx vertx, TransportOptions options) {
-    this.vertx = vertx;
+  Connector(EventLoop eventLoop, SslContext tls, TransportOptions options) {
+    this.eventLoop = eventLoop;
+    this.tls = tls;
     this.options = options;
-    client =
-        vertx.createHttpClient(
-            new HttpClientOptions()
-                .setSsl(true)
-                .setSslEngineOptions(new OpenSSLEngineOptions())
-                .setTrustOptions(
-                    options.caFile() == null
-                        ? null
-                        : new PemTrustOptions().addCertPath(options.caFile().toString()))
-                .setMaxChunkSize(64 * 1024),
-            new PoolOptions().setHttp1MaxSize(POOL_SIZE));
   }
 
-  /**
-   * Reports the attempt to the listener and then succeeds; a failure is part of the attempt. Only
-   * the listener's exception fails the future.
-   */
-  Future<Attempt> sendAttempt(
-      Request request,
-      int number,
-      URI gateway,
-      Map<String, String> headers,
-      boolean needsNewConnection,
-      SendGate gate) {
-    Future<Attempt> attempt =
-        new Exchange(request, headers, gate)
-            .start(number, gateway, needsNewConnection)
-            .andThen(result -> options.listener().accept(result.result()));
-    inFlight.add(attempt);
-    return attempt.onComplete(_ -> inFlight.remove(attempt));
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  Exchange createExchange(
+      Request request, int number, URI gateway, Map<String, String> headers, SendGate gate) {
+    return new Exchange(request, number, gateway, headers, gate);
   }
 
   /** Blocks, so it must not run on an event loop. */
   void awaitAttempts() {
-    inFlight.forEach(attempt -> attempt.await());
+    inFlight.forEach(exchange -> exchange.outcome.join());
   }
 
   /** One attempt, which fails after {@code attemptTimeout} without progress. */
-  private final class Exchange {
+  final class Exchange {
     private final long startNanos = System.nanoTime();
-    private final Promise<Reply> outcome = Promise.promise();
+    private final CompletableFuture<Attempt> outcome = new CompletableFuture<>();
+    private final Runnable slotUser = this::connectAndSend;
     private final Request request;
+    private final int number;
+    private final URI gateway;
     private final Map<String, String> headers;
     private final SendGate gate;
-    private long timerId;
+    private @Nullable Future<?> timer;
+    private @Nullable ConnectionPool pool;
+    private @Nullable Connection connection;
+    private boolean isSent;
+    private boolean isFinished;
 
-    /** Null until the request is sent. */
-    private @Nullable ProgressMonitor progress;
-
-    Exchange(Request request, Map<String, String> headers, SendGate gate) {
+    private Exchange(
+        Request request, int number, URI gateway, Map<String, String> headers, SendGate gate) {
       this.request = request;
+      this.number = number;
+      this.gateway = gateway;
       this.headers = headers;
       this.gate = gate;
     }
 
-    Future<Attempt> start(int number, URI gateway, boolean needsNewConnection) {
-      checkProgress();
-      openRequest(request, gateway, needsNewConnection, outcome.future())
-          .compose(this::sendWhenPermitted)
-          .onComplete(outcome::tryComplete, outcome::tryFail);
-      return outcome
-          .future()
-          .transform(result -> {
-            vertx.cancelTimer(timerId);
-            return Future.succeededFuture(
-                new Attempt(
-                    request,
-                    number,
-                    gateway,
-                    progress != null,
-                    startNanos,
-                    System.nanoTime(),
-                    result.result(),
-                    result.cause()));
+    /**
+     * Reports the attempt to the listener and then succeeds; a failure is part of the attempt. Only
+     * the listener's exception fails the result.
+     */
+    CompletableFuture<Attempt> start(boolean needsNewConnection) {
+      inFlight.add(this);
+      scheduleCheck(options.timeouts().attempt());
+      if (options.connections().reuse() && !needsNewConnection) {
+        pool = pools.computeIfAbsent(gateway, _ -> new ConnectionPool(eventLoop));
+        pool.acquireSlot(slotUser);
+      } else {
+        connectAndSend();
+      }
+      return outcome;
+    }
+
+    /** Closes the connection at once, even during its handshake. */
+    void cancel() {
+      finish(null, new CancellationException("the request ended before this attempt"));
+    }
+
+    private void connectAndSend() {
+      if (isFinished) {
+        return;
+      }
+      Connection idle = pool == null ? null : pool.pollConnection();
+      connection = idle != null ? idle : new Connection(eventLoop, tls, gateway);
+      var _ =
+          (idle != null ? CompletableFuture.completedFuture(idle) : connection.open())
+              .thenCompose(this::sendWhenPermitted)
+              .whenComplete((reply, failure) ->
+                  finish(
+                      reply,
+                      failure instanceof CompletionException ? failure.getCause() : failure));
+    }
+
+    private CompletableFuture<Reply> sendWhenPermitted(Connection established) {
+      established.getProgress().reset();
+      return gate.requestPermit(established.getProgress())
+          .thenCompose(isPermitted -> {
+            if (!isPermitted || isFinished) {
+              throw new CancellationException(
+                  "the request ended before this attempt could send it");
+            }
+            FullHttpRequest message = HttpMessages.toHttpRequest(request, gateway, headers);
+            established.getProgress().reset();
+            isSent = true;
+            return established.sendRequest(message);
           });
     }
 
-    private Future<Reply> sendWhenPermitted(HttpClientRequest httpRequest) {
-      // Failures reach the attempt through the response; without a handler Vert.x logs them.
-      httpRequest.exceptionHandler(_ -> {});
-      outcome.future().onFailure(_ -> httpRequest.reset());
-      Future<Boolean> permit =
-          outcome.future().isComplete()
-              ? Future.succeededFuture(false)
-              : gate.requestPermit(ProgressMonitor.attachTo(httpRequest.connection()));
-      return permit.compose(isPermitted -> {
-        if (!isPermitted || outcome.future().isComplete()) {
-          return Future.failedFuture("the request ended before this attempt could send it");
-        }
-        progress = ProgressMonitor.attachTo(httpRequest.connection());
-        httpRequest.headers().addAll(headers);
-        return sendRequest(request, httpRequest);
-      });
+    private void scheduleCheck(Duration delay) {
+      timer =
+          eventLoop.schedule(
+              this::checkProgress, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
     }
 
     private void checkProgress() {
       Duration timeout = options.timeouts().attempt();
-      long sinceNanos = progress == null ? startNanos : progress.getLastProgressNanos();
-      long remainingMillis = timeout.minusNanos(System.nanoTime() - sinceNanos).toMillis();
-      if (remainingMillis > 0) {
-        timerId = vertx.setTimer(remainingMillis, _ -> checkProgress());
+      long sinceNanos =
+          isSent && connection != null
+              ? connection.getProgress().getLastProgressNanos()
+              : startNanos;
+      Duration remaining = timeout.minusNanos(System.nanoTime() - sinceNanos);
+      if (remaining.isPositive()) {
+        scheduleCheck(remaining);
       } else {
-        outcome.tryFail(new TimeoutException("no progress within attemptTimeout " + timeout));
+        finish(null, new TimeoutException("no progress within attemptTimeout " + timeout));
       }
     }
-  }
 
-  private Future<HttpClientRequest> openRequest(
-      Request request, URI gateway, boolean needsNewConnection, Future<Reply> outcome) {
-    int port = gateway.getPort() < 0 ? 443 : gateway.getPort();
-    var requestOptions =
-        new RequestOptions()
-            .setMethod(HttpMethod.valueOf(request.method()))
-            .setHost(gateway.getHost())
-            .setPort(port)
-            .setURI(request.path());
-    if (options.connections().reuse() && !needsNewConnection) {
-      return client.request(requestOptions);
+    private void finish(@Nullable Reply reply, @Nullable Throwable failure) {
+      if (isFinished) {
+        return;
+      }
+      isFinished = true;
+      var attempt =
+          new Attempt(
+              request, number, gateway, isSent, startNanos, System.nanoTime(), reply, failure);
+      try {
+        releaseResources(failure);
+        options.listener().accept(attempt);
+        outcome.complete(attempt);
+      } catch (RuntimeException | Error e) {
+        outcome.completeExceptionally(e);
+      }
+      inFlight.remove(this);
     }
-    return client
-        .connect(new HttpConnectOptions().setHost(gateway.getHost()).setPort(port))
-        .compose(connection -> {
-          outcome.onComplete(_ -> connection.close());
-          return connection.request(requestOptions);
-        });
-  }
 
-  private static Future<Reply> sendRequest(Request request, HttpClientRequest httpRequest) {
-    httpRequest.putHeader("Accept-Encoding", "zstd");
-    // A reply is requested in the representation of its request, which may have no bytes.
-    if (request.contentType().equals(CompactFormat.MEDIA_TYPE)) {
-      httpRequest.putHeader("Accept", CompactFormat.MEDIA_TYPE);
+    private void releaseResources(@Nullable Throwable failure) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      if (connection != null) {
+        if (failure != null) {
+          connection.abort(failure);
+        } else if (pool != null) {
+          pool.addConnection(connection);
+        } else {
+          connection.close();
+        }
+      }
+      if (pool != null) {
+        pool.releaseSlot(slotUser);
+      }
     }
-    if (request.token() != null) {
-      httpRequest.putHeader("Authorization", "Bearer " + request.token());
-    }
-    if (request.compressedBody() != null) {
-      httpRequest.putHeader("Content-Encoding", "zstd");
-    }
-    Future<HttpClientResponse> response =
-        request.method().equals("GET")
-            ? httpRequest.send()
-            : httpRequest
-                .putHeader("Content-Type", request.contentType())
-                .send(Buffer.buffer(request.getWireBody()));
-    return response.compose(head ->
-        head.body()
-            .map(body ->
-                new Reply(
-                    head.statusCode(),
-                    parseRetryAfter(head.getHeader("Retry-After")),
-                    "zstd".equals(head.getHeader("Content-Encoding")),
-                    body.getBytes())));
-  }
-
-  /** Gateways send seconds. Any other form leaves the wait to the exponential back-off. */
-  private static Duration parseRetryAfter(@Nullable String header) {
-    return header != null && header.matches("\\d{1,6}")
-        ? Duration.ofSeconds(Long.parseLong(header))
-        : Duration.ZERO;
   }
 }

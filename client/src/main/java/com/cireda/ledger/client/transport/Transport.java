@@ -1,53 +1,58 @@
 package com.cireda.ledger.client.transport;
 
-import io.vertx.core.Context;
-import io.vertx.core.Future;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.file.FileSystemOptions;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to a cluster's gateways. Thread-safe; one instance serves any number of clients.
  */
 public final class Transport implements AutoCloseable {
   private final TransportOptions options;
-  private final Vertx vertx;
-  private final Connector connector;
+  private final SslContext tls;
+  private final EventLoopGroup eventLoops;
   private final Gateways gateways;
-  private final List<Context> eventLoops = new CopyOnWriteArrayList<>();
-  private final AtomicInteger nextEventLoop = new AtomicInteger();
+  private final List<Connector> connectors = new ArrayList<>();
+  private final AtomicInteger nextConnectorIndex = new AtomicInteger();
   private final Set<CompletableFuture<Reply>> pending = ConcurrentHashMap.newKeySet();
-  private volatile boolean closed;
+  private final AtomicBoolean closed = new AtomicBoolean();
 
   public Transport(TransportOptions options) {
     this.options = options;
-    vertx =
-        Vertx.vertx(
-            new VertxOptions()
-                .setEventLoopPoolSize(options.connections().eventLoopCount())
-                .setUseDaemonThread(true)
-                .setFileSystemOptions(
-                    new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
-    connector = new Connector(vertx, options);
+    tls = createTlsContext(options.caFile());
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            options.connections().eventLoopCount(),
+            new DefaultThreadFactory("cireda-client", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    eventLoops.forEach(loop -> connectors.add(new Connector((EventLoop) loop, tls, options)));
     gateways = new Gateways(options);
-    for (int index = 0; index < options.connections().eventLoopCount(); index++) {
-      awaitResult(
-          vertx
-              .deployVerticle(context -> Future.succeededFuture(eventLoops.add(context)))
-              .toCompletionStage()
-              .toCompletableFuture());
-    }
   }
 
   /**
@@ -60,12 +65,12 @@ public final class Transport implements AutoCloseable {
     var result = new CompletableFuture<Reply>();
     pending.add(result);
     var _ = result.whenComplete((_, _) -> pending.remove(result));
-    if (closed) {
+    if (closed.get()) {
       failPending();
     } else {
-      chooseEventLoop()
-          .runOnContext(_ ->
-              new Call(vertx, connector, gateways, options, request, result).scheduleAttempts());
+      runOnEventLoop(
+          result,
+          connector -> new Call(connector, gateways, options, request, result).scheduleAttempts());
     }
     return result;
   }
@@ -73,12 +78,19 @@ public final class Transport implements AutoCloseable {
   /** Makes exactly one attempt at {@code gateway}, which need not be in the options. */
   public CompletableFuture<Attempt> sendOnce(Request request, URI gateway) {
     var result = new CompletableFuture<Attempt>();
-    chooseEventLoop()
-        .runOnContext(_ ->
-            connector
-                .sendAttempt(
-                    request, 1, gateway, Map.of(), false, _ -> Future.succeededFuture(true))
-                .onComplete(result::complete, result::completeExceptionally));
+    runOnEventLoop(
+        result,
+        connector -> {
+          var _ =
+              connector
+                  .createExchange(
+                      request, 1, gateway, Map.of(), _ -> CompletableFuture.completedFuture(true))
+                  .start(false)
+                  .handle((attempt, failure) ->
+                      failure == null
+                          ? result.complete(attempt)
+                          : result.completeExceptionally(failure));
+        });
     return result;
   }
 
@@ -89,23 +101,57 @@ public final class Transport implements AutoCloseable {
 
   /** Waits until the listener has seen the attempts in flight, such as those that lost a hedge. */
   public void awaitAttempts() {
-    connector.awaitAttempts();
+    connectors.forEach(Connector::awaitAttempts);
   }
 
   @Override
   public void close() {
-    closed = true;
-    failPending();
-    awaitResult(vertx.close().toCompletionStage().toCompletableFuture());
+    if (!closed.getAndSet(true)) {
+      failPending();
+      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+      ReferenceCountUtil.release(tls);
+    }
   }
 
   private void failPending() {
-    pending.forEach(result ->
-        result.completeExceptionally(new UnavailableException("the transport is closed", false)));
+    pending.forEach(result -> result.completeExceptionally(createClosedException()));
   }
 
-  private Context chooseEventLoop() {
-    return eventLoops.get(Math.floorMod(nextEventLoop.getAndIncrement(), eventLoops.size()));
+  /** An exception of {@code task} fails {@code result}. */
+  private void runOnEventLoop(CompletableFuture<?> result, Consumer<Connector> task) {
+    Connector connector =
+        connectors.get(Math.floorMod(nextConnectorIndex.getAndIncrement(), connectors.size()));
+    try {
+      connector
+          .getEventLoop()
+          .execute(() -> {
+            try {
+              task.accept(connector);
+            } catch (RuntimeException e) {
+              result.completeExceptionally(e);
+            }
+          });
+    } catch (RejectedExecutionException _) {
+      result.completeExceptionally(createClosedException());
+    }
+  }
+
+  private static UnavailableException createClosedException() {
+    return new UnavailableException("the transport is closed", false);
+  }
+
+  private static SslContext createTlsContext(@Nullable Path caFile) {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.OPENSSL_REFCNT)
+            .protocols("TLSv1.2", "TLSv1.3")
+            .endpointIdentificationAlgorithm("HTTPS")
+            .option(OpenSslContextOption.USE_TASKS, false);
+    try {
+      return (caFile == null ? builder : builder.trustManager(caFile.toFile())).build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("Cannot configure TLS with caFile " + caFile, e);
+    }
   }
 
   private static <T> T awaitResult(CompletableFuture<T> future) {

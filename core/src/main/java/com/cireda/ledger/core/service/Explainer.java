@@ -68,8 +68,12 @@ final class Explainer {
         || reason == Verdict.Reason.IDENTITY_CHANGED;
   }
 
-  /** Returns by sequence the explanations of one device's {@code conflicts}, whose cited and superseding versions are among {@code versions}. */
-  Map<Long, Explanation> explainConflicts(List<ActionView> conflicts, Map<VersionId, RecommendationVersion> versions) {
+  /**
+   * Returns by sequence the explanations of one device's {@code conflicts}, whose cited and
+   * superseding versions are among {@code versions}.
+   */
+  Map<Long, Explanation> explainConflicts(
+      List<ActionView> conflicts, Map<VersionId, RecommendationVersion> versions) {
     List<Explanation> explanations =
         explainAll(conflicts.stream().map(Explainer::getSubject).toList(), versions);
     var bySequence = new HashMap<Long, Explanation>();
@@ -150,9 +154,11 @@ final class Explainer {
         versionIds.add(id);
       }
     }
-    return explainAll(subjects, snapshot.readVersions(versionIds)); }
+    return explainAll(subjects, snapshot.readVersions(versionIds));
+  }
 
-private List<Explanation> explainAll(List<Subject> subjects, Map<VersionId, RecommendationVersion> versions) {
+  private List<Explanation> explainAll(
+      List<Subject> subjects, Map<VersionId, RecommendationVersion> versions) {
     var explanations = new HashMap<Subject, Explanation>();
     return subjects.stream()
         .map(subject ->

@@ -65,7 +65,8 @@ final class SyncAssembly {
         unreadVersionIds.add(SyncReply.getReplacementId(result));
       }
       if (Explainer.isOutdated(result) && isOwn(result)) {
-        outdatedResults.add(result); unreadVersionIds.add(result.getCitedVersionId());
+        outdatedResults.add(result);
+        unreadVersionIds.add(result.getCitedVersionId());
       }
     }
     recalls = new Recalls(snapshot, deviceId, assignments, request.held(), events);
@@ -98,7 +99,9 @@ final class SyncAssembly {
         true,
         Arrays.asList(results),
         versions,
-        outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults, versions),
+        outdatedResults.isEmpty()
+            ? Map.of()
+            : explainer.explainConflicts(outdatedResults, versions),
         packages,
         recalls.readRecalls(),
         noticeReader.needsReads()
