@@ -2109,7 +2109,8 @@ components:
       type: object
       required: [memberId, ruleId, effect, before, after]
       properties:
-        effect: {enum: [issued, reissued, withdrawn], description: "A new rule version reissues even an unchanged finding."}
+        effect: {enum: [issued, reissued, withdrawn, none], description: "A new rule version reissues even an unchanged finding."}
+        cannotAssess: {enum: [added, removed], description: "Present if the rule enters or leaves the member's cannotAssess."}
         reopens: {enum: [accepted, dismissed, deferred], description: "The disposition that a reissue ends."}
         memberId: {$ref: "#/components/schemas/Id"}
         ruleId: {type: string}

@@ -8,20 +8,19 @@ const MAX_LISTED_COUNT = 1000;
 
 /** The effects of a bundle on all members, of which `changes` lists the first. */
 export interface RuleEffects {
-  counts: Record<RuleChange["effect"] | NonNullable<RuleChange["reopens"]>, number>;
+  counts: Record<NonNullable<RuleChange["effect" | "reopens" | "cannotAssess"]>, number>;
   changes: RuleChange[];
 }
 
 export async function sumEffects(
   pages: AsyncIterable<Schemas["RuleChangePage"]>,
 ): Promise<RuleEffects> {
-  const counts = { issued: 0, reissued: 0, withdrawn: 0, accepted: 0, dismissed: 0, deferred: 0 };
+  const counts = { issued: 0, reissued: 0, withdrawn: 0, accepted: 0, dismissed: 0, deferred: 0, none: 0, added: 0, removed: 0 };
   const changes: RuleChange[] = [];
   for await (const page of pages) {
-    for (const { effect, reopens } of page.changes) {
-      counts[effect]++;
-      if (reopens) {
-        counts[reopens]++;
+    for (const { effect, reopens, cannotAssess } of page.changes) {
+      for (const key of [effect, reopens ?? [], cannotAssess ?? []].flat()) {
+        counts[key]++;
       }
     }
     changes.push(...page.changes.slice(0, MAX_LISTED_COUNT - changes.length));
@@ -31,7 +30,7 @@ export async function sumEffects(
 
 export function RulePreview({ counts, changes }: RuleEffects) {
   return changes.length === 0 ? (
-    <p>No recommendation changes.</p>
+    <p>No recommendation changes, and no “cannot assess” flag.</p>
   ) : (
     <>
       <p>
@@ -39,7 +38,7 @@ export function RulePreview({ counts, changes }: RuleEffects) {
         {counts.withdrawn.toLocaleString()} and reissues {counts.reissued.toLocaleString()}. That
         reopens {formatCount(counts.dismissed, "dismissal")},{" "}
         {formatCount(counts.deferred, "deferral")} and {formatCount(counts.accepted, "acceptance")}.
-        Unsynced decisions on a withdrawn or reissued recommendation will conflict.
+        Unsynced decisions on a withdrawn or reissued recommendation will conflict. It adds {formatCount(counts.added, "“cannot assess” flag")} and removes {counts.removed.toLocaleString()}.
         {changes.length === MAX_LISTED_COUNT && ` The first ${MAX_LISTED_COUNT} are listed.`}
       </p>
       <Table
@@ -49,6 +48,7 @@ export function RulePreview({ counts, changes }: RuleEffects) {
           Rule: (change) => change.ruleId,
           Effect: ({ effect, reopens }) =>
             formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
+          "Cannot assess": ({ cannotAssess }) => formatLabel(cannotAssess ?? "unchanged"),
           Before: (change) => <FindingText finding={change.before} />,
           After: (change) => <FindingText finding={change.after} />,
         }}

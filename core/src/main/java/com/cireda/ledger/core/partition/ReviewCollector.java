@@ -121,7 +121,7 @@ final class ReviewCollector {
 
   /**
    * Raises the applied actions whose supporting evidence was retracted since the evaluation of
-   * {@code before}, or corrected so that no rule reads it or the recommendation no longer stands.
+   * {@code before}, or corrected so that its value differs, no rule reads it or the recommendation no longer stands.
    */
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
@@ -131,7 +131,7 @@ final class ReviewCollector {
     boolean readsAllRecords = Triggers.needsAllRecords(before.state().getEvaluation(), environment);
     var imported =
         new HashSet<>(importedByMember.getOrDefault(before.member().getMemberId(), List.of()));
-    var isEvidenceByReplacedRecord = new HashMap<RecordKey, Boolean>();
+    var isEquivalentByReplacedRecord = new HashMap<RecordKey, Boolean>();
     timeline
         .getRecords()
         .forEach((key, history) -> {
@@ -139,10 +139,10 @@ final class ReviewCollector {
               && (readsAllRecords
                   || history.getRevisions().stream().anyMatch(environment.rules()::isRelevant))
               && !Timeline.isFrom(history.getRevisions().getFirst(), imported)) {
-            isEvidenceByReplacedRecord.put(key, isEvidence(history));
+            isEquivalentByReplacedRecord.put(key, isEvidence(history) && (environment.engineVersion() == 1 || !history.hasValueChangedSince(evaluatedAt)));
           }
         });
-    if (isEvidenceByReplacedRecord.isEmpty()) {
+    if (isEquivalentByReplacedRecord.isEmpty()) {
       return;
     }
     BiPredicate<String, List<Fact>> isUndermined =
@@ -151,8 +151,8 @@ final class ReviewCollector {
               Recommendations.findStanding(before.state(), ruleId) != null
                   && Recommendations.findStanding(after, ruleId) == null;
           return supporting.stream()
-              .map(fact -> isEvidenceByReplacedRecord.get(RecordKey.of(fact)))
-              .anyMatch(isEvidence -> isEvidence != null && (withdrawnNow || !isEvidence));
+              .map(fact -> isEquivalentByReplacedRecord.get(RecordKey.of(fact)))
+              .anyMatch(isEquivalent -> isEquivalent != null && (withdrawnNow || !isEquivalent));
         };
     listApplied(
             before, version -> isUndermined.test(version.getRuleId(), version.getSupportingList()))

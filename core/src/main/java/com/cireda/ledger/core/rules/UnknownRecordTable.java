@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
 import java.util.List;
@@ -38,6 +39,11 @@ public final class UnknownRecordTable {
       }
     }
     return Excerpt.EMPTY;
+  }
+
+  /** Returns whether the chart, and not only a late source, leaves the rule's outcome open. */
+  public static boolean isIndeterminate(Evaluation evaluation, String ruleId) {
+    return evaluation.getIndeterminateRuleIdsList().contains(ruleId) || getExcerpt(evaluation.getUnknown(), ruleId).recordCount() > 0;
   }
 
   public static String truncateText(String text) {

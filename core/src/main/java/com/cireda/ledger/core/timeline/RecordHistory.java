@@ -42,6 +42,12 @@ public final class RecordHistory {
 
   private record Reading(long revision, long digest) {}
 
+  private record Value(String comparator, @Nullable Double number, String text, String unit) {
+    static Value of(Fact fact) {
+      return new Value(fact.getComparator(), fact.hasValue() ? fact.getValue() : null, fact.getValueText(), fact.getUnit());
+    }
+  }
+
   private record PrefixRevision(long asOf, long revision) {}
 
   RecordHistory(int number) {
@@ -163,6 +169,15 @@ public final class RecordHistory {
       }
     }
     return true;
+  }
+
+  /** Returns whether a value that the record stated at {@code systemTime} is no longer effective. */
+  public boolean hasValueChangedSince(long systemTime) {
+    long earlierRevision = findHighestRevision(systemTime, _ -> true);
+    Set<Value> values = listEffective().stream().map(Value::of).collect(Collectors.toSet());
+    return revisions.stream()
+        .filter(fact -> fact.getRevision() == earlierRevision && fact.getStatus() == Fact.Status.ACTIVE)
+        .anyMatch(fact -> fact.getSystemTime() <= systemTime && !values.contains(Value.of(fact)));
   }
 
   private long findHighestRevision() {

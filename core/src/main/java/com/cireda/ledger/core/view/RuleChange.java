@@ -4,7 +4,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a candidate bundle would do to one recommendation. A null version is one that does not
+ * What a candidate bundle would do to one rule of a member. A null version is one that does not
  * stand.
  *
  * @param disposition that of {@code before}; a reissued version starts open
@@ -14,17 +14,27 @@ public record RuleChange(
     String ruleId,
     @Nullable RecommendationVersion before,
     @Nullable RecommendationVersion after,
-    RecommendationView.Disposition disposition) {
-  /** Which of the two versions exist. */
+    RecommendationView.Disposition disposition, @Nullable FlagChange cannotAssess) {
+  /** What happens to the recommendation. */
   public enum Effect {
     ISSUED,
     REISSUED,
-    WITHDRAWN
+    WITHDRAWN,
+    NONE
+  }
+
+  /** How the rule's entry under {@code cannotAssess} changes. */
+  public enum FlagChange {
+    ADDED,
+    REMOVED
   }
 
   public Effect getEffect() {
     if (before == null) {
-      return Effect.ISSUED;
+      return after == null ? Effect.NONE : Effect.ISSUED;
+    }
+    if (before.equals(after)) {
+      return Effect.NONE;
     }
     return after == null ? Effect.WITHDRAWN : Effect.REISSUED;
   }

@@ -188,6 +188,21 @@ class LostUpdateTest {
         .containsExactly("withdrawn ", "issued ");
   }
 
+  @Test
+  void previewListsChangesToCannotAssess() {
+    new TestTablet(node, new TestPatient(node, "flagged")).downloadPayload();
+    String bundle = node.get("/v1/rules", ADMIN).getText("/bundle");
+    String added = findMetforminRule(bundle).replace("metformin-renal", "unsourced").replace("metformin.", "warfarin.");
+
+    assertThat(
+            node.send("POST", "/v1/rules/preview", ADMIN, bundle.substring(0, bundle.indexOf("  - id: drug-allergy")) + added)
+                .json()
+                .required("changes"))
+        .filteredOn(change -> change.get("memberId").asText().equals("flagged"))
+        .map(change -> String.join(" ", change.get("ruleId").asText(), change.get("effect").asText(), change.path("cannotAssess").asText()))
+        .containsExactly("drug-allergy none removed", "unsourced none added");
+  }
+
   private List<String> previewEffects(String bundle) {
     return node.send("POST", "/v1/rules/preview", ADMIN, bundle)
         .json()

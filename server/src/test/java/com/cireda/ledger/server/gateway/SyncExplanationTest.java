@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,20 +49,22 @@ class SyncExplanationTest {
         .isEqualTo(payload.at("/recommendations/0/summary"));
   }
 
-  @Test
-  void nextSyncReportsAnUnderminedDecision() {
-    var patient = new TestPatient(node, "undermined");
+  @ParameterizedTest
+  @ValueSource(ints = {74, 19})
+  void nextSyncReportsAnUnderminedDecision(int correctedValue) {
+    var patient = new TestPatient(node, "undermined" + correctedValue);
     var tablet = new TestTablet(node, patient);
     JsonNode payload = tablet.downloadPayload();
     tablet.sendAcceptance(1, payload);
+    patient.reportEgfr(2, 24);
     assertThat(tablet.sendSync(formatHeld(payload, "")).json().get("notices")).isEmpty();
-    patient.reportEgfr(2, 74);
+    patient.reportEgfr(3, correctedValue);
 
     Response reply = tablet.sendSync(formatHeld(payload, ""));
 
     assertThat(reply.listTexts("/notices", "sequence")).containsExactly("1");
     assertThat(reply.getText("/notices/0/cause")).isEqualTo("retraction");
-    assertThat(describeChanges(reply.json().at("/notices/0"))).containsExactly("corrected 24>74");
+    assertThat(describeChanges(reply.json().at("/notices/0"))).containsExactly("corrected 24>" + correctedValue);
   }
 
   @Test

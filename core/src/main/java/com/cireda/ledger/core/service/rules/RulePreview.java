@@ -1,5 +1,9 @@
 package com.cireda.ledger.core.service.rules;
 
+import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.freshness.Freshness;
+import com.google.common.collect.Sets;
+import java.util.LinkedHashSet;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Decision;
 import com.cireda.ledger.core.model.EvaluationResult;
@@ -31,7 +35,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Compares members' standing recommendations with those that an activation would leave. */
+/** Compares members' standing recommendations and {@code cannotAssess} with those that an activation would leave. */
 final class RulePreview {
   private static final int BATCH_MEMBER_COUNT = 500;
 
@@ -125,20 +129,37 @@ final class RulePreview {
         getVersion.andThen(
             version -> version.toBuilder().clearSupporting().clearContradicting().build());
     var changes = new ArrayList<RuleChange>();
-    for (RecommendationState next : result.getState().getRecommendationsList()) {
-      RecommendationState standing = Recommendations.findStanding(before, next.getRuleId());
-      if (!next.equals(standing)) {
-        Decision decision =
-            standing == null ? Decision.getDefaultInstance() : standing.getDecision();
-        changes.add(
-            new RuleChange(
-                memberId,
-                next.getRuleId(),
-                standing == null ? null : getFinding.apply(standing),
-                next.hasWithdrawal() ? null : getFinding.apply(next),
-                RecommendationView.Disposition.of(decision, snapshot.asOf())));
-      }
+    Set<String> flaggedBefore = listFlaggedRuleIds(snapshot.getEnvironment(), member, state);
+    Set<String> flaggedAfter = listFlaggedRuleIds(environment, member, result.getState());
+    var ruleIds = new LinkedHashSet<String>();
+    result.getState().getRecommendationsList().stream()
+        .filter(next -> !affected.contains(next))
+        .forEach(next -> ruleIds.add(next.getRuleId()));
+    Set<String> flagChangedIds = Sets.symmetricDifference(flaggedBefore, flaggedAfter);
+    ruleIds.addAll(flagChangedIds);
+    for (String ruleId : ruleIds) {
+      RecommendationState standing = Recommendations.findStanding(before, ruleId);
+      RecommendationState next = Recommendations.findStanding(result.getState(), ruleId);
+      Decision decision = standing == null ? Decision.getDefaultInstance() : standing.getDecision();
+      var flagChange = flaggedAfter.contains(ruleId) ? RuleChange.FlagChange.ADDED : RuleChange.FlagChange.REMOVED;
+      changes.add(
+          new RuleChange(
+              memberId,
+              ruleId,
+              standing == null ? null : getFinding.apply(standing),
+              next == null ? null : getFinding.apply(next),
+              RecommendationView.Disposition.of(decision, snapshot.asOf()),
+              flagChangedIds.contains(ruleId) ? flagChange : null));
     }
     return changes;
+  }
+
+  private Set<String> listFlaggedRuleIds(Environment inForce, Member member, MemberState state) {
+    Freshness freshness = Freshness.of(inForce, member.getIdentifiersList(), snapshot.asOf());
+    return inForce.rules().getRules().stream()
+        .filter(rule -> !unchangedRuleIds.contains(rule.id()))
+        .filter(rule -> rule.neededKinds().stream().anyMatch(freshness::isBehind) || UnknownRecordTable.isIndeterminate(state.getEvaluation(), rule.id()))
+        .map(Rule::id)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 }

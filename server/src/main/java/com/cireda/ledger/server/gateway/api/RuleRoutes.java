@@ -71,6 +71,9 @@ public final class RuleRoutes {
           if (change.reopensDecision()) {
             json.put("reopens", change.disposition());
           }
+          if (change.cannotAssess() != null) {
+            json.put("cannotAssess", change.cannotAssess());
+          }
           json.putObjectOrNull("before", change.before(), RuleRoutes::writeFinding);
           json.putObjectOrNull("after", change.after(), RuleRoutes::writeFinding);
         });
