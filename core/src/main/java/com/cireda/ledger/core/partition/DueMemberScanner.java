@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.partition;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
@@ -23,8 +26,15 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class DueMemberScanner {
   private static final int SCAN_ROW_COUNT = 1024;
 
+  private static final long TIMER_WINDOW_MICROS = TimeUnit.HOURS.toMicros(1);
+
   private final KeyValueReader reader;
-  private final AtomicLong earliestDueAt = new AtomicLong(Long.MIN_VALUE);
+
+  /** The due times before {@link #nextScanAt}, by member. An entry may be too early. */
+  private final ConcurrentMap<String, Long> timers = new ConcurrentHashMap<>();
+
+  private final AtomicLong earliestDueAt = new AtomicLong(Long.MAX_VALUE);
+  private volatile long nextScanAt = Long.MIN_VALUE;
   private volatile long lastEvaluatedAt;
   private long scannedAt;
 
@@ -34,15 +44,31 @@ public final class DueMemberScanner {
 
   /** A cheap test of whether {@link #findDueMembers} can find anything. */
   public boolean mayHaveDueMembers(Catalog catalog, long appliedTime) {
-    return earliestDueAt.get() <= appliedTime
-        || catalog.getEnvironments().getInvalidatedAt() > scannedAt;
+    return earliestDueAt.get() <= appliedTime || needsScan(catalog, appliedTime);
   }
 
-  /** Scans the partition, which has applied every entry up to {@code appliedTime}. */
+  /** The partition must have applied every entry up to {@code appliedTime}. */
   public List<String> findDueMembers(Catalog catalog, long appliedTime) {
+    return needsScan(catalog, appliedTime)
+        ? scanEvaluations(catalog, appliedTime)
+        : listExpiredTimers(appliedTime);
+  }
+
+  /** Called by apply with each new evaluation. */
+  void recordEvaluation(String memberId, Evaluation evaluation) {
+    lastEvaluatedAt = evaluation.getSystemTime();
+    timers.remove(memberId);
+    addTimer(memberId, evaluation);
+  }
+
+  private boolean needsScan(Catalog catalog, long appliedTime) {
+    return nextScanAt <= appliedTime || catalog.getEnvironments().getInvalidatedAt() > scannedAt;
+  }
+
+  private List<String> scanEvaluations(Catalog catalog, long appliedTime) {
     scannedAt = appliedTime;
-    earliestDueAt.set(Long.MAX_VALUE);
-    // An evaluation observed before that reset may not be committed yet, so the scan can miss it.
+    nextScanAt = appliedTime + TIMER_WINDOW_MICROS;
+    // An evaluation from before that extension may not be committed yet, so the scan can miss it.
     boolean mayMissEvaluation = lastEvaluatedAt > appliedTime;
     Environment environment = catalog.getEnvironments().get(appliedTime);
     boolean hasLinkedSource = environment.hasLinkedSource();
@@ -57,7 +83,7 @@ public final class DueMemberScanner {
                 ? Freshness.of(environment, listIdentifiers(row.key()), appliedTime)
                 : common;
         if (Triggers.listWithoutFacts(evaluation, environment, freshness).isEmpty()) {
-          lowerEarliestDueAt(evaluation);
+          addTimer(Keys.decodeId(row.key()), evaluation);
         } else {
           memberIds.add(Keys.decodeId(row.key()));
         }
@@ -67,21 +93,44 @@ public final class DueMemberScanner {
     }
     if (mayMissEvaluation || !memberIds.isEmpty()) {
       // The caller's proposals may be lost, so only a scan that finds nothing ends the work.
-      earliestDueAt.set(Long.MIN_VALUE);
+      nextScanAt = Long.MIN_VALUE;
     }
     return memberIds;
   }
 
-  /** Called by apply with each new evaluation. */
-  void recordEvaluation(Evaluation evaluation) {
-    lastEvaluatedAt = evaluation.getSystemTime();
-    lowerEarliestDueAt(evaluation);
+  /** A timer stays until the stored evaluation shows that its member was evaluated. */
+  private List<String> listExpiredTimers(long appliedTime) {
+    earliestDueAt.set(Long.MAX_VALUE);
+    var expiredIds = new ArrayList<String>();
+    timers.forEach((memberId, dueAt) -> {
+      if (dueAt <= appliedTime) {
+        expiredIds.add(memberId);
+      } else {
+        earliestDueAt.accumulateAndGet(dueAt, Math::min);
+      }
+    });
+    var dueIds = new ArrayList<String>();
+    for (String memberId : expiredIds) {
+      Evaluation stored = readEvaluation(memberId);
+      if (stored.hasDueAt() && stored.getDueAt() <= appliedTime) {
+        dueIds.add(memberId);
+      }
+      timers.computeIfPresent(memberId, (_, dueAt) -> dueAt <= appliedTime ? null : dueAt);
+      addTimer(memberId, stored);
+    }
+    return dueIds;
   }
 
-  private void lowerEarliestDueAt(Evaluation evaluation) {
-    if (evaluation.hasDueAt()) {
+  private void addTimer(String memberId, Evaluation evaluation) {
+    if (evaluation.hasDueAt() && evaluation.getDueAt() < nextScanAt) {
+      timers.merge(memberId, evaluation.getDueAt(), Math::min);
       earliestDueAt.accumulateAndGet(evaluation.getDueAt(), Math::min);
     }
+  }
+
+  private Evaluation readEvaluation(String memberId) {
+    byte[] stored = Objects.requireNonNull(reader.get(Table.EVALUATIONS, Keys.encode(memberId)));
+    return Messages.parse(Evaluation.parser(), stored);
   }
 
   private List<Identifier> listIdentifiers(byte[] key) {

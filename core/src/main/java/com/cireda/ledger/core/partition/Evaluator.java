@@ -164,7 +164,7 @@ final class Evaluator {
     Evaluation evaluation =
         state.getEvaluation().toBuilder().setSystemTime(context.systemTime()).build();
     context.writer().put(Table.EVALUATIONS, Keys.encode(memberId), evaluation.toByteArray());
-    scanner.recordEvaluation(evaluation);
+    scanner.recordEvaluation(memberId, evaluation);
     pending.recordEvaluation(memberId, evaluation);
     if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {
       state.setUnderminedAt(context.systemTime());

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.model.Fact;
 import java.util.BitSet;
 
@@ -14,10 +15,26 @@ public final class SetBits {
   /** Of a fact that may belong to any set, and of every assessment. */
   static final long UNKNOWN_CODE = 1L << 63;
 
-  /** The drugs among all drugs and allergies, which matter only to a member with an allergy. */
+  /** The drugs among all drugs and allergies. */
   static final long ANY_DRUG = 1L << 62;
 
+  /** Substances are hashed to the bits from this one up, which most bundles leave unused. */
+  private static final int FIRST_SUBSTANCE_INDEX = 46;
+
   private SetBits() {}
+
+  /** Returns bits that two facts have in common if they share a code or an ingredient. */
+  static long ofSubstances(IndexedFact fact) {
+    long bits = ofSubstance(fact.getCode().code());
+    for (int ingredient : fact.classification().ingredients()) {
+      bits |= ofSubstance(Integer.toString(ingredient));
+    }
+    return bits;
+  }
+
+  private static long ofSubstance(String code) {
+    return 1L << (FIRST_SUBSTANCE_INDEX + Keys.getSlot(code.hashCode(), 62 - FIRST_SUBSTANCE_INDEX));
+  }
 
   static long ofSet(int setIndex) {
     return 1L << (setIndex % 62);
@@ -25,14 +42,15 @@ public final class SetBits {
 
   /** Returns the bits of a relevant fact. */
   static long ofFact(Fact fact, Classification classification) {
-    if (IndexedFact.of(fact, 0, DateBound.WIDEST, classification).hasUnknownCode()) {
+    var indexed = IndexedFact.of(fact, 0, DateBound.WIDEST, classification);
+    if (indexed.hasUnknownCode()) {
       return UNKNOWN_CODE;
     }
     long bits = 0;
     if (ValueSet.isDrugOrAllergy(fact)) {
       bits =
           IndexedFact.isMedication(fact.getType())
-              ? ANY_DRUG
+              ? ANY_DRUG | ofSubstances(indexed)
               : ofSet(ValueSet.DRUGS_AND_ALLERGIES_INDEX);
     }
     BitSet sets = classification.sets();

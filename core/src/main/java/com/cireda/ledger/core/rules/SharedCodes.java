@@ -20,10 +20,11 @@ final class SharedCodes {
     }
     var shared = new SharedCodes();
     reference.facts().forEach(shared::addFact);
-    FactList certain = list.filterFacts(shared::isSharedBy);
     if (!list.context().hasUnknownCode() && reference.candidates().isEmpty()) {
-      return certain.filterCandidates(shared::isSharedBy);
+      reference.facts().forEach(fact -> list.context().recordRead(SetBits.ofSubstances(fact)));
+      return list.withFacts(DrugsAndAllergies.unwrapFacts(list.facts(), /* readsDrugs= */ false)).filter(shared::isSharedBy);
     }
+    FactList certain = list.filterFacts(shared::isSharedBy);
     reference.candidates().forEach(candidate -> shared.addFact(candidate.fact()));
     List<Candidate> others =
         list.except(certain).facts().stream().map(IndexedFact::toCandidate).toList();

@@ -49,6 +49,32 @@ class NextChangeTest {
   }
 
   @Test
+  void factsOutsideTheReadSetChangeNothing() {
+    int unreadCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      RuleInput input = RandomCharts.generateInput(new Random(seed), 60);
+      var facts = new ArrayList<>(input.facts().subList(0, 10));
+      var growing = new RuleInput(input.demographics(), facts, NOW, input.behindKinds(), _ -> List.of());
+      Assessment expected = BUNDLED.evaluate(growing);
+      input.facts().stream()
+          .skip(10)
+          .filter(fact -> (BUNDLED.computeSetBits(fact) & expected.readSetBits()) == 0)
+          .forEach(facts::add);
+      unreadCount += facts.size() - 10;
+      assertThat(BUNDLED.evaluate(growing).outcomes()).as("seed %d", seed).isEqualTo(expected.outcomes());
+    }
+    assertThat(unreadCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"197361, true", "966222, false"})
+  void anAllergyReadsOnlyDrugsWithItsSubstance(String drugCode, boolean expected) {
+    long readSetBits = BUNDLED.evaluate(parseInput("a allergy rx:17767 9")).readSetBits();
+    Fact fill = FactNotation.parseFact("d fill rx:" + drugCode + " 1");
+    assertThat((BUNDLED.computeSetBits(fill) & readSetBits) != 0).isEqualTo(expected);
+  }
+
+  @Test
   void lateSourcesKeepAnOutcomeOrMakeItUnknown() {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RuleInput input = RandomCharts.generateInput(new Random(seed), 40);
