@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.catalog;
 
+import com.google.common.primitives.ImmutableLongArray;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.FactIndex;
@@ -58,7 +59,7 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
 
   @Override
   public Assessment evaluate(RuleInput input) {
-    return new Assessment(List.of(), Long.MAX_VALUE, SetBits.ALL);
+    return new Assessment(List.of(), Long.MAX_VALUE, ImmutableLongArray.of(SetBits.ALL));
   }
 
   @Override

@@ -104,9 +104,14 @@ public final class Schedule {
     return visits;
   }
 
+  /** Reads no store, and has false positives. */
+  public boolean mayHaveVisit(String memberId, long asOf) {
+    return visitedMembers.mayHaveVisit(memberId, asOf - LOOK_BACK_MICROS);
+  }
+
   /** Returns the member's recomputation priority: its next visit, or {@code Long.MAX_VALUE}. */
   public long findNextVisitStart(String memberId, long asOf) {
-    if (!visitedMembers.mayHaveVisit(memberId, asOf - LOOK_BACK_MICROS)) {
+    if (!mayHaveVisit(memberId, asOf)) {
       return Long.MAX_VALUE;
     }
     List<Visit> visits = listOwnVisits(memberId, asOf, 1);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
@@ -88,6 +89,7 @@ final class MemberEvaluation {
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setBehindKinds(freshness.behindKindBits())
             .setRelevantFactCount(relevantFacts.size());
+    long changedSetBits = computeChangedSetBits(relevantFacts);
     var retainedRuleIds = new HashSet<String>();
     List<Rule> rules = member.getMergedInto().isEmpty() ? bundle.getRules() : List.of();
     for (int i = 0; i < rules.size(); i++) {
@@ -99,7 +101,10 @@ final class MemberEvaluation {
       }
       switch (outcome) {
         case RuleOutcome.Fires fires -> {
-          issueIfChanged(rule, fires);
+          // A rule whose input is unchanged repeats its version, which need not be read.
+          if ((assessment.readSetBitsByRule().get(i) & changedSetBits) != 0) {
+            issueIfChanged(rule, fires);
+          }
           retainedRuleIds.add(rule.id());
         }
         case RuleOutcome.Unknown(boolean indeterminate, _) -> {
@@ -133,6 +138,24 @@ final class MemberEvaluation {
   /** Returns the system time before which the same inputs give the result of {@link #run}. */
   long getValidUntil() {
     return validUntil;
+  }
+
+  /** Returns the bits of the new records if nothing else has changed, and otherwise all bits. */
+  private long computeChangedSetBits(List<Fact> relevantFacts) {
+    Evaluation last = previous.getEvaluation();
+    if (!causes.equals(Set.of(Cause.FACTS))
+        || last.getReadSetBits() == 0
+        || last.getBehindKinds() != freshness.behindKindBits()
+        || freshness.isBehind(Source.Kind.PHARMACY)
+        || timeline.mayHaveReplacedSince(last.getSystemTime())) {
+      return SetBits.ALL;
+    }
+    long bits = 0;
+    int earlierCount = relevantFacts.size();
+    while (earlierCount > 0 && relevantFacts.get(earlierCount - 1).getSystemTime() > last.getSystemTime()) {
+      bits |= environment.rules().computeSetBits(relevantFacts.get(--earlierCount));
+    }
+    return earlierCount == last.getRelevantFactCount() ? bits : SetBits.ALL;
   }
 
   private @Nullable RecommendationVersion findStandingVersion(String ruleId) {

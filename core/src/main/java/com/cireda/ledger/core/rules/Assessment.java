@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import com.google.common.primitives.ImmutableLongArray;
 import java.util.List;
 
 /**
@@ -8,6 +9,10 @@ import java.util.List;
  * @param outcomes in the order of {@link RuleBundle#getRules}
  * @param nextChangeAt the earliest later time at which an outcome or its evidence can change with
  *     no new fact, or {@code Long.MAX_VALUE}
- * @param readSetBits the {@link SetBits} of the value sets that the rules read
+ * @param readSetBitsByRule the {@link SetBits} of the value sets that each rule read
  */
-public record Assessment(List<RuleOutcome> outcomes, long nextChangeAt, long readSetBits) {}
+public record Assessment(List<RuleOutcome> outcomes, long nextChangeAt, ImmutableLongArray readSetBitsByRule) {
+  public long readSetBits() {
+    return readSetBitsByRule.stream().reduce(0, (union, bits) -> union | bits);
+  }
+}

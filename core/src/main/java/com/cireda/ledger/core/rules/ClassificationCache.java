@@ -6,7 +6,7 @@ import com.cireda.ledger.core.terminology.LocalCodes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache of classifications, since a few thousand codes make up most rows. Entries
+ * A direct-mapped cache of the classifications of first codings, since a few thousand codes make up most rows. Entries
  * are immutable, so threads share it without locks, and a race costs only a miss.
  */
 final class ClassificationCache {
@@ -21,11 +21,6 @@ final class ClassificationCache {
       Classification classification) {}
 
   private final @Nullable Entry[] entries = new Entry[SLOT_COUNT];
-
-  /** Returns whether an entry holds everything that the classification of {@code fact} reads. */
-  static boolean isCacheable(Fact fact) {
-    return fact.getOtherCodingsCount() == 0 && fact.getQualifiersCount() == 0;
-  }
 
   @Nullable Classification find(Fact fact, @Nullable LocalCodes localCodes) {
     Entry entry = entries[getSlot(fact)];

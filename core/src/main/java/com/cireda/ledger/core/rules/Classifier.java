@@ -68,22 +68,34 @@ record Classifier(
       }
       return new Classification(Status.CLASSIFIED, sets, NO_SETS, List.of(), fact.getUnit());
     }
-    if (!ClassificationCache.isCacheable(fact)) {
-      return resolveCodings(fact);
-    }
+    
     LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
-    Classification classification = cache.find(fact, localCodes);
-    if (classification == null) {
-      classification = resolveCodings(fact);
-      cache.put(fact, localCodes, classification);
+    if (fact.getQualifiersCount() > 0 || hasEffectiveOtherCoding(fact, localCodes != null)) {
+      return resolveCodings(fact, fact.getOtherCodingsCount());
     }
-    return classification;
+    Classification first = cache.find(fact, localCodes);
+    if (first == null) {
+      first = resolveCodings(fact, 0);
+      cache.put(fact, localCodes, first);
+    }
+    return first;
   }
 
-  private Classification resolveCodings(Fact fact) {
+  /** Returns false if they are all local codes that neither a map nor the bundle can name. */
+  private boolean hasEffectiveOtherCoding(Fact fact, boolean hasCodeMap) {
+    for (int index = 0; index < fact.getOtherCodingsCount(); index++) {
+      String system = Code.normalizeSystem(fact.getOtherCodings(index).getSystem());
+      if (hasCodeMap || Code.isStandardSystem(system) || codeIndex.listsSystem(system) || unrelatedIndex.listsSystem(system)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Classification resolveCodings(Fact fact, int otherCodingCount) {
     var accumulator = new Accumulator(fact);
     accumulator.addCoding(fact.getSystem(), fact.getCode());
-    for (int index = 0; index < fact.getOtherCodingsCount(); index++) {
+    for (int index = 0; index < otherCodingCount; index++) {
       Coding other = fact.getOtherCodings(index);
       accumulator.addCoding(other.getSystem(), other.getCode());
     }
@@ -113,7 +125,7 @@ record Classifier(
       if (composition != null) {
         addComposition(composition);
       }
-      if (composition != null || !listedSets.isEmpty() || isKnownWithoutListing(code)) {
+      if (status == Status.CLASSIFIED || composition != null || !listedSets.isEmpty() || isKnownWithoutListing(code)) {
         status = Status.CLASSIFIED;
       } else if (status == Status.UNCLASSIFIED && isIgnored(code)) {
         status = Status.IGNORED;
@@ -156,7 +168,7 @@ record Classifier(
         return code.isValidLoinc() && !hasDistinctiveUnit();
       }
       return !ValueSet.isDrugOrAllergy(fact)
-          && (code.hasStandardSystem()
+          && (Code.isStandardSystem(code.system())
               || (fact.getType() != Fact.Type.CONDITION && code.isUnrelatedService()));
     }
 

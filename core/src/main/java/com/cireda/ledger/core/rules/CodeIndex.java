@@ -44,6 +44,10 @@ final class CodeIndex {
     return index == null ? NO_SETS : index.findSets(code);
   }
 
+  boolean listsSystem(String system) {
+    return systems.containsKey(system);
+  }
+
   BitSet findIngredientSets(List<Integer> ingredients) {
     BitSet sets = NO_SETS;
     for (int index = 0; index < ingredients.size(); index++) {

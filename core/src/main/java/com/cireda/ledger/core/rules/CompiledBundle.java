@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.Arrays;
+import com.google.common.primitives.ImmutableLongArray;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
@@ -133,30 +135,34 @@ final class CompiledBundle implements RuleBundle {
     if (!(outcome instanceof RuleOutcome.Fires)) {
       outcome = rule.updateContradicting(standing, context);
     }
-    return new Assessment(List.of(outcome), context.getNextChangeAt(), context.getReadSetBits());
+    return new Assessment(List.of(outcome), context.getNextChangeAt(), ImmutableLongArray.of(context.drainReadSetBits()));
   }
 
   private Assessment evaluateRules(
       List<CompiledRule> selectedRules, RuleInput input, boolean readsUnknownFacts) {
     FactIndex facts = indexFacts(input.facts());
     var context = createContext(input, facts, DateBound.WIDEST, readsUnknownFacts);
+    long[] readSetBits = new long[selectedRules.size()];
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
+      Arrays.fill(readSetBits, context.drainReadSetBits());
       return new Assessment(
           Collections.nCopies(selectedRules.size(), new RuleOutcome.Clear()),
           Long.MAX_VALUE,
-          context.getReadSetBits());
+          ImmutableLongArray.copyOf(readSetBits));
     }
     var outcomes = new ArrayList<RuleOutcome>(selectedRules.size());
     for (CompiledRule rule : selectedRules) {
       outcomes.add(rule.evaluate(input, context));
+ readSetBits[outcomes.size() - 1] = context.drainReadSetBits();
     }
     if (!context.hasImpreciseDate()) {
-      return new Assessment(outcomes, context.getNextChangeAt(), context.getReadSetBits());
+      return new Assessment(outcomes, context.getNextChangeAt(), ImmutableLongArray.copyOf(readSetBits));
     }
     var narrowContext = createContext(input, facts, DateBound.NARROWEST, readsUnknownFacts);
     for (int index = 0; index < outcomes.size(); index++) {
       RuleOutcome narrowOutcome = selectedRules.get(index).evaluate(input, narrowContext);
+ readSetBits[index] |= narrowContext.drainReadSetBits();
       if (narrowOutcome.getClass() != outcomes.get(index).getClass()) {
         List<UnknownRecords.Item> records =
             Stream.of(outcomes.get(index), narrowOutcome)
@@ -169,7 +175,7 @@ final class CompiledBundle implements RuleBundle {
     return new Assessment(
         outcomes,
         Math.min(context.getNextChangeAt(), narrowContext.getNextChangeAt()),
-        context.getReadSetBits() | narrowContext.getReadSetBits());
+        ImmutableLongArray.copyOf(readSetBits));
   }
 
   @Override

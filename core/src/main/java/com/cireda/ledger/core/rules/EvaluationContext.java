@@ -75,8 +75,11 @@ final class EvaluationContext {
     readSetBits |= setBits;
   }
 
-  long getReadSetBits() {
-    return readSetBits;
+  /** Returns what was read since the last call. */
+  long drainReadSetBits() {
+    long drained = readSetBits;
+    readSetBits = SetBits.UNKNOWN_CODE;
+    return drained;
   }
 
   /** Must precede the first rule. */
@@ -119,9 +122,9 @@ final class EvaluationContext {
 
   /** Returns the facts in {@code valueSet} that have started. */
   FactList getFacts(ValueSet valueSet) {
+    recordRead(SetBits.ofSet(valueSet.index()));
     FactList visible = visibleFactsBySet[valueSet.index()];
     if (visible == null) {
-      recordRead(SetBits.ofSet(valueSet.index()));
       SortedFacts set = index.findSet(valueSet.index());
       List<IndexedFact> facts = set == null ? List.of() : set.listStarted(this);
       if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {

@@ -92,7 +92,7 @@ public record Code(String system, String code) {
     return uri;
   }
 
-  public boolean hasStandardSystem() {
+  public static boolean isStandardSystem(String system) {
     return ALIASES_BY_SYSTEM.containsKey(system);
   }
 

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.recompute;
 
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.DueMemberScanner;
 import com.cireda.ledger.core.partition.MemberIdSet;
@@ -38,6 +39,9 @@ final class RecomputeQueue {
   private static final int SCAN_COST_FACTOR = 50;
 
   private static final Duration SCAN_SLICE = Duration.ofMillis(5);
+
+  /** So short a queue drains within a few steps, so looking up its visits would gain nothing. */
+  private static final int MAX_UNORDERED_COUNT = 1000;
 
   record Candidate(int partition, String memberId, long nextVisitStart) {}
 
@@ -188,8 +192,12 @@ final class RecomputeQueue {
 
   private void prioritizeMembers(Backlog backlog, List<String> memberIds, Catalog catalog) {
     long systemTime = catalog.getPosition().systemTime();
+    Schedule schedule = catalog.getSchedule();
     for (String memberId : memberIds) {
-      long start = catalog.getSchedule().findNextVisitStart(memberId, systemTime);
+      long start =
+          visited.size() < MAX_UNORDERED_COUNT && schedule.mayHaveVisit(memberId, systemTime)
+              ? systemTime
+              : schedule.findNextVisitStart(memberId, systemTime);
       if (start != Long.MAX_VALUE) {
         visited.add(new Candidate(backlog.replica.getStoreId(), memberId, start));
       }
