@@ -15,7 +15,17 @@ export interface RuleEffects {
 export async function sumEffects(
   pages: AsyncIterable<Schemas["RuleChangePage"]>,
 ): Promise<RuleEffects> {
-  const counts = { issued: 0, reissued: 0, withdrawn: 0, accepted: 0, dismissed: 0, deferred: 0, none: 0, added: 0, removed: 0 };
+  const counts = {
+    issued: 0,
+    reissued: 0,
+    withdrawn: 0,
+    accepted: 0,
+    dismissed: 0,
+    deferred: 0,
+    none: 0,
+    added: 0,
+    removed: 0,
+  };
   const changes: RuleChange[] = [];
   for await (const page of pages) {
     for (const { effect, reopens, cannotAssess } of page.changes) {
@@ -38,7 +48,9 @@ export function RulePreview({ counts, changes }: RuleEffects) {
         {counts.withdrawn.toLocaleString()} and reissues {counts.reissued.toLocaleString()}. That
         reopens {formatCount(counts.dismissed, "dismissal")},{" "}
         {formatCount(counts.deferred, "deferral")} and {formatCount(counts.accepted, "acceptance")}.
-        Unsynced decisions on a withdrawn or reissued recommendation will conflict. It adds {formatCount(counts.added, "“cannot assess” flag")} and removes {counts.removed.toLocaleString()}.
+        Unsynced decisions on a withdrawn or reissued recommendation will conflict. It adds{" "}
+        {formatCount(counts.added, "“cannot assess” flag")} and removes{" "}
+        {counts.removed.toLocaleString()}.
         {changes.length === MAX_LISTED_COUNT && ` The first ${MAX_LISTED_COUNT} are listed.`}
       </p>
       <Table

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.catalog;
 
-import com.google.common.primitives.ImmutableLongArray;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.Assessment;
 import com.cireda.ledger.core.rules.FactIndex;
@@ -10,6 +9,7 @@ import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.terminology.Vocabulary;
+import com.google.common.primitives.ImmutableLongArray;
 import java.util.List;
 
 /** The rules before the first activation. */

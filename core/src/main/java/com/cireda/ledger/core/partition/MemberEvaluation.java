@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.partition;
 
-import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
@@ -18,6 +17,7 @@ import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
@@ -152,7 +152,8 @@ final class MemberEvaluation {
     }
     long bits = 0;
     int earlierCount = relevantFacts.size();
-    while (earlierCount > 0 && relevantFacts.get(earlierCount - 1).getSystemTime() > last.getSystemTime()) {
+    while (earlierCount > 0
+        && relevantFacts.get(earlierCount - 1).getSystemTime() > last.getSystemTime()) {
       bits |= environment.rules().computeSetBits(relevantFacts.get(--earlierCount));
     }
     return earlierCount == last.getRelevantFactCount() ? bits : SetBits.ALL;

@@ -121,7 +121,8 @@ final class ReviewCollector {
 
   /**
    * Raises the applied actions whose supporting evidence was retracted since the evaluation of
-   * {@code before}, or corrected so that its value differs, no rule reads it or the recommendation no longer stands.
+   * {@code before}, or corrected so that its value differs, no rule reads it or the recommendation
+   * no longer stands.
    */
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
@@ -139,7 +140,11 @@ final class ReviewCollector {
               && (readsAllRecords
                   || history.getRevisions().stream().anyMatch(environment.rules()::isRelevant))
               && !Timeline.isFrom(history.getRevisions().getFirst(), imported)) {
-            isEquivalentByReplacedRecord.put(key, isEvidence(history) && (environment.engineVersion() == 1 || !history.hasValueChangedSince(evaluatedAt)));
+            isEquivalentByReplacedRecord.put(
+                key,
+                isEvidence(history)
+                    && (environment.engineVersion() == 1
+                        || !history.hasValueChangedSince(evaluatedAt)));
           }
         });
     if (isEquivalentByReplacedRecord.isEmpty()) {

@@ -11,7 +11,8 @@ import java.util.List;
  *     no new fact, or {@code Long.MAX_VALUE}
  * @param readSetBitsByRule the {@link SetBits} of the value sets that each rule read
  */
-public record Assessment(List<RuleOutcome> outcomes, long nextChangeAt, ImmutableLongArray readSetBitsByRule) {
+public record Assessment(
+    List<RuleOutcome> outcomes, long nextChangeAt, ImmutableLongArray readSetBitsByRule) {
   public long readSetBits() {
     return readSetBitsByRule.stream().reduce(0, (union, bits) -> union | bits);
   }

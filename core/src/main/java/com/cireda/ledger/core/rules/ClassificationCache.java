@@ -6,8 +6,9 @@ import com.cireda.ledger.core.terminology.LocalCodes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A direct-mapped cache of the classifications of first codings, since a few thousand codes make up most rows. Entries
- * are immutable, so threads share it without locks, and a race costs only a miss.
+ * A direct-mapped cache of the classifications of first codings, since a few thousand codes make up
+ * most rows. Entries are immutable, so threads share it without locks, and a race costs only a
+ * miss.
  */
 final class ClassificationCache {
   private static final int SLOT_COUNT = 1 << 14;

@@ -68,7 +68,7 @@ record Classifier(
       }
       return new Classification(Status.CLASSIFIED, sets, NO_SETS, List.of(), fact.getUnit());
     }
-    
+
     LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
     if (fact.getQualifiersCount() > 0 || hasEffectiveOtherCoding(fact, localCodes != null)) {
       return resolveCodings(fact, fact.getOtherCodingsCount());
@@ -85,7 +85,10 @@ record Classifier(
   private boolean hasEffectiveOtherCoding(Fact fact, boolean hasCodeMap) {
     for (int index = 0; index < fact.getOtherCodingsCount(); index++) {
       String system = Code.normalizeSystem(fact.getOtherCodings(index).getSystem());
-      if (hasCodeMap || Code.isStandardSystem(system) || codeIndex.listsSystem(system) || unrelatedIndex.listsSystem(system)) {
+      if (hasCodeMap
+          || Code.isStandardSystem(system)
+          || codeIndex.listsSystem(system)
+          || unrelatedIndex.listsSystem(system)) {
         return true;
       }
     }
@@ -125,7 +128,10 @@ record Classifier(
       if (composition != null) {
         addComposition(composition);
       }
-      if (status == Status.CLASSIFIED || composition != null || !listedSets.isEmpty() || isKnownWithoutListing(code)) {
+      if (status == Status.CLASSIFIED
+          || composition != null
+          || !listedSets.isEmpty()
+          || isKnownWithoutListing(code)) {
         status = Status.CLASSIFIED;
       } else if (status == Status.UNCLASSIFIED && isIgnored(code)) {
         status = Status.IGNORED;

@@ -1,12 +1,12 @@
 package com.cireda.ledger.core.rules;
 
-import java.util.Arrays;
-import com.google.common.primitives.ImmutableLongArray;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.terminology.Vocabulary;
+import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -135,7 +135,10 @@ final class CompiledBundle implements RuleBundle {
     if (!(outcome instanceof RuleOutcome.Fires)) {
       outcome = rule.updateContradicting(standing, context);
     }
-    return new Assessment(List.of(outcome), context.getNextChangeAt(), ImmutableLongArray.of(context.drainReadSetBits()));
+    return new Assessment(
+        List.of(outcome),
+        context.getNextChangeAt(),
+        ImmutableLongArray.of(context.drainReadSetBits()));
   }
 
   private Assessment evaluateRules(
@@ -154,15 +157,16 @@ final class CompiledBundle implements RuleBundle {
     var outcomes = new ArrayList<RuleOutcome>(selectedRules.size());
     for (CompiledRule rule : selectedRules) {
       outcomes.add(rule.evaluate(input, context));
- readSetBits[outcomes.size() - 1] = context.drainReadSetBits();
+      readSetBits[outcomes.size() - 1] = context.drainReadSetBits();
     }
     if (!context.hasImpreciseDate()) {
-      return new Assessment(outcomes, context.getNextChangeAt(), ImmutableLongArray.copyOf(readSetBits));
+      return new Assessment(
+          outcomes, context.getNextChangeAt(), ImmutableLongArray.copyOf(readSetBits));
     }
     var narrowContext = createContext(input, facts, DateBound.NARROWEST, readsUnknownFacts);
     for (int index = 0; index < outcomes.size(); index++) {
       RuleOutcome narrowOutcome = selectedRules.get(index).evaluate(input, narrowContext);
- readSetBits[index] |= narrowContext.drainReadSetBits();
+      readSetBits[index] |= narrowContext.drainReadSetBits();
       if (narrowOutcome.getClass() != outcomes.get(index).getClass()) {
         List<UnknownRecords.Item> records =
             Stream.of(outcomes.get(index), narrowOutcome)

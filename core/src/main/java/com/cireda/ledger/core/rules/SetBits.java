@@ -1,7 +1,7 @@
 package com.cireda.ledger.core.rules;
 
-import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.Keys;
 import java.util.BitSet;
 
 /**
@@ -33,7 +33,8 @@ public final class SetBits {
   }
 
   private static long ofSubstance(String code) {
-    return 1L << (FIRST_SUBSTANCE_INDEX + Keys.getSlot(code.hashCode(), 62 - FIRST_SUBSTANCE_INDEX));
+    return 1L
+        << (FIRST_SUBSTANCE_INDEX + Keys.getSlot(code.hashCode(), 62 - FIRST_SUBSTANCE_INDEX));
   }
 
   static long ofSet(int setIndex) {

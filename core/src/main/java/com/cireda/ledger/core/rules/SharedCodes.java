@@ -22,7 +22,8 @@ final class SharedCodes {
     reference.facts().forEach(shared::addFact);
     if (!list.context().hasUnknownCode() && reference.candidates().isEmpty()) {
       reference.facts().forEach(fact -> list.context().recordRead(SetBits.ofSubstances(fact)));
-      return list.withFacts(DrugsAndAllergies.unwrapFacts(list.facts(), /* readsDrugs= */ false)).filter(shared::isSharedBy);
+      return list.withFacts(DrugsAndAllergies.unwrapFacts(list.facts(), /* readsDrugs= */ false))
+          .filter(shared::isSharedBy);
     }
     FactList certain = list.filterFacts(shared::isSharedBy);
     reference.candidates().forEach(candidate -> shared.addFact(candidate.fact()));

@@ -43,7 +43,8 @@ public final class UnknownRecordTable {
 
   /** Returns whether the chart, and not only a late source, leaves the rule's outcome open. */
   public static boolean isIndeterminate(Evaluation evaluation, String ruleId) {
-    return evaluation.getIndeterminateRuleIdsList().contains(ruleId) || getExcerpt(evaluation.getUnknown(), ruleId).recordCount() > 0;
+    return evaluation.getIndeterminateRuleIdsList().contains(ruleId)
+        || getExcerpt(evaluation.getUnknown(), ruleId).recordCount() > 0;
   }
 
   public static String truncateText(String text) {

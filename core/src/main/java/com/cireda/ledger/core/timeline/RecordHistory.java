@@ -44,7 +44,11 @@ public final class RecordHistory {
 
   private record Value(String comparator, @Nullable Double number, String text, String unit) {
     static Value of(Fact fact) {
-      return new Value(fact.getComparator(), fact.hasValue() ? fact.getValue() : null, fact.getValueText(), fact.getUnit());
+      return new Value(
+          fact.getComparator(),
+          fact.hasValue() ? fact.getValue() : null,
+          fact.getValueText(),
+          fact.getUnit());
     }
   }
 
@@ -171,12 +175,15 @@ public final class RecordHistory {
     return true;
   }
 
-  /** Returns whether a value that the record stated at {@code systemTime} is no longer effective. */
+  /**
+   * Returns whether a value that the record stated at {@code systemTime} is no longer effective.
+   */
   public boolean hasValueChangedSince(long systemTime) {
     long earlierRevision = findHighestRevision(systemTime, _ -> true);
     Set<Value> values = listEffective().stream().map(Value::of).collect(Collectors.toSet());
     return revisions.stream()
-        .filter(fact -> fact.getRevision() == earlierRevision && fact.getStatus() == Fact.Status.ACTIVE)
+        .filter(
+            fact -> fact.getRevision() == earlierRevision && fact.getStatus() == Fact.Status.ACTIVE)
         .anyMatch(fact -> fact.getSystemTime() <= systemTime && !values.contains(Value.of(fact)));
   }
 

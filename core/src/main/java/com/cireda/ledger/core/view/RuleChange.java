@@ -14,7 +14,8 @@ public record RuleChange(
     String ruleId,
     @Nullable RecommendationVersion before,
     @Nullable RecommendationVersion after,
-    RecommendationView.Disposition disposition, @Nullable FlagChange cannotAssess) {
+    RecommendationView.Disposition disposition,
+    @Nullable FlagChange cannotAssess) {
   /** What happens to the recommendation. */
   public enum Effect {
     ISSUED,

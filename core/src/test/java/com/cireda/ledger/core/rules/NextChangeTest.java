@@ -54,14 +54,17 @@ class NextChangeTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       RuleInput input = RandomCharts.generateInput(new Random(seed), 60);
       var facts = new ArrayList<>(input.facts().subList(0, 10));
-      var growing = new RuleInput(input.demographics(), facts, NOW, input.behindKinds(), _ -> List.of());
+      var growing =
+          new RuleInput(input.demographics(), facts, NOW, input.behindKinds(), _ -> List.of());
       Assessment expected = BUNDLED.evaluate(growing);
       input.facts().stream()
           .skip(10)
           .filter(fact -> (BUNDLED.computeSetBits(fact) & expected.readSetBits()) == 0)
           .forEach(facts::add);
       unreadCount += facts.size() - 10;
-      assertThat(BUNDLED.evaluate(growing).outcomes()).as("seed %d", seed).isEqualTo(expected.outcomes());
+      assertThat(BUNDLED.evaluate(growing).outcomes())
+          .as("seed %d", seed)
+          .isEqualTo(expected.outcomes());
     }
     assertThat(unreadCount).isGreaterThan(SEED_COUNT);
   }

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +59,8 @@ public final class RecomputeDriver {
    */
   private long sweepResumeNanos = System.nanoTime();
 
+  private boolean isThreadPreemptible;
+
   public RecomputeDriver(
       String nodeId,
       Cluster cluster,
@@ -75,6 +78,10 @@ public final class RecomputeDriver {
    * Runs steps until no member is ready. Each is prepared while the one before it is being applied.
    */
   public void drainMembers() throws InterruptedException {
+    if (!isThreadPreemptible) {
+      PreemptibleThreads.lengthenTimeSlice();
+      isThreadPreemptible = true;
+    }
     Step previous = Step.NONE;
     CompletableFuture<?> previousApplied = CompletableFuture.completedFuture(null);
     while (previous.isFull() && replicas.isCaughtUp()) {

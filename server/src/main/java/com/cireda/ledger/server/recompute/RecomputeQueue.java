@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.recompute;
 
-import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.partition.DueMemberScanner;
 import com.cireda.ledger.core.partition.MemberIdSet;
 import com.cireda.ledger.core.partition.PendingMembers;

@@ -192,14 +192,26 @@ class LostUpdateTest {
   void previewListsChangesToCannotAssess() {
     new TestTablet(node, new TestPatient(node, "flagged")).downloadPayload();
     String bundle = node.get("/v1/rules", ADMIN).getText("/bundle");
-    String added = findMetforminRule(bundle).replace("metformin-renal", "unsourced").replace("metformin.", "warfarin.");
+    String added =
+        findMetforminRule(bundle)
+            .replace("metformin-renal", "unsourced")
+            .replace("metformin.", "warfarin.");
 
     assertThat(
-            node.send("POST", "/v1/rules/preview", ADMIN, bundle.substring(0, bundle.indexOf("  - id: drug-allergy")) + added)
+            node.send(
+                    "POST",
+                    "/v1/rules/preview",
+                    ADMIN,
+                    bundle.substring(0, bundle.indexOf("  - id: drug-allergy")) + added)
                 .json()
                 .required("changes"))
         .filteredOn(change -> change.get("memberId").asText().equals("flagged"))
-        .map(change -> String.join(" ", change.get("ruleId").asText(), change.get("effect").asText(), change.path("cannotAssess").asText()))
+        .map(change ->
+            String.join(
+                " ",
+                change.get("ruleId").asText(),
+                change.get("effect").asText(),
+                change.path("cannotAssess").asText()))
         .containsExactly("drug-allergy none removed", "unsourced none added");
   }
 

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.gateway;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a sync tells a clinician beyond verdicts and packages. */
 @ExtendWith(TestNode.Resolver.class)
@@ -64,7 +64,8 @@ class SyncExplanationTest {
 
     assertThat(reply.listTexts("/notices", "sequence")).containsExactly("1");
     assertThat(reply.getText("/notices/0/cause")).isEqualTo("retraction");
-    assertThat(describeChanges(reply.json().at("/notices/0"))).containsExactly("corrected 24>" + correctedValue);
+    assertThat(describeChanges(reply.json().at("/notices/0")))
+        .containsExactly("corrected 24>" + correctedValue);
   }
 
   @Test

@@ -1,10 +1,7 @@
 package com.cireda.ledger.core.service.rules;
 
-import com.cireda.ledger.core.rules.UnknownRecordTable;
-import com.cireda.ledger.core.freshness.Freshness;
-import com.google.common.collect.Sets;
-import java.util.LinkedHashSet;
 import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Decision;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Member;
@@ -17,6 +14,7 @@ import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Snapshot;
@@ -26,16 +24,21 @@ import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.RuleChange;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** Compares members' standing recommendations and {@code cannotAssess} with those that an activation would leave. */
+/**
+ * Compares members' standing recommendations and {@code cannotAssess} with those that an activation
+ * would leave.
+ */
 final class RulePreview {
   private static final int BATCH_MEMBER_COUNT = 500;
 
@@ -141,7 +144,10 @@ final class RulePreview {
       RecommendationState standing = Recommendations.findStanding(before, ruleId);
       RecommendationState next = Recommendations.findStanding(result.getState(), ruleId);
       Decision decision = standing == null ? Decision.getDefaultInstance() : standing.getDecision();
-      var flagChange = flaggedAfter.contains(ruleId) ? RuleChange.FlagChange.ADDED : RuleChange.FlagChange.REMOVED;
+      var flagChange =
+          flaggedAfter.contains(ruleId)
+              ? RuleChange.FlagChange.ADDED
+              : RuleChange.FlagChange.REMOVED;
       changes.add(
           new RuleChange(
               memberId,
@@ -158,7 +164,9 @@ final class RulePreview {
     Freshness freshness = Freshness.of(inForce, member.getIdentifiersList(), snapshot.asOf());
     return inForce.rules().getRules().stream()
         .filter(rule -> !unchangedRuleIds.contains(rule.id()))
-        .filter(rule -> rule.neededKinds().stream().anyMatch(freshness::isBehind) || UnknownRecordTable.isIndeterminate(state.getEvaluation(), rule.id()))
+        .filter(rule ->
+            rule.neededKinds().stream().anyMatch(freshness::isBehind)
+                || UnknownRecordTable.isIndeterminate(state.getEvaluation(), rule.id()))
         .map(Rule::id)
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
