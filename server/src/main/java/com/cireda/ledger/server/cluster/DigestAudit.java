@@ -7,6 +7,7 @@ import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaException;
 import com.cireda.ledger.server.replica.VerificationState;
 import com.cireda.ledger.server.scrub.Finding;
+import com.cireda.ledger.server.scrub.ScrubTarget;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.topology.Topology;
 import java.time.Duration;
@@ -51,6 +52,20 @@ public final class DigestAudit {
     this.nodeId = nodeId;
     this.reports = reports;
     this.scrubber = scrubber;
+  }
+
+  /** Lists the replicas whose content the scrubber can compare. */
+  public static List<ScrubTarget> listScrubTargets(String nodeId, LocalReplicas replicas) {
+    Topology topology = replicas.getTopology();
+    return replicas.listReplicas().stream()
+        .filter(Replica::isCaughtUp)
+        .map(replica ->
+            new ScrubTarget(
+                replica.getStoreId(),
+                replica.getStore(),
+                replica.getProgress().systemTime(),
+                topology.listPeers(replica.getStoreId(), nodeId)))
+        .toList();
   }
 
   public void auditReplicas(LocalReplicas replicas) {

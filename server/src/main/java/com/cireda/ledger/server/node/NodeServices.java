@@ -28,13 +28,11 @@ import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
-import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.ReplicaSupervisor;
 import com.cireda.ledger.server.replica.StorageMaintenance;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.runtime.NodeRuntime;
 import com.cireda.ledger.server.runtime.NodeStatus;
-import com.cireda.ledger.server.scrub.ScrubTarget;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.sync.CacheLoader;
 import com.cireda.ledger.server.sync.SyncRowCollector;
@@ -127,7 +125,7 @@ final class NodeServices implements NodeRuntime {
     storage = new StorageMaintenance(replicas, directory, (long) config.flushIntervalMiB() << 20);
     scrubber =
         new Scrubber(
-            this::listScrubTargets,
+            () -> DigestAudit.listScrubTargets(nodeId, replicas),
             (peer, request) ->
                 transport.sendRequest(
                     peer, PeerRequest.newBuilder().setScrub(request), ScrubReply::parseFrom));
@@ -178,19 +176,6 @@ final class NodeServices implements NodeRuntime {
   private static ExecutorService createThreadPool(String namePrefix, int threadCount) {
     return Executors.newFixedThreadPool(
         threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
-  }
-
-  private List<ScrubTarget> listScrubTargets() {
-    Topology topology = replicas.getTopology();
-    return replicas.listReplicas().stream()
-        .filter(Replica::isCaughtUp)
-        .map(replica ->
-            new ScrubTarget(
-                replica.getStoreId(),
-                replica.getStore(),
-                replica.getProgress().systemTime(),
-                topology.listPeers(replica.getStoreId(), config.node().id())))
-        .toList();
   }
 
   private void exchangeReports(ReportExchange exchange) {

@@ -88,7 +88,7 @@ public abstract sealed class Replica permits CatalogReplica, PartitionReplica {
     return storeFailure != null ? storeFailure : state.get().failure();
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return state.get().phase() == ReplicaState.Phase.STOPPED;
   }
 

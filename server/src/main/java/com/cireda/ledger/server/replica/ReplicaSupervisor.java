@@ -192,6 +192,11 @@ public final class ReplicaSupervisor implements AutoCloseable {
             .allMatch(id -> recovery.hasPersistentFault(id) || isDisputed(id));
   }
 
+  /** Whether a store is being copied from another node. */
+  public boolean isCopying() {
+    return recovery.isCopying();
+  }
+
   private boolean isDisputed(int storeId) {
     Replica replica = replicas.findReplica(storeId);
     return replica != null && replica.isDisputed();

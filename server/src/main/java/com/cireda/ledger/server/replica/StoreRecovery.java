@@ -60,6 +60,10 @@ final class StoreRecovery implements AutoCloseable {
     }
   }
 
+  boolean isCopying() {
+    return !copying.isEmpty();
+  }
+
   /** Whether the store is being copied, or its next attempt is not due yet. */
   boolean isWaiting(int storeId) {
     if (copying.contains(storeId)) {

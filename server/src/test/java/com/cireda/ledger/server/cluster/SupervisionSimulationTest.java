@@ -1,0 +1,264 @@
+package com.cireda.ledger.server.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.server.replica.EntryControls;
+import com.cireda.ledger.server.replica.PartitionReplica;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.server.topology.PlacementPlanner;
+import com.cireda.ledger.server.topology.TestNodes;
+import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.testing.Polling;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Runs the real supervisors, apply loops, stores, digest audits and scrubbers of three nodes. A
+ * seed orders their periodic tasks and the faults, and each step ends when every thread is idle.
+ */
+class SupervisionSimulationTest {
+  private static final List<String> NODE_IDS = List.of("n1", "n2", "n3");
+  private static final int STEPS_PER_FAULT = 80;
+  private static final Polling POLLING = new Polling(Duration.ofMillis(1), Duration.ofMinutes(1));
+
+  private enum StoreFault {
+    WRONG_APPLY,
+    WRONG_APPLY_BESIDE_A_STOPPED_NODE,
+    WRONG_REPLAY,
+    DAMAGED_STORE,
+    EMPTY_DISK
+  }
+
+  private final InMemoryLog log = new InMemoryLog();
+  private final Map<String, SupervisedNode> nodes = new ConcurrentSkipListMap<>();
+  private final Set<Set<String>> cutLinks = ConcurrentHashMap.newKeySet();
+  private final List<String> expectedActors = new ArrayList<>();
+
+  @TempDir Path directory;
+  private StorageEngine engine;
+  private Random random;
+  private volatile String divergedId = "";
+
+  /** The slice for which {@link #divergedId} applies another, until it sets its store aside. */
+  private volatile ByteBuffer misreadSlice;
+
+  /** The diverged replica, while it has had no peer's digest to compare with. */
+  private PartitionReplica undetectableReplica;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("simulation.seedCount", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void onlyAWrongReplicaIsSetAsideAndItStopsAnsweringAtItsFirstComparison(int seed)
+      throws Exception {
+    random = new Random(seed);
+    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
+    var topology = PlacementPlanner.planInitial(TestNodes.createAddresses(3, 3), Set.of(), 1);
+    log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));
+    healCluster();
+    var faults = new ArrayList<>(List.of(StoreFault.values()));
+    Collections.shuffle(faults, random);
+    for (StoreFault fault : faults) {
+      injectFault(fault, pickNodeId());
+      for (int step = 0; step < STEPS_PER_FAULT; step++) {
+        runRandomStep();
+        checkAnswers();
+      }
+      healCluster();
+      for (String nodeId : NODE_IDS) {
+        Path quarantined = directory.resolve(nodeId, "diverged");
+        assertThat(Files.exists(quarantined))
+            .as("%s has set a store aside after %s", nodeId, fault)
+            .isEqualTo(nodeId.equals(divergedId));
+        StoreDirectory.deleteRecursively(quarantined);
+      }
+      divergedId = "";
+    }
+  }
+
+  @AfterEach
+  void stopNodes() {
+    NODE_IDS.forEach(this::stopNode);
+    engine.close();
+  }
+
+  private void injectFault(StoreFault fault, String nodeId) throws Exception {
+    switch (fault) {
+      case WRONG_APPLY -> writeWrongEntry(nodeId);
+      case WRONG_APPLY_BESIDE_A_STOPPED_NODE -> {
+        stopNode(getNextId(nodeId));
+        writeWrongEntry(nodeId);
+        nodes.keySet().forEach(this::exchangeReports);
+        for (SupervisedNode node : nodes.values()) {
+          assertThat(node.readActors(log.getLastIndex()))
+              .as("an answer during a dispute")
+              .isEmpty();
+        }
+      }
+      case WRONG_REPLAY -> {
+        stopNode(nodeId);
+        writeWrongEntry(nodeId);
+      }
+      case DAMAGED_STORE -> {
+        stopNode(nodeId);
+        Files.delete(
+            directory.resolve(nodeId, random.nextBoolean() ? "catalog" : "partition-0", "CURRENT"));
+      }
+      case EMPTY_DISK -> {
+        stopNode(nodeId);
+        StoreDirectory.deleteRecursively(directory.resolve(nodeId));
+      }
+    }
+  }
+
+  private void runRandomStep() throws Exception {
+    String nodeId = pickNodeId();
+    SupervisedNode node = nodes.get(nodeId);
+    int choice = random.nextInt(20);
+    if (node == null) {
+      if (choice < 5) {
+        startNode(nodeId);
+      }
+      return;
+    }
+    switch (choice) {
+      case 0 -> stopNode(nodeId);
+      case 1 -> cutLinks.add(Set.of(nodeId, getNextId(nodeId)));
+      case 2 -> cutLinks.clear();
+      case 3, 4, 5 -> writeEntry();
+      case 6, 7, 8 -> node.scrubber.runStep();
+      case 9, 10, 11, 12, 13 -> exchangeReports(nodeId);
+      default -> node.supervisor.reconcileReplicas();
+    }
+  }
+
+  /** Ends every fault, and runs the nodes until each serves the expected rows. */
+  private void healCluster() throws Exception {
+    cutLinks.clear();
+    long deadlineNanos = System.nanoTime() + POLLING.timeout().toNanos();
+    for (int healthyCount = 0, turn = 0; healthyCount < NODE_IDS.size(); turn++) {
+      String nodeId = NODE_IDS.get(turn % NODE_IDS.size());
+      SupervisedNode node = nodes.containsKey(nodeId) ? nodes.get(nodeId) : startNode(nodeId);
+      node.supervisor.reconcileReplicas();
+      checkAnswers();
+      node.scrubber.runStep();
+      log.appendEntry(new byte[0], EntryControls.encodePlain());
+      exchangeReports(nodeId);
+      checkAnswers();
+      List<String> problems = node.supervisor.listProblems();
+      boolean isHealthy =
+          problems.isEmpty()
+              && node.readActors(log.getLastIndex()).equals(Optional.of(expectedActors));
+      healthyCount = isHealthy ? healthyCount + 1 : 0;
+      assertThat(isHealthy || System.nanoTime() < deadlineNanos)
+          .as("%s recovers from %s", nodeId, problems)
+          .isTrue();
+    }
+  }
+
+  private void exchangeReports(String nodeId) {
+    SupervisedNode node = nodes.get(nodeId);
+    List<String> peerIds = List.of(getNextId(nodeId), getNextId(getNextId(nodeId)));
+    peerIds.forEach(node::pollPeer);
+    node.audit.auditReplicas(node.replicas);
+    if (nodeId.equals(divergedId)) {
+      Map<String, SupervisedNode> peers = getReachablePeers(nodeId);
+      if (peers.values().stream().anyMatch(peer -> peer.replicas.findPartition(0) != null)) {
+        undetectableReplica = null;
+      } else if (peers.isEmpty() && node.audit.getDivergenceCount() == 0) {
+        undetectableReplica = node.replicas.findPartition(0);
+      }
+    }
+  }
+
+  private void checkAnswers() throws InterruptedException {
+    long index = log.getLastIndex();
+    for (var entry : nodes.entrySet()) {
+      SupervisedNode node = entry.getValue();
+      POLLING.waitUntil(entry.getKey() + " is idle", () -> node.isIdle(index));
+      if (undetectableReplica == null
+          || !undetectableReplica.equals(node.replicas.findPartition(0))) {
+        assertThat(node.readActors(index).orElse(expectedActors))
+            .as("the answer of %s", entry.getKey())
+            .isEqualTo(expectedActors);
+      }
+    }
+  }
+
+  private void writeWrongEntry(String nodeId) throws InterruptedException {
+    divergedId = nodeId;
+    undetectableReplica =
+        nodes.containsKey(nodeId) ? nodes.get(nodeId).replicas.findPartition(0) : null;
+    misreadSlice = ByteBuffer.wrap(encodeSlice("actor" + expectedActors.size()));
+    writeEntry();
+    checkAnswers();
+  }
+
+  private void writeEntry() {
+    expectedActors.add("actor" + expectedActors.size());
+    log.appendEntry(encodeSlice(expectedActors.getLast()), EntryControls.encodePlain());
+  }
+
+  private static byte[] encodeSlice(String actor) {
+    return Slice.newBuilder()
+        .setAudit(AuditRecord.newBuilder().setActor(actor))
+        .build()
+        .toByteArray();
+  }
+
+  private SupervisedNode startNode(String nodeId) throws IOException {
+    var node =
+        new SupervisedNode(
+            nodeId,
+            log.connectNode(slice ->
+                nodeId.equals(divergedId)
+                        && slice.equals(misreadSlice)
+                        && Files.notExists(directory.resolve(nodeId, "diverged"))
+                    ? ByteBuffer.wrap(encodeSlice("wrong"))
+                    : slice),
+            new StoreDirectory(Files.createDirectories(directory.resolve(nodeId)), engine),
+            () -> getReachablePeers(nodeId));
+    nodes.put(nodeId, node);
+    return node;
+  }
+
+  private void stopNode(String nodeId) {
+    Optional.ofNullable(nodes.remove(nodeId)).ifPresent(SupervisedNode::close);
+  }
+
+  private Map<String, SupervisedNode> getReachablePeers(String nodeId) {
+    return Maps.filterKeys(
+        nodes, id -> !id.equals(nodeId) && !cutLinks.contains(Set.of(id, nodeId)));
+  }
+
+  private String pickNodeId() {
+    return NODE_IDS.get(random.nextInt(NODE_IDS.size()));
+  }
+
+  private static String getNextId(String nodeId) {
+    return NODE_IDS.get((NODE_IDS.indexOf(nodeId) + 1) % NODE_IDS.size());
+  }
+}
