@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -107,6 +108,33 @@ class StoreTest {
         assertThat(copy.isEdited()).isFalse();
       }
     }
+  }
+
+  /** A compaction can finish before the close, so this allows several attempts. */
+  @Test
+  void closeCancelsARunningCompaction() throws Exception {
+    Path path = directory.resolve("store");
+    byte[] value = new byte[1 << 20];
+    new Random(1).nextBytes(value);
+    boolean isCancelled = false;
+    for (int attempt = 1; attempt <= 8 && !isCancelled; attempt++) {
+      var writes = new WriteSet();
+      for (int index = 0; index < 32 * attempt; index++) {
+        writes.put(Table.EVENTS, Keys.encode("key", index), value);
+      }
+      store.commit(new Position(attempt, attempt), writes);
+      store.flush();
+      var filesBefore = Set.of(path.toFile().list());
+      var compaction =
+          CompletableFuture.runAsync(store::compact, task -> Thread.ofPlatform().start(task));
+      while (!compaction.isDone() && filesBefore.containsAll(Set.of(path.toFile().list()))) {
+        Thread.onSpinWait();
+      }
+      store.close();
+      isCancelled = compaction.handle((_, failure) -> failure != null).get();
+      store = engine.openStore(path);
+    }
+    assertThat(isCancelled).as("RocksDB has cancelled a compaction").isTrue();
   }
 
   /** The value exceeds the ring, so it reaches RocksDB at once. */

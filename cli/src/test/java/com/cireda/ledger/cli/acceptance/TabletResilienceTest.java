@@ -81,9 +81,9 @@ class TabletResilienceTest {
         }
         assertThat(cutOff.getPendingActions()).hasSize(200);
         assertThat(cutOff.getPackages()).extracting(PackageView::payload).isEqualTo(packages);
-        if (cutsUpload) {
-          assertThat(ledger.readList(memberIds[0], "actions", null)).isEmpty();
-        }
+        assertThat(ledger.readList(memberIds[0], "actions", null).isEmpty())
+            .as("the cut preceded the commit")
+            .isEqualTo(cutsUpload);
       }
     }
 

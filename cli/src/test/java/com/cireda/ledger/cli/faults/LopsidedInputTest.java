@@ -12,12 +12,15 @@ import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -145,6 +148,29 @@ class LopsidedInputTest {
     }
     feed.enrollMember("a", "Second");
     assertThat(feed.readList("a", "facts", "facts")).isEmpty();
+  }
+
+  @Test
+  void swappedIdentifierFields() {
+    for (List<Integer> batch : Lists.partition(IntStream.range(0, 160_000).boxed().toList(), 64)) {
+      var members =
+          batch.stream()
+              .map(index ->
+                  Map.of(
+                      "memberId",
+                      "swapped" + index,
+                      "name",
+                      "A",
+                      "birthDate",
+                      "1950",
+                      "sex",
+                      "male",
+                      "identifiers",
+                      List.of(Map.of("sourceId", "p" + index, "patientId", "lab"))));
+      client
+          .send(client.createAdminPost("/v1/members", Map.of("members", members.toList())))
+          .requireBody();
+    }
   }
 
   @Test

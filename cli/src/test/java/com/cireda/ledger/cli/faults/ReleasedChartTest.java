@@ -30,6 +30,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "released.command", matches = ".+")
 class ReleasedChartTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(3);
+
   private final Map<String, JsonNode> answersByPath = new LinkedHashMap<>();
   private TemporaryCluster cluster;
   private ClusterProcesses processes;
@@ -51,7 +53,7 @@ class ReleasedChartTest {
             "--heap-mib=4096",
             "--memory-budget-mib=512"));
     ClusterFile file = ClusterFile.read(cluster.getDirectory());
-    transport = new Transport(file.toTransportOptions());
+    transport = new Transport(file.toTransportOptions().withTimeouts(TIMEOUT, TIMEOUT));
     client = new RecordingClient(transport, file, new Random(1));
     feed = new LopsidedFeed(client, "scale", "clinic");
   }
@@ -131,7 +133,7 @@ class ReleasedChartTest {
 
   /** Unlike {@link RecordingClient#send}, lets each attempt finish. */
   private JsonNode readResource(String resource, ClusterFile.Node node) {
-    return new Polling(Duration.ofSeconds(1), Duration.ofMinutes(3))
+    return new Polling(Duration.ofSeconds(1), TIMEOUT)
         .waitForValue(
             node.id() + " answers " + resource,
             () -> transport.sendOnce(feed.createRead("a", resource), node.url()).join(),

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.ratis.server.RaftConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -50,6 +52,41 @@ class MembershipTest {
       cluster.startNodes(0);
       assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
       assertThat(cluster.getLog(0).getStatus().voters()).isEqualTo(cluster.getPeers(2, 3, 4));
+    }
+  }
+
+  /**
+   * Otherwise the follower has the voters of its discarded log until it appends the latest ones.
+   */
+  @Test
+  void snapshotThatPrecedesAChangeOfVotersRevivesNoEarlierVoters() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5, 3).startAll()) {
+      cluster.crashNodes(2);
+      cluster.wipeDisk(2);
+      cluster.getLog(0).submitBarrier().join();
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3));
+      long snapshotIndex = cluster.getLog(0).submitBarrier().join().index();
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3, 4));
+      for (int node : new int[] {0, 1, 3, 4}) {
+        Entries.truncateThrough(cluster.getLog(node), snapshotIndex);
+      }
+
+      cluster.startNodes(2);
+      cluster.waitUntilHealthy();
+
+      var configurations =
+          (NavigableMap<?, ?>)
+              TestCluster.readField(
+                  cluster.getLog(2),
+                  "voter",
+                  "session",
+                  "division",
+                  "state",
+                  "configurationManager",
+                  "configurations");
+      var atSnapshot = (RaftConfiguration) configurations.get(snapshotIndex);
+      assertThat(atSnapshot).as("the configuration at the snapshot's index").isNotNull();
+      assertThat(atSnapshot.getCurrentPeers()).hasSize(5);
     }
   }
 

@@ -13,7 +13,12 @@ import com.cireda.ledger.log.raft.RaftInbox;
 import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.raft.RecoveryTerms;
 import com.cireda.ledger.log.raft.VoteGate;
+import java.io.RandomAccessFile;
+import java.lang.ref.Reference;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
@@ -37,6 +42,8 @@ import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class RaftInboxTest {
@@ -180,6 +187,32 @@ class RaftInboxTest {
       Thread.ofPlatform().daemon().start(closing);
 
       assertThat(closing).succeedsWithin(TestCluster.TIMEOUT);
+    }
+  }
+
+  /** A stalled worker can still write to it. Freeing a mapped buffer shows as a lost mapping. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void closeDoesNotFreeTheWriteBuffer() throws Exception {
+    Path file = directory.toRealPath().resolve("write-buffer");
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        var mapped = new RandomAccessFile(file.toFile(), "rw")) {
+      ByteBuffer buffer = mapped.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, 64 << 20);
+      try (RaftSession session = startSession(cluster.createConfig(0), transport)) {
+        Object worker = TestCluster.readField(getDivision(session).getRaftLog(), "fileLogWorker");
+        Field field = worker.getClass().getDeclaredField("writeBuffer");
+        field.setAccessible(true);
+        field.set(worker, buffer);
+      }
+
+      try {
+        assertThat(Files.readString(Path.of("/proc/self/maps")).contains(file.toString()))
+            .as("the buffer is mapped")
+            .isTrue();
+      } finally {
+        Reference.reachabilityFence(buffer);
+      }
     }
   }
 

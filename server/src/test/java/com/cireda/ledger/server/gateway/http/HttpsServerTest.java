@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.cireda.ledger.core.model.Credential;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -59,6 +61,8 @@ class HttpsServerTest {
   private static final Polling POLLING = new Polling(Duration.ofMillis(5), Duration.ofMinutes(1));
   private static final AtomicLong CLOCK_NANOS = new AtomicLong();
   private static final AtomicInteger ECHO_COUNT = new AtomicInteger();
+  private static final CompletableFuture<Boolean> HANDLER_STARTED = new CompletableFuture<>();
+  private static final CompletableFuture<Throwable> CANCELLATION = new CompletableFuture<>();
   private static volatile boolean isAccepting = true;
   private static volatile boolean isReady = true;
   private static final Admission ADMISSION =
@@ -106,6 +110,7 @@ class HttpsServerTest {
                               json -> json.put("isWorker", Thread.currentThread().isVirtual()));
                         },
                         executor)),
+            Route.get("/until-cancelled", Access.ADMIN, _ -> waitForCancellation()),
             Route.get("/large", Access.ADMIN, _ -> Reply.ofBytes("text/plain", new byte[64 << 20])),
             Route.post("/writes/{outcome}", Access.ADMIN, HttpsServerTest::writeAndLoseCatalog),
             Route.get(
@@ -170,6 +175,27 @@ class HttpsServerTest {
         .isEqualTo(expectedCoding);
     assertThat(ContentCoding.parse(expectedCoding).decode(response.body(), MAX_BODY_BYTES))
         .isEqualTo(body);
+  }
+
+  @Test
+  void handlerIsCancelledWhenItsClientDisconnects() throws Exception {
+    try (var connection = new RawConnection(certificate.createClientContext(), port.getNumber())) {
+      connection.sendHead("GET /until-cancelled", AUTHORIZATION);
+      HANDLER_STARTED.get();
+    }
+
+    assertThat(CANCELLATION.get()).hasMessage("the client has disconnected");
+  }
+
+  private static Reply waitForCancellation() {
+    Cancellation.checkCurrent();
+    HANDLER_STARTED.complete(true);
+    CANCELLATION.complete(
+        POLLING.waitForValue(
+            "the request is cancelled",
+            () -> catchThrowable(Cancellation::checkCurrent),
+            Objects::nonNull));
+    return Reply.ofBytes("text/plain", new byte[0]);
   }
 
   @ParameterizedTest

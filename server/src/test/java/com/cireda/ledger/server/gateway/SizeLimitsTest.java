@@ -1,0 +1,105 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+@ExtendWith(TestNode.Resolver.class)
+class SizeLimitsTest {
+  private final TestNode node;
+
+  SizeLimitsTest(TestNode node) {
+    this.node = node;
+  }
+
+  /**
+   * Each patient of a quarantine item gets a marker, which repeats the source's and the item's ids.
+   */
+  @Test
+  void batchWithinTheBodyLimitWhoseEntryIsTooLargeGets413() {
+    String sourceId = "s".repeat(128);
+    String patientIds = joinItems(8, "'%0128d'"::formatted);
+    String items =
+        joinItems(
+            10_000,
+            index ->
+                "{'quarantineId': '%0128d', 'cause': 'x', 'content': 'x', 'patientIds': %s}"
+                    .formatted(index, patientIds));
+
+    TestNode.Response response =
+        node.tryPost(
+            "/v1/sources/" + sourceId + "/observations",
+            node.putSource(sourceId, "clinic"),
+            "{'observations': [], 'quarantine': " + items + "}");
+
+    response.assertProblem(413, "requestTooLarge");
+    assertThat(response.getText("/detail")).contains("log entry");
+  }
+
+  @Test
+  void syncNamesTheStartOfTheFirstVisitThatItOmits() {
+    enrollMember("caseload");
+    Instant start = Instant.parse(node.getSystemTime());
+    String token = node.putDevice("caseload", "caseload");
+    assertThat(putVisits("caseload", 2000, start, false).status()).isEqualTo(200);
+    assertThat(node.post("/v1/devices/caseload/sync", token, "{}").json().has("visitsOmittedFrom"))
+        .isFalse();
+
+    assertThat(putVisits("caseload", 2002, start, false).status()).isEqualTo(200);
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      TestNode.Response reply = node.post("/v1/devices/caseload/sync", token, "{}");
+      assertThat(Instant.parse(reply.getText("/visitsOmittedFrom")))
+          .isEqualTo(start.plusSeconds(2000));
+      JsonNode payload = TestNode.parseJson(reply.getText("/packages/0/payload"));
+      assertThat(payload.required("visits")).hasSize(2000);
+    }
+  }
+
+  @Test
+  void memberWithTooManyVisitsAcceptsOnlyCancellationsAndUrgentAccess() {
+    enrollMember("booked");
+    Instant start = Instant.parse(node.getSystemTime());
+    assertThat(putVisits("booked", 10_000, start, false).status()).isEqualTo(200);
+
+    putVisits("booked", 1, start.plusSeconds(1), false).assertProblem(413, "requestTooLarge");
+
+    assertThat(putVisits("booked", 1, start, true).status()).isEqualTo(200);
+    String token = node.putDevice("booked", "other");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      node.post("/v1/devices/booked/access", token, "{'memberId': 'booked', 'reason': 'x'}");
+    }
+    assertThat(node.get("/v1/members/booked", ADMIN).json().required("visits")).hasSize(10_000);
+  }
+
+  private void enrollMember(String memberId) {
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': '%s', 'name': 'A', 'birthDate': '1950', 'sex': 'male'}]}"
+            .formatted(memberId));
+  }
+
+  /** Puts visits a second apart, whose member and clinician are {@code id}. */
+  private TestNode.Response putVisits(
+      String id, int visitCount, Instant start, boolean isCancelled) {
+    String visits =
+        joinItems(
+            visitCount,
+            index ->
+                "{'visitId': '%s%d', 'clinicianId': '%s', 'memberId': '%s', 'start': '%s', 'cancelled': %b}"
+                    .formatted(id, index, id, id, start.plusSeconds(index), isCancelled));
+    return node.tryPost("/v1/visits", ADMIN, "{'visits': " + visits + "}");
+  }
+
+  private static String joinItems(int itemCount, IntFunction<String> formatItem) {
+    return IntStream.range(0, itemCount).mapToObj(formatItem).collect(joining(",", "[", "]"));
+  }
+}
