@@ -20,6 +20,7 @@ import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.Queue;
 import java.util.Set;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * overloaded leader is not sent the same bytes again and again.
  *
  * <p>While a group of submissions is in flight, new ones wait without waking any thread, and then
- * form the next group. A group shares one write, and usually one sync and one reply.
+ * form the next group; in a busy cluster they wait for the {@link RoundClock}. A group shares one
+ * write, and usually one sync and one reply.
  *
  * <p>All state belongs to one thread. Callers take no lock, because a virtual thread that queues
  * for one of Ratis's locks would stall the log until a busy scheduler gets to it.
@@ -52,9 +54,6 @@ final class Submitter {
   private static final int OVERHEAD_BYTES = 4 << 10;
 
   private static final long RETRY_INTERVAL_MILLIS = 20;
-
-  /** Beyond this, as over a long link, a group does not wait for the previous one. */
-  private static final long MAX_GROUP_DELAY_MICROS = 4_000;
 
   private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -77,11 +76,7 @@ final class Submitter {
   private @Nullable Future<?> groupTimer;
   private long activeBytes;
 
-  /**
-   * Whether the last group had several submissions. The next then waits for the full delay, because
-   * the voters pay mostly per group.
-   */
-  private boolean isBusy;
+  private final RoundClock rounds = new RoundClock();
 
   private volatile boolean closed;
 
@@ -144,17 +139,17 @@ final class Submitter {
     }
     // Cleared first, so that a submission which the loop below misses schedules the next call.
     groupScheduled.set(false);
-    int groupSize = activateWaiting();
-    isBusy = groupSize > 1;
-    if (groupSize > 0 && MAX_GROUP_DELAY_MICROS > 0) {
+    if (activateWaiting() > 0 || rounds.isBusy()) {
       groupScheduled.set(true);
       groupTimer =
-          eventLoop.schedule(this::sendGroup, MAX_GROUP_DELAY_MICROS, TimeUnit.MICROSECONDS);
+          eventLoop.schedule(
+              this::sendGroup, rounds.computeDelayNanos(Instant.now()), TimeUnit.NANOSECONDS);
     }
   }
 
   private void retryPending() {
     long nowNanos = System.nanoTime();
+    rounds.recordProgress(view.getCommittedIndex(), nowNanos);
     abandonWhile(
         submission -> submission.isExpired(nowNanos),
         "no commit within " + config.submitTimeout().toMillis() + " ms");
@@ -182,7 +177,7 @@ final class Submitter {
 
   /** The second case is that of submissions which found the window full. */
   private void sendGroupIfDue() {
-    if ((active.isEmpty() && !isBusy) || !groupScheduled.get()) {
+    if ((active.isEmpty() && !rounds.isBusy()) || !groupScheduled.get()) {
       sendGroup();
     }
   }

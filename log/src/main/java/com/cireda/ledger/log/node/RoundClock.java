@@ -1,0 +1,50 @@
+package com.cireda.ledger.log.node;
+
+import java.time.Instant;
+import java.time.temporal.ChronoField;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The instants at which the nodes of a busy cluster submit. Voters, replicas and gateways pay
+ * mostly per round, and multiples of a period of the wall clock give all nodes the same rounds
+ * without a message. Skewed clocks only add rounds. For one thread; journal/log-rounds.md has the
+ * figures.
+ */
+final class RoundClock {
+  /** Below this rate of the whole log, waiting would cost more latency than it saves. */
+  private static final int BUSY_ENTRIES_PER_SECOND = 900;
+
+  /** Each period divides the longer ones and a second. */
+  private static final long MIN_PERIOD_NANOS = 5_000_000;
+
+  private static final long MAX_PERIOD_NANOS = 20_000_000;
+  private static final long SAMPLE_NANOS = 250_000_000;
+
+  private long sampleStartNanos = System.nanoTime();
+  private long sampleStartIndex = Long.MAX_VALUE;
+  private long periodNanos;
+
+  void recordProgress(long committedIndex, long nowNanos) {
+    if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
+      long entryCount = Math.max(0, committedIndex - sampleStartIndex);
+      long rate = TimeUnit.SECONDS.toNanos(entryCount) / (nowNanos - sampleStartNanos);
+      periodNanos =
+          Math.min(
+              MIN_PERIOD_NANOS * Long.highestOneBit(rate / BUSY_ENTRIES_PER_SECOND),
+              MAX_PERIOD_NANOS);
+      sampleStartNanos = nowNanos;
+      sampleStartIndex = committedIndex;
+    }
+  }
+
+  boolean isBusy() {
+    return periodNanos > 0;
+  }
+
+  /** Returns the time until the next round, or the shortest period if the log is not busy. */
+  long computeDelayNanos(Instant now) {
+    return isBusy()
+        ? periodNanos - now.getLong(ChronoField.NANO_OF_SECOND) % periodNanos
+        : MIN_PERIOD_NANOS;
+  }
+}
