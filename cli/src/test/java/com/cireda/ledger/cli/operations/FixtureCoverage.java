@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import com.cireda.ledger.core.partition.FlatEvent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.ActionBatch;
@@ -194,7 +195,7 @@ final class FixtureCoverage {
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);
-      case EVENTS -> parseMessage(MemberEvent.parser(), value);
+      case EVENTS -> List.of(FlatEvent.parseMessage(value.toByteArray()));
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
       case WITHDRAWALS -> parseMessage(Withdrawal.parser(), value);
       case PROFILES -> parseMessage(Member.parser(), value);

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.MemberSync;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.SyncSlice;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.WireReader;
 import com.google.common.primitives.Ints;
@@ -13,17 +14,18 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells, without parsing a serialized {@link Slice}, what it can be reordered with. */
-final class SliceOutline {
+public final class SliceOutline {
   private final ByteBuffer data;
   private volatile byte @Nullable [] bytes;
 
   // For the thread that adds slices.
+  private @Nullable SyncSlice sync;
   private int[] idHashes = new int[0];
   private int idCount;
   private boolean isScanned;
   private boolean concernsEveryone;
 
-  SliceOutline(ByteBuffer data) {
+  public SliceOutline(ByteBuffer data) {
     this.data = data;
   }
 
@@ -48,17 +50,12 @@ final class SliceOutline {
     };
   }
 
-  /** Whether it holds a sync and nothing else. */
-  boolean isSync() {
-    if (!isSyncField(getFirstFieldNumber())) {
-      return false;
+  /** Returns null unless it holds a sync and nothing else. */
+  @Nullable SyncSlice findSync() {
+    if (sync == null && isSyncField(getFirstFieldNumber())) {
+      sync = new SyncSlice(getBytes());
     }
-    for (var fields = new WireReader(ByteSpan.of(getBytes())); fields.nextField(); ) {
-      if (!isSyncField(fields.getFieldNumber())) {
-        return false;
-      }
-    }
-    return true;
+    return sync == null || sync.hasOtherFields() ? null : sync;
   }
 
   /** Whether it may concern a member or the device of {@code sync}. */
@@ -107,6 +104,6 @@ final class SliceOutline {
 
   private void addId(WireReader field, int idFieldNumber) {
     idHashes = Ints.ensureCapacity(idHashes, idCount + 1, idCount);
-    idHashes[idCount++] = WireReader.findBytes(field.getBytes(), idFieldNumber).hashContent();
+    idHashes[idCount++] = WireReader.findBytes(field.getBytes(), idFieldNumber).hashCode();
   }
 }

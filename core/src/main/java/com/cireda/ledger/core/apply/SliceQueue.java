@@ -4,6 +4,8 @@ import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.Partition;
+import com.cireda.ledger.core.partition.SyncSlice;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
@@ -27,8 +29,7 @@ public final class SliceQueue {
   private static final int MAX_PASSED_SLICE_COUNT = 256;
 
   /** {@code writes} is null if a worker must decide the slice. */
-  private record Queued(
-      SliceTask task, SliceOutline outline, ReplicaHost.@Nullable Transaction writes) {}
+  private record Queued(SliceTask task, ReplicaHost.@Nullable Transaction writes) {}
 
   private final Partition partition;
   private final Catalog catalog;
@@ -55,13 +56,24 @@ public final class SliceQueue {
   /** Adds the next slice, whose entry the catalog has applied. Never waits for the store. */
   public void addSlice(SliceTask task) {
     runGuarded(() -> {
-      var outline = new SliceOutline(task.data());
+      SliceOutline outline = task.outline();
+      SyncSlice sync = outline.findSync();
       ReplicaHost.Transaction writes =
-          outline.isSync() && !isBlocked(outline) ? tryDecideSync(task, outline) : null;
+          sync != null && !isBlocked(outline) ? tryDecideSync(task, sync) : null;
       if (writes != null && oldest == null && writes.canCommitWithoutWaiting(task.position())) {
         writes.commit(task.position());
       } else {
-        enqueueSlice(new Queued(task, outline, writes));
+        enqueueSlice(new Queued(task, writes));
+      }
+    });
+  }
+
+  /** Adds to {@code prefetch} what {@link #addSlice} will look up for {@code task}. */
+  public void planPrefetch(SliceTask task, ByteCache.Prefetch prefetch) {
+    runGuarded(() -> {
+      SyncSlice sync = task.outline().findSync();
+      if (sync != null) {
+        partition.planPrefetch(sync, prefetch);
       }
     });
   }
@@ -99,10 +111,9 @@ public final class SliceQueue {
     }
   }
 
-  private ReplicaHost.@Nullable Transaction tryDecideSync(SliceTask task, SliceOutline outline) {
+  private ReplicaHost.@Nullable Transaction tryDecideSync(SliceTask task, SyncSlice sync) {
     ReplicaHost.Transaction writes = host.beginTransaction();
-    List<byte[]> rows =
-        partition.tryApplySync(catalog, task.position().systemTime(), outline.getBytes(), writes);
+    List<byte[]> rows = partition.tryApplySync(catalog, task.position().systemTime(), sync, writes);
     if (rows == null) {
       return null;
     }
@@ -116,10 +127,10 @@ public final class SliceQueue {
       uncommitted.add(slice);
       oldest = uncommitted.peek();
       if (slice.writes() == null) {
-        undecided.add(slice.outline());
+        undecided.add(slice.task().outline());
       }
     }
-    boolean isAwaited = slice.writes() == null && !slice.outline().isBackground();
+    boolean isAwaited = slice.writes() == null && !slice.task().outline().isBackground();
     expediteThrough(isAwaited ? slice.task().position().index() : 0);
   }
 
@@ -161,7 +172,7 @@ public final class SliceQueue {
       if (decidedCount++ == MAX_SLICES_PER_RUN || position.index() > lastIndex) {
         break;
       }
-      Slice slice = Messages.parseAliased(Slice.parser(), next.outline().getBytes());
+      Slice slice = Messages.parseAliased(Slice.parser(), next.task().outline().getBytes());
       List<Read> imports = Partition.listImports(catalog, position.systemTime(), slice);
       if (!imports.isEmpty()) {
         startImport(next, slice, imports);

@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.apply;
 
 import com.cireda.ledger.core.Position;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SliceTask(
     Position position,
-    ByteBuffer data,
+    SliceOutline outline,
     long logOffset,
     long receivedNanos,
     @Nullable String gatewayId) {}

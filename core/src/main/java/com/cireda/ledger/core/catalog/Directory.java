@@ -12,7 +12,9 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Collections2;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,11 @@ public final class Directory {
 
   public @Nullable Member getMember(String memberId, long asOf) {
     return memberCache.get(Keys.encode(memberId), asOf);
+  }
+
+  /** Speeds up the next {@link #getMember} of each id. */
+  public void prefetchMembers(Collection<String> memberIds) {
+    memberCache.prefetchKeys(Collections2.transform(memberIds, Keys::encode));
   }
 
   /** Lists members whose id starts with {@code prefix}, in id order after {@code afterId}. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.storage.ByteCache;
+import java.util.Collection;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class HistoryCache<V> {
   @Nullable V get(byte[] key, long asOf) {
     byte[] history = findHistory(key);
     return history == null ? null : stored.decodeValue(key, history, asOf);
+  }
+
+  void prefetchKeys(Collection<byte[]> keys) {
+    histories.prefetchKeys(keys);
   }
 
   VersionedTable.Versions<V> getVersions(byte[] key) {

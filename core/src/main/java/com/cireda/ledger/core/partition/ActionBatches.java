@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.Action;
-import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.ActionColumns;
 import com.cireda.ledger.core.model.Citation;
 import com.cireda.ledger.core.model.DecidedAction;
@@ -9,37 +8,96 @@ import com.cireda.ledger.core.model.MemberEventOrBuilder;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
-import com.google.protobuf.CodedOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Packs one device's actions on one member. Actions that cite the same package and version get the
  * same verdict within a sync, so replicas decide each citation once and never parse the actions.
+ *
+ * <pre>
+ * citationCount  citation*  (citationIndex  kind  sequenceDelta  occurredAtDelta  remainder)*
+ * </pre>
+ *
+ * A remainder is a serialized {@link Action} with the fields that nothing else holds.
  */
 public final class ActionBatches {
-  private static final long NO_TIME = Long.MIN_VALUE;
 
   private ActionBatches() {}
 
   /**
-   * Writes the fields of the {@link ActionBatch} of {@code actions}, which are in sequence order
-   * and filed under {@code memberId}. Returns the index of each action's citation.
+   * Packs {@code actions}, which are in sequence order and filed under {@code memberId}. Returns
+   * the index of each action's citation.
    */
   public static int[] packActions(String memberId, List<Action> actions, WireWriter output) {
     int[] citationIndexes = new int[actions.size()];
-    for (Action last : listCitations(actions, citationIndexes)) {
-      writeCitation(last, output);
+    List<Action> lastActions = listCitations(actions, citationIndexes);
+    var codec = new CitationCodec();
+    output.appendVarint(lastActions.size());
+    for (Action last : lastActions) {
+      codec.writeCitation(memberId, last, isValid(last) ? last.getKindValue() : 0, output);
     }
-    int start = output.beginField(ActionBatch.COLUMNS_FIELD_NUMBER);
-    writeColumns(memberId, actions, citationIndexes, output);
-    output.endField(start);
+    long sequence = 0;
+    for (int index = 0; index < actions.size(); index++) {
+      Action action = actions.get(index);
+      output.appendVarint(citationIndexes[index]);
+      output.appendVarint(action.getKindValue());
+      output.appendVarint(action.getSequence() - sequence);
+      sequence = action.getSequence();
+      codec.writeOccurredAt(action, output);
+      writeRemainder(memberId, action, output);
+    }
     return citationIndexes;
   }
 
+  /** Returns the citations by descending sequence of their last action. */
+  static List<FlatCitation> unpackCitations(ByteSpan packed) {
+    var input = new WireReader(packed);
+    var codec = new CitationCodec();
+    int count = input.isAtEnd() ? 0 : (int) input.readVarint();
+    var citations = new ArrayList<FlatCitation>(count);
+    while (citations.size() < count) {
+      citations.add(codec.readCitation(input));
+    }
+    return citations;
+  }
+
   /** Lists the actions of {@code event} in sequence order, without the event's own member id. */
-  public static List<DecidedAction> unpackActions(MemberEventOrBuilder event) {
+  public static List<DecidedAction> unpackActions(String memberId, MemberEventOrBuilder event) {
+    if (event.getActions().getPacked().isEmpty()) {
+      return unpackColumns(event);
+    }
+    var input = new WireReader(ByteSpan.of(event.getActions().getPacked().toByteArray()));
+    var codec = new CitationCodec();
+    var citedIds = new Action[(int) input.readVarint()];
+    Arrays.setAll(citedIds, _ -> codec.readCitedIds(memberId, input));
+    var actions = new ArrayList<DecidedAction>();
+    for (long sequence = 0; !input.isAtEnd(); ) {
+      int citationIndex = (int) input.readVarint();
+      var action = citedIds[citationIndex].toBuilder().setKindValue((int) input.readVarint());
+      sequence += input.readVarint();
+      long time = codec.readOccurredAt(input);
+      if (time != FlatDecision.NO_TIME) {
+        action.setOccurredAt(time);
+      }
+      ByteSpan remainder = input.readBytes();
+      if (remainder.getLength() > 0) {
+        action.mergeFrom(remainder.parseMessage(Action.parser()));
+      }
+      actions.add(
+          DecidedAction.newBuilder()
+              .setAction(action.setSequence(sequence))
+              .setVerdict(event.getVerdicts(citationIndex))
+              .build());
+    }
+    return actions;
+  }
+
+  /** Reads the form of storage format 1. */
+  private static List<DecidedAction> unpackColumns(MemberEventOrBuilder event) {
     ActionColumns columns = Messages.parse(ActionColumns.parser(), event.getActions().getColumns());
     var actions = new ArrayList<DecidedAction>(columns.getKindsCount());
     long sequence = 0;
@@ -55,7 +113,7 @@ public final class ActionBatches {
               .setPackageId(citation.getPackageId())
               .setRecommendationId(citation.getRecommendationId())
               .setRecommendationVersion(citation.getVersion());
-      if (time != NO_TIME) {
+      if (time != FlatDecision.NO_TIME) {
         action.setOccurredAt(time);
       }
       Verdict verdict = event.getVerdicts(columns.getCitationIndexes(i));
@@ -92,60 +150,8 @@ public final class ActionBatches {
     return action.getInvalidCause().isEmpty() && action.getKind() != Action.Kind.KIND_UNSPECIFIED;
   }
 
-  private static void writeCitation(Action last, WireWriter output) {
-    int start = output.beginField(ActionBatch.CITATIONS_FIELD_NUMBER);
-    output.putText(Citation.PACKAGE_ID_FIELD_NUMBER, last.getPackageId());
-    output.putText(Citation.RECOMMENDATION_ID_FIELD_NUMBER, last.getRecommendationId());
-    output.putVarint(
-        Citation.VERSION_FIELD_NUMBER, Integer.toUnsignedLong(last.getRecommendationVersion()));
-    output.putVarint(Citation.LAST_KIND_FIELD_NUMBER, isValid(last) ? last.getKindValue() : 0);
-    if (last.hasDeferUntil()) {
-      output.putSignedVarint(Citation.LAST_DEFER_UNTIL_FIELD_NUMBER, last.getDeferUntil());
-    }
-    if (last.hasOccurredAt()) {
-      output.putSignedVarint(Citation.LAST_OCCURRED_AT_FIELD_NUMBER, last.getOccurredAt());
-    }
-    output.endField(start);
-  }
-
-  private static void writeColumns(
-      String memberId, List<Action> actions, int[] citationIndexes, WireWriter output) {
-    int start = output.beginField(ActionColumns.SEQUENCE_DELTAS_FIELD_NUMBER);
-    long sequence = 0;
-    for (Action action : actions) {
-      output.appendVarint(action.getSequence() - sequence);
-      sequence = action.getSequence();
-    }
-    output.endField(start);
-
-    start = output.beginField(ActionColumns.OCCURRED_AT_DELTAS_FIELD_NUMBER);
-    long time = 0;
-    for (Action action : actions) {
-      long occurredAt = action.hasOccurredAt() ? action.getOccurredAt() : NO_TIME;
-      output.appendVarint(CodedOutputStream.encodeZigZag64(occurredAt - time));
-      time = occurredAt;
-    }
-    output.endField(start);
-
-    start = output.beginField(ActionColumns.CITATION_INDEXES_FIELD_NUMBER);
-    for (int index : citationIndexes) {
-      output.appendVarint(index);
-    }
-    output.endField(start);
-
-    start = output.beginField(ActionColumns.KINDS_FIELD_NUMBER);
-    for (Action action : actions) {
-      output.appendVarint(action.getKindValue());
-    }
-    output.endField(start);
-
-    for (Action action : actions) {
-      writeRemainder(memberId, action, output);
-    }
-  }
-
   private static void writeRemainder(String memberId, Action action, WireWriter output) {
-    int start = output.beginField(ActionColumns.REMAINDERS_FIELD_NUMBER);
+    int start = output.beginDelimited();
     if (!action.getMemberId().equals(memberId)) {
       output.putText(Action.MEMBER_ID_FIELD_NUMBER, action.getMemberId());
     }

@@ -70,7 +70,7 @@ final class AppliedActions {
       }
     }
     for (MemberEvent event : scanEventsNewestFirst(reader, memberId, earliestTime, beforeTime)) {
-      for (DecidedAction decided : ActionBatches.unpackActions(event).reversed()) {
+      for (DecidedAction decided : ActionBatches.unpackActions(memberId, event).reversed()) {
         VersionId id = VersionId.of(memberId, decided.getAction());
         BitSet numbers = numbersByRule.get(id.ruleId());
         if (decided.getVerdict().getReason() == Verdict.Reason.APPLIED
@@ -117,8 +117,7 @@ final class AppliedActions {
 
   private static Iterable<MemberEvent> scanEventsNewestFirst(
       KeyValueReader reader, String memberId, long fromTime, long beforeTime) {
-    return RowScanner.parseRows(
-        MemberEvent.parser(),
+    return FlatEvent.parseRows(
         RowScanner.scanRows(
             reader,
             Table.EVENTS,

@@ -1,7 +1,7 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
-import java.util.Arrays;
 
 /**
  * An upper bound on the system time of each member's last change. Hash collisions and restarts only
@@ -31,6 +31,6 @@ final class ChangeTimes {
   }
 
   private static int findSlot(byte[] memberKey) {
-    return Keys.getSlot(Arrays.hashCode(memberKey), SLOT_COUNT);
+    return Keys.getSlot(ByteSpan.of(memberKey).hashCode(), SLOT_COUNT);
   }
 }

@@ -1,51 +1,167 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.storage.WireWriter;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fields of a serialized {@link MemberEvent} that precede its actions.
+ * A {@link MemberEvent} in the form that syncs write, which has a third of the message's bytes:
  *
+ * <pre>
+ * 0  systemTime  deviceId  packageNumber + 1  visits  hasState  [state]  [verdicts  actions]
+ * </pre>
+ *
+ * Numbers are varints, and a length precedes each span. No message starts with a zero byte, so a
+ * row of {@code Table.EVENTS} may have either form. The part before the verdicts is the member's
+ * head.
+ *
+ * @param packageNumber within its sync, or {@link #NO_PACKAGE}
+ * @param visits the serialized {@link PackageRecord} without its id
  * @param state null for a member id that is not enrolled
- * @param packageId empty unless the event issued a package
+ * @param tail the verdicts and the actions; empty in a head
  */
-record FlatEvent(
-    ByteSpan bytes,
+public record FlatEvent(
     long systemTime,
-    @Nullable FlatState state,
     ByteSpan deviceId,
-    ByteSpan packageId) {
-  static FlatEvent of(ByteSpan event) {
-    long systemTime = 0;
-    FlatState state = null;
-    ByteSpan deviceId = ByteSpan.EMPTY;
-    ByteSpan packageId = ByteSpan.EMPTY;
-    int end = event.end();
-    for (var fields = new WireReader(event); end == event.end() && fields.nextField(); ) {
-      switch (fields.getFieldNumber()) {
-        case MemberEvent.SYSTEM_TIME_FIELD_NUMBER -> systemTime = fields.getVarint();
-        case MemberEvent.STATE_FIELD_NUMBER -> state = new FlatState(fields.getBytes());
-        case MemberEvent.DEVICE_ID_FIELD_NUMBER -> deviceId = fields.getBytes();
-        case MemberEvent.ISSUED_PACKAGE_FIELD_NUMBER ->
-            packageId =
-                WireReader.findBytes(fields.getBytes(), PackageRecord.PACKAGE_ID_FIELD_NUMBER);
-        default -> end = fields.getFieldStart();
-      }
+    int packageNumber,
+    ByteSpan visits,
+    @Nullable FlatState state,
+    ByteSpan tail) {
+  public static final int NO_PACKAGE = -1;
+
+  /** Reads a row of either form. A message loses its actions, but not its verdicts. */
+  public static FlatEvent of(byte[] row) {
+    if (!isFlat(row)) {
+      return of(Messages.parse(MemberEvent.parser(), row));
     }
+    var input = new WireReader(new ByteSpan(row, 1, row.length));
+    long systemTime = input.readVarint();
+    ByteSpan deviceId = input.readBytes();
     return new FlatEvent(
-        new ByteSpan(event.data(), event.start(), end), systemTime, state, deviceId, packageId);
+        systemTime,
+        deviceId,
+        (int) input.readVarint() - 1,
+        input.readBytes(),
+        input.readVarint() == 0 ? null : FlatState.readFrom(input, deviceId, systemTime),
+        new ByteSpan(row, input.getOffset(), row.length));
   }
 
-  boolean hasPackage() {
-    return packageId.getLength() > 0;
+  public static FlatEvent of(MemberEvent event) {
+    PackageRecord issued = event.getIssuedPackage();
+    var tail = new WireWriter(0);
+    writeTail(event.getVerdictsList(), ByteSpan.EMPTY, tail);
+    return new FlatEvent(
+        event.getSystemTime(),
+        ByteSpan.ofText(event.getDeviceId()),
+        PackageIds.parseNumber(issued.getPackageId()),
+        encodeVisits(issued),
+        event.hasState() ? FlatState.of(event.getState()) : null,
+        tail.toSpan());
   }
 
-  boolean isIssue(ByteSpan citedPackageId, ByteSpan recipientId) {
-    return hasPackage()
-        && packageId.contentEquals(citedPackageId)
-        && deviceId.contentEquals(recipientId);
+  /** Reads a whole row of either form. */
+  public static MemberEvent parseMessage(byte[] row) {
+    return isFlat(row) ? of(row).toMessage() : Messages.parse(MemberEvent.parser(), row);
+  }
+
+  public static @Nullable MemberEvent parseFirst(List<Row> rows) {
+    return rows.isEmpty() ? null : parseMessage(rows.getFirst().value());
+  }
+
+  public static Iterable<MemberEvent> parseRows(Iterable<Row> rows) {
+    return Iterables.transform(rows, row -> parseMessage(row.value()));
+  }
+
+  static ByteSpan encodeVisits(PackageRecord issued) {
+    return ByteSpan.of(issued.toBuilder().clearPackageId().build().toByteArray());
+  }
+
+  public boolean hasPackage() {
+    return packageNumber != NO_PACKAGE;
+  }
+
+  public PackageRecord parsePackage() {
+    return visits.parseMessage(PackageRecord.parser()).toBuilder()
+        .setPackageId(PackageIds.format(systemTime, packageNumber))
+        .build();
+  }
+
+  /** Returns one verdict per citation. */
+  public List<Verdict> listVerdicts() {
+    var verdicts = new ArrayList<Verdict>(4);
+    var input = new WireReader(tail.getLength() == 0 ? tail : new WireReader(tail).readBytes());
+    while (!input.isAtEnd()) {
+      ByteSpan verdict = input.readBytes();
+      verdicts.add(
+          verdict.getLength() == 0
+              ? Verdict.getDefaultInstance()
+              : verdict.parseMessage(Verdict.parser()));
+    }
+    return verdicts;
+  }
+
+  void writeHead(WireWriter output) {
+    output.appendVarint(0);
+    output.appendVarint(systemTime);
+    output.appendDelimited(deviceId);
+    output.appendVarint(packageNumber + 1L);
+    output.appendDelimited(visits);
+    output.appendVarint(state == null ? 0 : 1);
+    if (state != null) {
+      state.writeTo(output, deviceId, systemTime);
+    }
+  }
+
+  ByteSpan encodeHead() {
+    var output = new WireWriter(256);
+    writeHead(output);
+    return output.toSpan();
+  }
+
+  static void writeTail(List<Verdict> verdicts, ByteSpan packedActions, WireWriter output) {
+    if (verdicts.isEmpty()) {
+      return;
+    }
+    int start = output.beginDelimited();
+    for (Verdict verdict : verdicts) {
+      boolean isApplied = verdict.getReasonValue() == Verdict.Reason.APPLIED_VALUE;
+      output.appendDelimited(isApplied ? ByteSpan.EMPTY : ByteSpan.of(verdict.toByteArray()));
+    }
+    output.endField(start);
+    output.appendDelimited(packedActions);
+  }
+
+  MemberEvent toMessage() {
+    var event =
+        MemberEvent.newBuilder().setSystemTime(systemTime).setDeviceId(deviceId.decodeText());
+    if (state != null) {
+      event.setState(state.toMessage());
+    }
+    if (hasPackage()) {
+      event.setIssuedPackage(parsePackage());
+    }
+    if (tail.getLength() > 0) {
+      var input = new WireReader(tail);
+      var _ = input.readBytes();
+      event
+          .addAllVerdicts(listVerdicts())
+          .setActions(ActionBatch.newBuilder().setPacked(input.readBytes().toByteString()));
+    }
+    return event.build();
+  }
+
+  /** {@link Heads} keeps its pending mark, 1, in the first byte. */
+  private static boolean isFlat(byte[] row) {
+    return row.length > 0 && row[0] >> 1 == 0;
   }
 }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.partition;
 
-import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.HistoryVisitor;
 import com.cireda.ledger.core.storage.Keys;
 import java.nio.ByteBuffer;
@@ -60,7 +59,7 @@ final class HeadPreloader implements HistoryVisitor {
   }
 
   private void addEvent(byte[] memberKey, byte[] row, Progress progress) {
-    FlatEvent event = FlatEvent.of(ByteSpan.of(row));
+    FlatEvent event = FlatEvent.of(row);
     progress.hasPackage = event.hasPackage();
     if (progress.eventCount++ == 0) {
       progress.uncachedHead = event;
@@ -70,7 +69,7 @@ final class HeadPreloader implements HistoryVisitor {
     }
     if (progress.uncachedHead != null && event.deviceId().getLength() > 0) {
       boolean isPending = pending.contains(Keys.decodeId(memberKey));
-      heads.addLoadedHead(memberKey, 0, new Heads.Head(progress.uncachedHead, isPending));
+      heads.addLoadedHead(memberKey, 0, Heads.Head.of(progress.uncachedHead, isPending));
       progress.uncachedHead = null;
       remainingBytes -= row.length;
       remainingRowCount = Math.min(MAX_REMAINING_ROW_COUNT, remainingRowCount + ROWS_PER_HEAD);

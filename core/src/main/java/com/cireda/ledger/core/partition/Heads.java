@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
@@ -11,8 +12,18 @@ import org.jspecify.annotations.Nullable;
  * Only syncs and {@link #addLoadedHead} add members, so background work evicts none. Thread-safe.
  */
 final class Heads {
-  /** A member's latest event. It is pending only if {@code mayBePending}. */
-  record Head(FlatEvent latest, boolean mayBePending) {}
+  /** A member's latest event, whose first byte is 1 if the member may be pending. */
+  record Head(ByteSpan bytes, FlatEvent latest) {
+    static Head of(FlatEvent latest, boolean mayBePending) {
+      ByteSpan bytes = latest.encodeHead();
+      bytes.data()[0] = (byte) (mayBePending ? 1 : 0);
+      return new Head(bytes, latest);
+    }
+
+    boolean mayBePending() {
+      return bytes.data()[0] != 0;
+    }
+  }
 
   /**
    * By member: a pending mark and the latest event. By member and time: an earlier event whose
@@ -28,9 +39,11 @@ final class Heads {
 
   @Nullable Head findHead(byte[] memberKey) {
     byte[] head = cache.get(memberKey, true);
-    return head == null
-        ? null
-        : new Head(FlatEvent.of(new ByteSpan(head, 1, head.length)), head[0] != 0);
+    return head == null ? null : new Head(ByteSpan.of(head), FlatEvent.of(head));
+  }
+
+  void planPrefetch(byte[] memberKey, ByteCache.Prefetch prefetch) {
+    prefetch.addKey(cache, memberKey);
   }
 
   @Nullable FlatEvent findEarlierEvent(byte[] eventKey) {
@@ -40,36 +53,33 @@ final class Heads {
 
   /** Replaces {@code previous}, which stays citable if {@code keepsPrevious}. */
   synchronized void putHead(
-      byte[] memberKey,
-      long systemTime,
-      ByteSpan event,
-      FlatEvent previous,
-      boolean keepsPrevious) {
+      byte[] memberKey, long systemTime, ByteSpan event, Head previous, boolean keepsPrevious) {
     changeTimes.recordChange(memberKey, systemTime);
-    if (keepsPrevious && previous.hasPackage()) {
-      cache.put(Keys.append(memberKey, previous.systemTime()), encodeHead(previous.bytes(), false));
+    if (keepsPrevious && previous.latest().hasPackage()) {
+      cache.put(Keys.append(memberKey, previous.latest().systemTime()), previous.bytes());
     }
-    cache.put(memberKey, encodeHead(event, false));
+    cache.put(memberKey, event);
   }
 
   /** Records an event that no sync produced. */
-  synchronized void replaceHead(byte[] memberKey, long systemTime, ByteSpan event) {
+  synchronized void replaceHead(byte[] memberKey, MemberEvent event) {
+    long systemTime = event.getSystemTime();
     changeTimes.recordChange(memberKey, systemTime);
     Head head = findHead(memberKey);
     if (head != null) {
-      putHead(memberKey, systemTime, event, head.latest(), true);
+      putHead(memberKey, systemTime, FlatEvent.of(event).encodeHead(), head, true);
     }
   }
 
   /** Adds a head that was read after the commit of every slice up to {@code committedTime}. */
   synchronized void addLoadedHead(byte[] memberKey, long committedTime, Head head) {
     if (changeTimes.getLastRecorded(memberKey) <= committedTime) {
-      cache.put(memberKey, encodeHead(head.latest().bytes(), head.mayBePending()));
+      cache.put(memberKey, head.bytes());
     }
   }
 
   void addEarlierEvent(byte[] memberKey, FlatEvent event) {
-    cache.put(Keys.append(memberKey, event.systemTime()), encodeHead(event.bytes(), false));
+    cache.put(Keys.append(memberKey, event.systemTime()), event.encodeHead());
   }
 
   synchronized void recordFacts(byte[] holderKey, long systemTime, boolean becamePending) {
@@ -95,12 +105,5 @@ final class Heads {
 
   void putCursor(byte[] deviceKey, long cursor) {
     cache.put(Keys.getSuccessor(deviceKey), Keys.encode(cursor));
-  }
-
-  private static byte[] encodeHead(ByteSpan event, boolean isPending) {
-    byte[] head = new byte[1 + event.getLength()];
-    head[0] = (byte) (isPending ? 1 : 0);
-    System.arraycopy(event.data(), event.start(), head, 1, event.getLength());
-    return head;
   }
 }

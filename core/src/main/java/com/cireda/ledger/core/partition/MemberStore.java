@@ -47,9 +47,10 @@ final class MemberStore {
     if (profile == null) {
       return null;
     }
-    MemberEvent latest =
-        readHead(Keys.encode(memberId)).latest().bytes().parseMessage(MemberEvent.parser());
-    return new Head(Messages.parse(Member.parser(), profile), latest.getState());
+    FlatState state = readHead(Keys.encode(memberId)).latest().state();
+    return new Head(
+        Messages.parse(Member.parser(), profile),
+        state == null ? MemberState.getDefaultInstance() : state.toMessage());
   }
 
   Heads getHeads() {
@@ -61,7 +62,7 @@ final class MemberStore {
     Heads.Head cached = heads.findHead(memberKey);
     return cached != null
         ? cached
-        : new Heads.Head(
+        : Heads.Head.of(
             FlatEvent.of(readLatest(Table.EVENTS, memberKey)),
             pending.contains(Keys.decodeId(memberKey)));
   }
@@ -77,23 +78,22 @@ final class MemberStore {
     List<Row> rows =
         reader.scan(Table.EVENTS, memberKey, Keys.getPrefixEnd(memberKey), LOADED_EVENTS, true);
     for (int index = 0; index < rows.size(); index++) {
-      FlatEvent event = FlatEvent.of(ByteSpan.of(rows.get(index).value()));
+      FlatEvent event = FlatEvent.of(rows.get(index).value());
       if (index == 0) {
         heads.addLoadedHead(
             memberKey,
             committedTime,
-            new Heads.Head(event, pending.contains(Keys.decodeId(memberKey))));
+            Heads.Head.of(event, pending.contains(Keys.decodeId(memberKey))));
       } else if (event.hasPackage()) {
         heads.addEarlierEvent(memberKey, event);
       }
     }
   }
 
-  /** Returns an empty event if the member has none at {@code systemTime}. */
-  FlatEvent readEvent(byte[] memberKey, long systemTime) {
+  @Nullable FlatEvent readEvent(byte[] memberKey, long systemTime) {
     byte[] stored = reader.get(Table.EVENTS, Keys.append(memberKey, systemTime));
-    FlatEvent event = FlatEvent.of(stored == null ? ByteSpan.EMPTY : ByteSpan.of(stored));
-    if (event.hasPackage()) {
+    FlatEvent event = stored == null ? null : FlatEvent.of(stored);
+    if (event != null && event.hasPackage()) {
       heads.addEarlierEvent(memberKey, event);
     }
     return event;
@@ -101,25 +101,24 @@ final class MemberStore {
 
   long readCursor(byte[] deviceKey) {
     return WireReader.findVarint(
-        readLatest(Table.DEVICE_SYNCS, deviceKey), DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER);
+        ByteSpan.of(readLatest(Table.DEVICE_SYNCS, deviceKey)),
+        DeviceSync.ACKNOWLEDGED_THROUGH_FIELD_NUMBER);
   }
 
-  private ByteSpan readLatest(Table table, byte[] prefix) {
+  private byte[] readLatest(Table table, byte[] prefix) {
     List<Row> rows = reader.scan(table, prefix, Keys.getPrefixEnd(prefix), 1, true);
-    return rows.isEmpty() ? ByteSpan.EMPTY : ByteSpan.of(rows.getFirst().value());
+    return rows.isEmpty() ? new byte[0] : rows.getFirst().value();
   }
 
   /** Records a state that no sync produced. */
   void putState(String memberId, MemberState state, ApplyContext context) {
     byte[] memberKey = Keys.encode(memberId);
-    byte[] event =
-        MemberEvent.newBuilder()
-            .setSystemTime(context.systemTime())
-            .setState(state)
-            .build()
-            .toByteArray();
-    heads.replaceHead(memberKey, context.systemTime(), ByteSpan.of(event));
-    context.writer().put(Table.EVENTS, Keys.append(memberKey, context.systemTime()), event);
+    MemberEvent event =
+        MemberEvent.newBuilder().setSystemTime(context.systemTime()).setState(state).build();
+    heads.replaceHead(memberKey, event);
+    context
+        .writer()
+        .put(Table.EVENTS, Keys.append(memberKey, context.systemTime()), event.toByteArray());
   }
 
   RecommendationVersion getVersion(String memberId, RecommendationState state) {

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.MemberEvent;
+import com.google.common.primitives.Ints;
 import java.util.HexFormat;
 
 /** A package id is its system time in hex and its number within the sync, so it locates itself. */
@@ -9,7 +10,7 @@ public final class PackageIds {
 
   private PackageIds() {}
 
-  static String format(long systemTime, String number) {
+  static String format(long systemTime, int number) {
     return HexFormat.of().toHexDigits(systemTime, TIME_LENGTH) + '-' + number;
   }
 
@@ -23,6 +24,21 @@ public final class PackageIds {
     } catch (IllegalArgumentException e) {
       return 0;
     }
+  }
+
+  /**
+   * Returns the number in {@code packageId}, or -1 unless {@link #format} could have written it.
+   */
+  static int parseNumber(String packageId) {
+    Integer number =
+        packageId.length() > TIME_LENGTH
+            ? Ints.tryParse(packageId.substring(TIME_LENGTH + 1))
+            : null;
+    return number != null
+            && number >= 0
+            && format(parseSystemTime(packageId), number).equals(packageId)
+        ? number
+        : -1;
   }
 
   /** Returns whether {@code event} records the issue of {@code packageId} to {@code deviceId}. */

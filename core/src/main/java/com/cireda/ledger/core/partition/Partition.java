@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Recomputation;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
@@ -70,7 +71,8 @@ public final class Partition {
     memberUpdates.applyUpdates(slice, imported, context);
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()
-            ? new SyncApplication(store, evaluator, catalog, context, slice.toByteArray())
+            ? new SyncApplication(
+                    store, evaluator, catalog, context, new SyncSlice(slice.toByteArray()))
                 .applyWithReads()
             : List.of();
     // Apply does not read its own uncommitted writes, so it visits a member once per slice.
@@ -96,17 +98,21 @@ public final class Partition {
   }
 
   /**
-   * As {@link #applySlice}, for a serialized slice of only a sync. Returns null, having changed
-   * nothing, if it needs a read or an evaluation. It may run beside, or ahead of, earlier slices
-   * that concern neither its members nor its device.
+   * As {@link #applySlice}, for a slice of only a sync. Returns null, having changed nothing, if it
+   * needs a read or an evaluation. It may run beside, or ahead of, earlier slices that concern
+   * neither its members nor its device.
    */
   public @Nullable List<byte[]> tryApplySync(
-      Catalog catalog, long systemTime, byte[] slice, KeyValueWriter writer) {
+      Catalog catalog, long systemTime, SyncSlice slice, KeyValueWriter writer) {
     ApplyContext context = createContext(catalog, systemTime, writer);
     List<byte[]> syncRows =
         new SyncApplication(store, evaluator, catalog, context, slice).applyFromHeads();
     context.reviews().writeReviews(systemTime, writer);
     return syncRows;
+  }
+
+  public void planPrefetch(SyncSlice slice, ByteCache.Prefetch prefetch) {
+    slice.planPrefetch(store.getHeads(), prefetch);
   }
 
   /** Caches a head, on any thread. Every slice up to {@code committedTime} must be committed. */

@@ -5,7 +5,6 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.MemberStateOrBuilder;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,19 +21,10 @@ public final class Recommendations {
 
   /** Returns the rule of {@code recommendationId}, or empty text if it is not this member's. */
   public static String parseRuleId(String memberId, String recommendationId) {
-    return parseRuleId(ByteSpan.ofText(memberId), ByteSpan.ofText(recommendationId)).decodeText();
-  }
-
-  static ByteSpan parseRuleId(ByteSpan memberId, ByteSpan recommendationId) {
-    byte[] data = recommendationId.data();
-    int separatorIndex = recommendationId.start() + memberId.getLength();
-    boolean matches =
-        separatorIndex < recommendationId.end()
-            && data[separatorIndex] == ':'
-            && new ByteSpan(data, recommendationId.start(), separatorIndex).contentEquals(memberId);
-    return matches
-        ? new ByteSpan(data, separatorIndex + 1, recommendationId.end())
-        : ByteSpan.EMPTY;
+    return recommendationId.startsWith(":", memberId.length())
+            && recommendationId.startsWith(memberId)
+        ? recommendationId.substring(memberId.length() + 1)
+        : "";
   }
 
   /** Returns the index of the rule's state, or -1. */

@@ -44,7 +44,7 @@ final class ReviewCollector {
 
   void addConflicts(String memberId, MemberEventOrBuilder event) {
     if (event.getVerdictsList().stream().anyMatch(Revalidation::isConflict)) {
-      for (DecidedAction action : ActionBatches.unpackActions(event)) {
+      for (DecidedAction action : ActionBatches.unpackActions(memberId, event)) {
         if (Revalidation.isConflict(action.getVerdict())) {
           addReview(
               memberId,
@@ -65,7 +65,7 @@ final class ReviewCollector {
       return;
     }
     long systemTime = event.getSystemTime();
-    for (DecidedAction action : ActionBatches.unpackActions(event)) {
+    for (DecidedAction action : ActionBatches.unpackActions(memberId, event)) {
       long issuedAt = PackageIds.parseSystemTime(action.getAction().getPackageId());
       if (isUnknownPackage(action.getVerdict())
           && lostIntervals.findInterval(issuedAt, systemTime) != null) {

@@ -2,12 +2,10 @@ package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.MemberEvent;
-import com.cireda.ledger.core.model.MemberSync;
-import com.cireda.ledger.core.model.PackageRecord;
-import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Keys;
@@ -15,68 +13,62 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one sync's slice from its serialized form. It returns the rows that the gateway needs: an
- * event per member, without its actions, in the slice's order, then the device's record if the
- * slice has one.
+ * event per member in the slice's order, then the device's record if the slice has one.
  */
 final class SyncApplication {
-  /** For the new decisions, the package id and the verdicts. */
-  private static final int EVENT_GROWTH_BYTES = 192;
+  private static final int EXPECTED_HEAD_BYTES = 256;
 
-  /** A member's next event, whose first {@code headLength} bytes precede its actions. */
+  /** A member's next event, whose first {@code headLength} bytes are its head. */
   @SuppressWarnings("ArrayRecordComponent")
   private record Outcome(
-      byte[] memberKey,
-      FlatEvent previous,
+      FlatMemberSync sync,
+      Heads.Head previous,
       byte[] event,
       int headLength,
-      int verdictsStart,
       boolean issuesPackage,
-      boolean hasRefusal) {}
+      List<Verdict> verdicts) {}
 
   private final MemberStore store;
   private final Heads heads;
   private final Evaluator evaluator;
   private final Catalog catalog;
   private final ApplyContext context;
-  private final List<ByteSpan> memberSyncs = new ArrayList<>(2);
-  private ByteSpan deviceId = ByteSpan.EMPTY;
-  private ByteSpan deviceSync = ByteSpan.EMPTY;
+  private final List<FlatMemberSync> memberSyncs;
+  private final ByteSpan deviceId;
+  private final ByteSpan deviceSync;
   private boolean lacksCitedEvent;
 
   SyncApplication(
-      MemberStore store, Evaluator evaluator, Catalog catalog, ApplyContext context, byte[] slice) {
+      MemberStore store,
+      Evaluator evaluator,
+      Catalog catalog,
+      ApplyContext context,
+      SyncSlice slice) {
     this.store = store;
     heads = store.getHeads();
     this.evaluator = evaluator;
     this.catalog = catalog;
     this.context = context;
-    for (var fields = new WireReader(ByteSpan.of(slice)); fields.nextField(); ) {
-      switch (fields.getFieldNumber()) {
-        case Slice.DEVICE_ID_FIELD_NUMBER -> deviceId = fields.getBytes();
-        case Slice.MEMBER_SYNCS_FIELD_NUMBER -> memberSyncs.add(fields.getBytes());
-        case Slice.DEVICE_SYNC_FIELD_NUMBER -> deviceSync = fields.getBytes();
-        default -> {}
-      }
-    }
+    memberSyncs = slice.memberSyncs;
+    deviceId = slice.deviceId;
+    deviceSync = slice.deviceSync;
   }
 
   /** Returns null, having changed nothing, if the slice needs a read or an evaluation. */
   @Nullable List<byte[]> applyFromHeads() {
     var outcomes = new ArrayList<Outcome>(memberSyncs.size());
-    for (ByteSpan sync : memberSyncs) {
-      byte[] memberKey = Keys.encode(getMemberId(sync));
-      Heads.Head head = heads.findHead(memberKey);
+    for (FlatMemberSync sync : memberSyncs) {
+      Heads.Head head = heads.findHead(sync.memberKey());
       if (head == null || mayBeOutdated(head)) {
         return null;
       }
-      outcomes.add(decideMember(sync, memberKey, head.latest(), head.latest().state(), false));
+      outcomes.add(decideMember(sync, head, head.latest().state(), false));
     }
     OptionalLong cursor = findCursor(false);
     if (lacksCitedEvent || cursor.isEmpty()) {
@@ -91,24 +83,16 @@ final class SyncApplication {
 
   List<byte[]> applyWithReads() {
     var rows = new ArrayList<byte[]>(memberSyncs.size() + 1);
-    for (ByteSpan sync : memberSyncs) {
-      byte[] memberKey = Keys.encode(getMemberId(sync));
-      Heads.Head head = store.readHead(memberKey);
+    for (FlatMemberSync sync : memberSyncs) {
+      Heads.Head head = store.readHead(sync.memberKey());
       FlatState state = head.latest().state();
       // Evaluating first lets revalidation see every acknowledged fact, recomputed or not.
       if (mayBeOutdated(head)) {
-        state =
-            new FlatState(
-                ByteSpan.of(
-                    evaluator.refreshState(Keys.decodeId(memberKey), context).toByteArray()));
+        state = FlatState.of(evaluator.refreshState(Keys.decodeId(sync.memberKey()), context));
       }
-      rows.add(recordOutcome(decideMember(sync, memberKey, head.latest(), state, true)));
+      rows.add(recordOutcome(decideMember(sync, head, state, true)));
     }
     return recordDeviceSync(findCursor(true).getAsLong(), rows);
-  }
-
-  private static ByteSpan getMemberId(ByteSpan sync) {
-    return WireReader.findBytes(sync, MemberSync.MEMBER_ID_FIELD_NUMBER);
   }
 
   /** The member was up to date at its latest event, so only a later recovery can matter. */
@@ -128,106 +112,73 @@ final class SyncApplication {
   }
 
   private Outcome decideMember(
-      ByteSpan sync,
-      byte[] memberKey,
-      FlatEvent latest,
-      @Nullable FlatState state,
-      boolean mayRead) {
-    ByteSpan actions = WireReader.findBytes(sync, MemberSync.ACTIONS_FIELD_NUMBER);
-    ByteSpan requestedPackage =
-        WireReader.findBytes(sync, MemberSync.REQUESTED_PACKAGE_FIELD_NUMBER);
+      FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
     List<Verdict> verdicts =
         new Revalidation(
-                getMemberId(sync),
                 deviceId,
                 context.systemTime(),
                 state,
-                latest,
-                time -> findEvent(memberKey, time, mayRead))
-            .decideAll(actions);
-
-    var event = new WireWriter(latest.bytes().getLength() + sync.getLength() + EVENT_GROWTH_BYTES);
-    event.putVarint(MemberEvent.SYSTEM_TIME_FIELD_NUMBER, context.systemTime());
-    if (state != null) {
-      int stateStart = event.beginField(MemberEvent.STATE_FIELD_NUMBER);
-      state.writeFields(event);
-      event.endField(stateStart);
-    }
-    event.putBytes(MemberEvent.DEVICE_ID_FIELD_NUMBER, deviceId);
-    boolean issuesPackage = state != null && requestedPackage.getLength() > 0;
-    if (issuesPackage) {
-      writePackage(requestedPackage, event);
-    }
+                head.latest(),
+                time -> findEvent(sync.memberKey(), time, mayRead))
+            .decideAll(sync.citations());
+    int packageNumber = state == null ? FlatEvent.NO_PACKAGE : sync.packageNumber();
+    var next =
+        new FlatEvent(
+            context.systemTime(), deviceId, packageNumber, sync.visits(), state, ByteSpan.EMPTY);
+    var event = new WireWriter(EXPECTED_HEAD_BYTES + sync.packedActions().getLength());
+    next.writeHead(event);
     int headLength = event.getLength();
-    if (actions.getLength() > 0) {
-      event.putBytes(MemberEvent.ACTIONS_FIELD_NUMBER, actions);
-    }
-    int verdictsStart = event.getLength();
-    boolean hasRefusal = false;
-    for (Verdict verdict : verdicts) {
-      boolean isApplied = verdict.getReasonValue() == Verdict.Reason.APPLIED_VALUE;
-      event.putBytes(
-          MemberEvent.VERDICTS_FIELD_NUMBER,
-          isApplied ? ByteSpan.EMPTY : ByteSpan.of(verdict.toByteArray()));
-      hasRefusal |= !isApplied;
-    }
-    return new Outcome(
-        memberKey,
-        latest,
-        event.toByteArray(),
-        headLength,
-        verdictsStart,
-        issuesPackage,
-        hasRefusal);
+    FlatEvent.writeTail(verdicts, sync.packedActions(), event);
+    return new Outcome(sync, head, event.toByteArray(), headLength, next.hasPackage(), verdicts);
   }
 
-  private FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
+  private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
     FlatEvent cached = heads.findEarlierEvent(Keys.append(memberKey, systemTime));
-    if (cached != null) {
-      return cached;
-    }
-    lacksCitedEvent = true;
-    return mayRead ? store.readEvent(memberKey, systemTime) : FlatEvent.of(ByteSpan.EMPTY);
-  }
-
-  /** The requested record's id, its first field, is the package's number within the sync. */
-  private void writePackage(ByteSpan requested, WireWriter event) {
-    ByteSpan number = WireReader.findBytes(requested, PackageRecord.PACKAGE_ID_FIELD_NUMBER);
-    int packageStart = event.beginField(MemberEvent.ISSUED_PACKAGE_FIELD_NUMBER);
-    event.putBytes(
-        PackageRecord.PACKAGE_ID_FIELD_NUMBER,
-        ByteSpan.ofText(PackageIds.format(context.systemTime(), number.decodeText())));
-    event.appendBytes(new ByteSpan(requested.data(), number.end(), requested.end()));
-    event.endField(packageStart);
+    lacksCitedEvent |= cached == null;
+    return cached == null && mayRead ? store.readEvent(memberKey, systemTime) : cached;
   }
 
   private byte[] recordOutcome(Outcome outcome) {
-    byte[] event = outcome.event();
+    FlatMemberSync sync = outcome.sync();
     boolean replacesPackage =
-        outcome.issuesPackage() && outcome.previous().deviceId().contentEquals(deviceId);
+        outcome.issuesPackage() && outcome.previous().latest().deviceId().equals(deviceId);
     heads.putHead(
-        outcome.memberKey(),
+        sync.memberKey(),
         context.systemTime(),
-        new ByteSpan(event, 0, outcome.headLength()),
+        new ByteSpan(outcome.event(), 0, outcome.headLength()),
         outcome.previous(),
         !replacesPackage);
     context
         .writer()
-        .put(Table.EVENTS, Keys.append(outcome.memberKey(), context.systemTime()), event);
-    if (outcome.hasRefusal()) {
-      String memberId = Keys.decodeId(outcome.memberKey());
-      MemberEvent.Builder parsed =
-          new ByteSpan(event, outcome.headLength(), event.length)
-              .parseMessage(MemberEvent.parser()).toBuilder()
-                  .setSystemTime(context.systemTime())
-                  .setDeviceId(deviceId.decodeText());
-      context.reviews().addConflicts(memberId, parsed);
-      context.reviews().addLostPackageActions(memberId, parsed, catalog.getLostIntervals());
+        .put(
+            Table.EVENTS,
+            Keys.append(sync.memberKey(), context.systemTime()),
+            sync.toStoredRow(outcome.event()));
+    for (Verdict verdict : outcome.verdicts()) {
+      if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE) {
+        raiseReviews(sync, outcome.verdicts());
+        break;
+      }
     }
-    int verdictsLength = event.length - outcome.verdictsStart();
-    byte[] row = Arrays.copyOf(event, outcome.headLength() + verdictsLength);
-    System.arraycopy(event, outcome.verdictsStart(), row, outcome.headLength(), verdictsLength);
-    return row;
+    return outcome.event();
+  }
+
+  private void raiseReviews(FlatMemberSync sync, List<Verdict> verdicts) {
+    String memberId = Keys.decodeId(sync.memberKey());
+    MemberEvent event =
+        MemberEvent.newBuilder()
+            .setSystemTime(context.systemTime())
+            .setDeviceId(deviceId.decodeText())
+            .setActions(
+                sync.released() != null
+                    ? sync.released().getActions()
+                    : ActionBatch.newBuilder()
+                        .setPacked(sync.packedActions().toByteString())
+                        .build())
+            .addAllVerdicts(verdicts)
+            .build();
+    context.reviews().addConflicts(memberId, event);
+    context.reviews().addLostPackageActions(memberId, event, catalog.getLostIntervals());
   }
 
   /** Returns the device's cursor after this sync, or zero if this is not its home partition. */

@@ -5,11 +5,13 @@ import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.FlatRecommendation;
+import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.Rule;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
@@ -25,6 +27,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -37,7 +40,7 @@ public final class AdviceAssembler {
   private record FlagsKey(List<String> linkedSourceIds, boolean pending) {}
 
   private static final Comparator<RecommendationView> MOST_SEVERE_FIRST =
-      Comparator.comparingInt(view -> -view.state().getSeverityValue());
+      Comparator.comparingInt(view -> -view.state().severity());
 
   private final Snapshot snapshot;
   private final Environment environment;
@@ -72,24 +75,26 @@ public final class AdviceAssembler {
   /** A package is never pending: its own entry evaluated the member. */
   public PackageView assemblePackage(
       String memberId,
-      MemberEvent event,
+      FlatEvent event,
       String clinicianId,
       Map<VersionId, RecommendationVersion> versions) {
-    Advice advice = assembleAdvice(snapshot.getMember(memberId), event.getState(), false, versions);
+    Advice advice =
+        assembleAdvice(
+            snapshot.getMember(memberId), Objects.requireNonNull(event.state()), false, versions);
     return new PackageView(
-        event.getIssuedPackage(),
-        event.getDeviceId(),
+        event.parsePackage(),
+        event.deviceId().decodeText(),
         environment.engineVersion() > 1 ? clinicianId : "",
         advice);
   }
 
   public Advice assembleAdvice(
       Member member,
-      MemberState state,
+      FlatState state,
       boolean pending,
       Map<VersionId, RecommendationVersion> versions) {
     RuleFlags flags = getFlags(member, pending);
-    Evaluation evaluation = state.getEvaluation();
+    Evaluation evaluation = state.parseEvaluation();
     var cannotAssess = new ArrayList<Advice.CannotAssess>();
     boolean isAssessed =
         !flags.member().isSourceBehind()
@@ -106,17 +111,17 @@ public final class AdviceAssembler {
       }
     }
     var recommendations = new ArrayList<RecommendationView>();
-    for (RecommendationState standing : state.getRecommendationsList()) {
-      if (!standing.hasWithdrawal()) {
-        VersionId id = VersionId.of(member.getMemberId(), standing);
+    for (FlatRecommendation standing : state.recommendations()) {
+      if (standing.withdrawal() == null) {
+        var id = new VersionId(member.getMemberId(), standing.ruleId(), standing.version());
         recommendations.add(
             new RecommendationView(
                 id,
                 versions.get(id),
                 standing,
-                RecommendationView.Disposition.of(standing.getDecision(), snapshot.asOf()),
+                RecommendationView.Disposition.of(standing.decision(), snapshot.asOf()),
                 // A rule that was just removed has no entry; its recommendation is pending.
-                flags.byRule().getOrDefault(standing.getRuleId(), flags.member())));
+                flags.byRule().getOrDefault(standing.ruleId(), flags.member())));
       }
     }
     recommendations.sort(MOST_SEVERE_FIRST);

@@ -1,9 +1,9 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.DeviceNotices;
-import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -45,7 +45,7 @@ final class NoticeReader {
         || item.getCause() == ReviewItem.Cause.RETRACTION;
   }
 
-  void addMember(String memberId, MemberState state) {
+  void addMember(String memberId, FlatState state) {
     if (state.getUnderminedAt() > Math.max(afterTime, 0)) {
       references.add(
           DeviceNotices.Reference.newBuilder()

@@ -1,13 +1,14 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -56,9 +57,7 @@ public record Pager(
     byte[] to = Keys.encode(memberId, snapshot.asOf() + 1);
     return new Pager(snapshot, List.of(), Table.EVENTS, Keys.encode(memberId), to)
         .restrictTo(memberId)
-        .readPage(
-            request,
-            rows -> Messages.parseAll(MemberEvent.parser(), rows).stream().map(expand).toList());
+        .readPage(request, rows -> Streams.stream(FlatEvent.parseRows(rows)).map(expand).toList());
   }
 
   /** Narrows the scan to the partition of {@code id}. */

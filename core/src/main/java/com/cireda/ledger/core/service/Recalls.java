@@ -3,8 +3,8 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -28,15 +28,16 @@ final class Recalls {
       String deviceId,
       Assignments assignments,
       List<HeldPackage> held,
-      Map<String, MemberEvent> events) {
+      Map<String, FlatEvent> events) {
     this.snapshot = snapshot;
     this.deviceId = deviceId;
     String clinicianId = assignments.getClinicianId(snapshot.asOf());
     for (HeldPackage item : new LinkedHashSet<>(held)) {
       long issuedAt = PackageIds.parseSystemTime(item.packageId());
       String recipientId = assignments.getClinicianId(issuedAt);
-      MemberEvent event = events.get(item.memberId());
-      boolean hasFirstIdentity = event != null && event.getState().getIdentityVersion() == 1;
+      FlatEvent event = events.get(item.memberId());
+      boolean hasFirstIdentity =
+          event != null && event.state() != null && event.state().getIdentityVersion() == 1;
       if (!recipientId.isEmpty() && !recipientId.equals(clinicianId)) {
         reassigned.add(new Recall(item, Recall.Reason.DEVICE_REASSIGNED));
       } else if (!hasFirstIdentity && hasIdentityChanged(snapshot, item.memberId(), issuedAt)) {
@@ -60,7 +61,7 @@ final class Recalls {
     List<List<Row>> rows = snapshot.readRows(reads);
     var recalls = new ArrayList<>(reassigned);
     for (int i = 0; i < candidates.size(); i++) {
-      MemberEvent event = Messages.parseFirst(MemberEvent.parser(), rows.get(i));
+      MemberEvent event = FlatEvent.parseFirst(rows.get(i));
       String packageId = candidates.get(i).packageId();
       if (event == null
           ? isLost(snapshot, packageId)

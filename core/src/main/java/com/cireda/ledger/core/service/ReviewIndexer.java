@@ -68,11 +68,7 @@ public final class ReviewIndexer {
       return null;
     }
     List<ReviewItems> items = Messages.parseAll(ReviewItems.parser(), rows);
-    long openCount =
-        StoredReview.readAll(snapshot, items).stream()
-            .flatMap(List::stream)
-            .filter(StoredReview::isOpen)
-            .count();
+    long openCount = StoredReview.countOpen(snapshot, items);
     return groupByDevice(items)
         .setProgress(
             ReviewProgress.newBuilder()

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -71,7 +72,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
     var saved = new ArrayList<ActionView>();
     List<List<Row>> rows = snapshot.readRows(reads);
     for (int i = 0; i < rows.size(); i++) {
-      MemberEvent event = Messages.parse(MemberEvent.parser(), rows.get(i).getFirst().value());
+      MemberEvent event = FlatEvent.parseMessage(rows.get(i).getFirst().value());
       saved.addAll(ActionView.listAll(memberIds.get(i), event));
     }
     saved.removeIf(

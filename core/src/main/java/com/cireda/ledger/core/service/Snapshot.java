@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.storage.Keys;
@@ -160,13 +161,12 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
   }
 
   public static MemberState parseState(List<Row> latest) {
-    MemberEvent event = Messages.parseFirst(MemberEvent.parser(), latest);
+    MemberEvent event = FlatEvent.parseFirst(latest);
     return event == null ? MemberState.getDefaultInstance() : event.getState();
   }
 
   Iterable<MemberEvent> scanEvents(String memberId, long afterTime) {
-    return RowScanner.parseRows(
-        MemberEvent.parser(),
+    return FlatEvent.parseRows(
         scanRows(
             Table.EVENTS,
             memberId,

@@ -9,9 +9,11 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Comparators;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -64,6 +66,28 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
                 .mapToObj(i -> of(snapshot, row, i, answers.next()))
                 .toList())
         .toList();
+  }
+
+  /** Recent rows usually follow every resolution's key, which one read per partition shows. */
+  static long countOpen(Snapshot snapshot, List<ReviewItems> rows) {
+    var lowestIds = new HashMap<Integer, String>();
+    for (ReviewItems row : rows) {
+      lowestIds.merge(
+          snapshot.catalog().getPartition(row.getMemberId()),
+          ReviewView.formatId(row, 0),
+          Comparators::min);
+    }
+    var scans = new ArrayList<Read>();
+    lowestIds.forEach((partition, id) ->
+        scans.add(
+            new Read.Scan(
+                partition, Table.REVIEW_RESOLUTIONS, Keys.encode(id), Keys.LAST, 1, false)));
+    return snapshot.readRows(scans).stream().allMatch(List::isEmpty)
+        ? rows.stream().mapToLong(ReviewItems::getItemsCount).sum()
+        : readAll(snapshot, rows).stream()
+            .flatMap(List::stream)
+            .filter(StoredReview::isOpen)
+            .count();
   }
 
   ReviewItem getItem() {

@@ -3,9 +3,11 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.catalog.Assignments;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
-import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.FlatRecommendation;
+import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -20,7 +22,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** Builds the reply to a committed sync from its events. For one thread at a time. */
 final class SyncAssembly {
@@ -30,7 +31,7 @@ final class SyncAssembly {
   private final String clinicianId;
   private final ActionView[] results;
   private final List<ActionView> outdatedResults = new ArrayList<>();
-  private final Map<String, MemberEvent> events;
+  private final Map<String, FlatEvent> events;
   private final List<VersionId> unreadVersionIds = new ArrayList<>();
   private final NoticeReader noticeReader;
   private final Recalls recalls;
@@ -41,7 +42,7 @@ final class SyncAssembly {
       SyncPlan plan,
       Snapshot snapshot,
       Map<Integer, List<byte[]>> pushedRows,
-      Predicate<VersionId> needsContent) {
+      RenderedVersions rendered) {
     this.snapshot = snapshot;
     SyncService.Request request = plan.getRequest();
     deviceId = plan.getDeviceId();
@@ -51,15 +52,19 @@ final class SyncAssembly {
     results = plan.getSavedResults().toArray(new ActionView[request.actions().size()]);
     events = collectEvents(plan, snapshot, pushedRows);
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
-      MemberEvent event = Objects.requireNonNull(events.get(member.memberId()));
+      FlatEvent event = Objects.requireNonNull(events.get(member.memberId()));
       addResults(member, event, request.actions());
-      noticeReader.addMember(member.memberId(), event.getState());
-      if (event.hasIssuedPackage()) {
-        unreadVersionIds.addAll(
-            AdviceAssembler.listStandingIds(member.memberId(), event.getState()));
+      FlatState state = event.state();
+      if (state != null) {
+        noticeReader.addMember(member.memberId(), state);
+        for (FlatRecommendation item : state.recommendations()) {
+          if (event.hasPackage() && item.withdrawal() == null) {
+            unreadVersionIds.add(new VersionId(member.memberId(), item.ruleId(), item.version()));
+          }
+        }
       }
     }
-    unreadVersionIds.removeIf(needsContent.negate());
+    rendered.removeRendered(unreadVersionIds);
     for (ActionView result : results) {
       if (result.verdict().getReason() == Verdict.Reason.SUPERSEDED) {
         unreadVersionIds.add(SyncReply.getReplacementId(result));
@@ -84,10 +89,11 @@ final class SyncAssembly {
 
   SyncReply buildReply() {
     Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(unreadVersionIds);
+    snapshot.catalog().getDirectory().prefetchMembers(events.keySet());
     var assembler = new AdviceAssembler(snapshot);
     var packages = new ArrayList<PackageView>(events.size());
     events.forEach((memberId, event) -> {
-      if (event.hasIssuedPackage()) {
+      if (event.hasPackage()) {
         packages.add(assembler.assemblePackage(memberId, event, clinicianId, versions));
       }
     });
@@ -113,7 +119,7 @@ final class SyncAssembly {
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration());
   }
 
-  private static Map<String, MemberEvent> collectEvents(
+  private static Map<String, FlatEvent> collectEvents(
       SyncPlan plan, Snapshot snapshot, Map<Integer, List<byte[]>> pushedRows) {
     var reads = new ArrayList<Read>();
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
@@ -122,19 +128,20 @@ final class SyncAssembly {
       }
     }
     Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
-    Map<String, MemberEvent> events = LinkedHashMap.newLinkedHashMap(plan.getMembers().size());
+    Map<String, FlatEvent> events = LinkedHashMap.newLinkedHashMap(plan.getMembers().size());
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
       List<byte[]> rows = pushedRows.get(member.partition());
       byte[] event = rows == null ? answers.next().getFirst().value() : rows.get(member.rowIndex());
-      events.put(member.memberId(), Messages.parseAliased(MemberEvent.parser(), event));
+      events.put(member.memberId(), FlatEvent.of(event));
     }
     return events;
   }
 
-  private void addResults(SyncPlan.PlannedMember member, MemberEvent event, List<Action> uploaded) {
+  private void addResults(SyncPlan.PlannedMember member, FlatEvent event, List<Action> uploaded) {
+    List<Verdict> verdicts = event.listVerdicts();
     for (int index = 0; index < member.actions().size(); index++) {
       Action action = member.actions().get(index);
-      Verdict verdict = event.getVerdicts(member.citationIndexes()[index]);
+      Verdict verdict = verdicts.get(member.citationIndexes()[index]);
       results[(int) (action.getSequence() - uploaded.getFirst().getSequence())] =
           new ActionView(member.memberId(), deviceId, "", snapshot.asOf(), action, verdict);
     }

@@ -3,7 +3,6 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.partition.PackageIds;
-import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.SyncReply;
@@ -15,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The main job: one log entry saves a device's actions, decides them and issues its packages. */
@@ -51,13 +49,12 @@ public final class SyncService {
 
   /** As {@link #startSync}, for a thread that may block. */
   public SyncReply syncDevice(Principal device, Request request) {
-    return syncDevice(device, request, _ -> true);
+    return syncDevice(device, request, _ -> {});
   }
 
-  public SyncReply syncDevice(
-      Principal device, Request request, Predicate<VersionId> needsContent) {
+  public SyncReply syncDevice(Principal device, Request request, RenderedVersions rendered) {
     try {
-      return startSync(device, request, needsContent, cluster::startBlockingTask).join();
+      return startSync(device, request, rendered, cluster::startBlockingTask).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -66,14 +63,13 @@ public final class SyncService {
   /**
    * Runs a sync on {@code eventLoop}, the calling thread, which it leaves only to read partitions.
    * Fails with {@code UNAVAILABLE} only if nothing was saved. The reply leaves out the content of
-   * the packages' versions for which {@code needsContent} is false.
+   * the packages' versions that are {@code rendered}.
    */
   public CompletableFuture<SyncReply> startSync(
-      Principal device, Request request, Predicate<VersionId> needsContent, Executor eventLoop) {
+      Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
     var plan = new SyncPlan(device, request);
     return commitPlan(device, plan)
-        .thenComposeAsync(
-            commit -> assembleReply(plan, commit, needsContent, eventLoop), eventLoop);
+        .thenComposeAsync(commit -> assembleReply(plan, commit, rendered, eventLoop), eventLoop);
   }
 
   private CompletableFuture<SyncCommit> commitPlan(Principal device, SyncPlan plan) {
@@ -123,15 +119,12 @@ public final class SyncService {
   }
 
   private CompletableFuture<SyncReply> assembleReply(
-      SyncPlan plan, SyncCommit commit, Predicate<VersionId> needsContent, Executor eventLoop) {
+      SyncPlan plan, SyncCommit commit, RenderedVersions rendered, Executor eventLoop) {
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
         Suppliers.memoize(() ->
             new SyncAssembly(
-                plan,
-                transactions.awaitSnapshot(position),
-                commit.rowsByPartition(),
-                needsContent));
+                plan, transactions.awaitSnapshot(position), commit.rowsByPartition(), rendered));
     try {
       if (commit.rowsByPartition().size() == plan.countPartitions()
           && cluster.getCatalog().getPosition().index() >= position.index()

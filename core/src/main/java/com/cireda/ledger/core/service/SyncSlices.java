@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Serializes the {@link Slice} of one sync for each partition that it concerns. */
 final class SyncSlices {
-  private static final int EXPECTED_SLICE_BYTES = 512;
+  private static final int EXPECTED_SLICE_BYTES = 320;
   private static final int[] NO_INDEXES = new int[0];
 
   private final Catalog catalog;
@@ -40,15 +40,13 @@ final class SyncSlices {
     }
     int syncStart = slice.beginField(Slice.MEMBER_SYNCS_FIELD_NUMBER);
     slice.putText(MemberSync.MEMBER_ID_FIELD_NUMBER, memberId);
-    if (!visits.isEmpty()) {
-      writePackage(packageNumber, visits, slice);
-    }
-    int[] citationIndexes = NO_INDEXES;
-    if (!actions.isEmpty()) {
-      int actionsStart = slice.beginField(MemberSync.ACTIONS_FIELD_NUMBER);
-      citationIndexes = ActionBatches.packActions(memberId, actions, slice);
-      slice.endField(actionsStart);
-    }
+    int packedStart = slice.beginField(MemberSync.PACKED_FIELD_NUMBER);
+    writePackage(packageNumber, visits, slice);
+    int actionsStart = slice.beginDelimited();
+    int[] citationIndexes =
+        actions.isEmpty() ? NO_INDEXES : ActionBatches.packActions(memberId, actions, slice);
+    slice.endField(actionsStart);
+    slice.endField(packedStart);
     slice.endField(syncStart);
     return new SyncPlan.PlannedMember(
         memberId, partition, memberCounts[partition]++, actions, citationIndexes);
@@ -67,8 +65,8 @@ final class SyncSlices {
   }
 
   private static void writePackage(int packageNumber, List<Visit> visits, WireWriter slice) {
-    int packageStart = slice.beginField(MemberSync.REQUESTED_PACKAGE_FIELD_NUMBER);
-    slice.putText(PackageRecord.PACKAGE_ID_FIELD_NUMBER, Integer.toString(packageNumber));
+    slice.appendVarint(visits.isEmpty() ? 0 : packageNumber + 1);
+    int packageStart = slice.beginDelimited();
     for (Visit visit : visits) {
       int visitStart = slice.beginField(PackageRecord.VISITS_FIELD_NUMBER);
       slice.putText(Visit.VISIT_ID_FIELD_NUMBER, visit.getVisitId());

@@ -1,7 +1,12 @@
 package com.cireda.ledger.core.storage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +46,36 @@ public final class ByteCache {
     return getStripe(hash).get((int) (hash >>> 32), key, retain);
   }
 
+  /** Passes each item that has a value to {@code consumer}, and retains that value. */
+  public <T> void getAll(
+      List<T> items, Function<T, byte[]> keyEncoder, BiConsumer<T, byte[]> consumer) {
+    var keys = new ArrayList<byte[]>(items.size());
+    for (T item : items) {
+      keys.add(keyEncoder.apply(item));
+    }
+    prefetchKeys(keys);
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] value = get(keys.get(index), true);
+      if (value != null) {
+        consumer.accept(items.get(index), value);
+      }
+    }
+  }
+
+  public void prefetchKeys(Collection<byte[]> keys) {
+    var prefetch = new Prefetch();
+    for (byte[] key : keys) {
+      prefetch.addKey(this, key);
+    }
+    prefetch.loadEntries();
+  }
+
   /** {@code key} must be shorter than 2 KiB. A value that does not fit only hides the old one. */
   public void put(byte[] key, byte[] value) {
+    put(key, ByteSpan.of(value));
+  }
+
+  public void put(byte[] key, ByteSpan value) {
     long hash = computeHash(key);
     getStripe(hash).put((int) (hash >>> 32), key, value);
   }
@@ -59,7 +92,48 @@ public final class ByteCache {
 
   private static long computeHash(byte[] key) {
     // Another multiplier than that of Keys.getPartition, whose keys share their high bits.
-    return Arrays.hashCode(key) * 0xC2B2AE3D27D4EB4FL;
+    return ByteSpan.of(key).hashCode() * 0xC2B2AE3D27D4EB4FL;
+  }
+
+  /**
+   * Loads entries into the CPU's cache ahead of their lookups. A lookup waits for memory twice in a
+   * row, about 200 ns each, whereas these loads overlap. They take no lock, since nothing depends
+   * on their values. For one thread.
+   */
+  public static final class Prefetch {
+    private static final int MAX_KEY_COUNT = 64;
+    private static final int LINE_BYTES = 64;
+    private static final int LINE_COUNT = 5;
+
+    private final Generation[] generations = new Generation[MAX_KEY_COUNT];
+    private final int[] positions = new int[MAX_KEY_COUNT];
+    private int keyCount;
+
+    public void addKey(ByteCache cache, byte[] key) {
+      if (keyCount == MAX_KEY_COUNT) {
+        loadEntries();
+      }
+      long hash = computeHash(key);
+      generations[keyCount] = cache.getStripe(hash).current;
+      positions[keyCount++] = (int) (hash >>> 32);
+    }
+
+    public void loadEntries() {
+      for (int index = 0; index < keyCount; index++) {
+        Generation generation = generations[index];
+        positions[index] = generation.offsets[generation.getFirstSlot(positions[index])];
+      }
+      for (int index = 0; index < keyCount; index++) {
+        byte[] data = generations[index].data.array();
+        int sum = 0;
+        for (int line = 0; line < LINE_COUNT; line++) {
+          sum += data[Math.min(positions[index] + line * LINE_BYTES, data.length - 1)];
+        }
+        // Stored so that the compiler keeps the loads.
+        positions[index] = sum;
+      }
+      keyCount = 0;
+    }
   }
 
   private static final class Stripe {
@@ -79,7 +153,7 @@ public final class ByteCache {
       offset = previous.find(hash, key);
       byte[] value = offset == 0 ? null : previous.readValue(offset);
       if (value != null && retain) {
-        put(hash, key, value);
+        put(hash, key, ByteSpan.of(value));
       }
       return value;
     }
@@ -90,7 +164,7 @@ public final class ByteCache {
       }
     }
 
-    synchronized void put(int hash, byte[] key, byte[] value) {
+    synchronized void put(int hash, byte[] key, ByteSpan value) {
       if (!current.add(hash, key, value)) {
         int byteCount = (int) Math.min(8L * current.data.capacity(), maxGenerationBytes);
         Generation next =
@@ -146,8 +220,8 @@ public final class ByteCache {
     }
 
     /** Overwrites in place where it can, so that a busy key evicts no others. */
-    boolean add(int hash, byte[] key, byte @Nullable [] value) {
-      int length = value == null ? 0 : value.length;
+    boolean add(int hash, byte[] key, @Nullable ByteSpan value) {
+      int length = value == null ? 0 : value.getLength();
       int slot = findSlot(hash, key);
       int offset = offsets[slot];
       if (offset == 0 || data.getInt(offset + CAPACITY_OFFSET) < length) {
@@ -165,13 +239,17 @@ public final class ByteCache {
       }
       data.putInt(offset + LENGTH_OFFSET, value == null ? NO_VALUE : length);
       if (value != null) {
-        data.put(offset + HEADER_BYTES + key.length, value);
+        data.put(offset + HEADER_BYTES + key.length, value.data(), value.start(), length);
       }
       return true;
     }
 
+    int getFirstSlot(int hash) {
+      return (int) ((Integer.toUnsignedLong(hash) * offsets.length) >>> 32);
+    }
+
     private int findSlot(int hash, byte[] key) {
-      int slot = (int) ((Integer.toUnsignedLong(hash) * offsets.length) >>> 32);
+      int slot = getFirstSlot(hash);
       while (offsets[slot] != 0 && !hasKey(offsets[slot], key)) {
         slot = slot + 1 == offsets.length ? 0 : slot + 1;
       }

@@ -2,9 +2,12 @@ package com.cireda.ledger.core.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A range of an array that does not change. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -23,16 +26,17 @@ public record ByteSpan(byte[] data, int start, int end) {
     return end - start;
   }
 
-  public boolean contentEquals(ByteSpan other) {
-    return Arrays.equals(data, start, end, other.data, other.start, other.end);
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof ByteSpan span
+        && (this == span || Arrays.equals(data, start, end, span.data, span.start, span.end));
   }
 
-  public int hashContent() {
-    int hash = 0;
-    for (int index = start; index < end; index++) {
-      hash = 257 * hash + data[index];
-    }
-    return hash;
+  @Override
+  public int hashCode() {
+    var checksum = new CRC32C();
+    checksum.update(data, start, end - start);
+    return (int) checksum.getValue();
   }
 
   public String decodeText() {
@@ -40,6 +44,10 @@ public record ByteSpan(byte[] data, int start, int end) {
   }
 
   public <T> T parseMessage(Parser<T> parser) {
-    return Messages.parse(parser, UnsafeByteOperations.unsafeWrap(data, start, end - start));
+    return Messages.parse(parser, toByteString());
+  }
+
+  public ByteString toByteString() {
+    return UnsafeByteOperations.unsafeWrap(data, start, end - start);
   }
 }

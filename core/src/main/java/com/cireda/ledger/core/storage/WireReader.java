@@ -2,6 +2,7 @@ package com.cireda.ledger.core.storage;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import java.util.Objects;
 
 /**
  * Iterates over the fields of a serialized message without copying them. The message must be this
@@ -83,7 +84,43 @@ public final class WireReader {
     return new ByteSpan(data, offset - (int) varint, offset);
   }
 
-  private long readVarint() {
+  /** The remaining methods read values without tags. */
+  public boolean isAtEnd() {
+    return offset >= end;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public ByteSpan readBytes() {
+    int length = (int) readVarint();
+    Objects.checkFromIndexSize(offset, length, end);
+    offset += length;
+    return new ByteSpan(data, offset - length, offset);
+  }
+
+  public long readSignedVarint() {
+    return CodedInputStream.decodeZigZag64(readVarint());
+  }
+
+  public long readVarint() {
+    if (data[offset] >= 0) {
+      return data[offset++];
+    }
+    if (offset + Long.BYTES <= data.length) {
+      // Without a loop, whose exit the CPU would mispredict for times of varying length.
+      long word = (long) WireWriter.LONGS.get(data, offset);
+      long lastBits = ~word & ~WireWriter.PAYLOAD_BITS;
+      if (lastBits != 0) {
+        offset += (Long.numberOfTrailingZeros(lastBits) + 1) >>> 3;
+        return Long.compress(word & (lastBits ^ (lastBits - 1)), WireWriter.PAYLOAD_BITS);
+      }
+    }
+    return readVarintByByte();
+  }
+
+  private long readVarintByByte() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       byte next = data[offset++];

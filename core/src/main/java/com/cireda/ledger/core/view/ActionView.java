@@ -35,7 +35,7 @@ public record ActionView(
   }
 
   public static List<ActionView> listAll(String memberId, MemberEvent event) {
-    return ActionBatches.unpackActions(event).stream()
+    return ActionBatches.unpackActions(memberId, event).stream()
         .map(decided -> of(memberId, event, decided))
         .toList();
   }

@@ -1,8 +1,9 @@
 package com.cireda.ledger.core.view;
 
-import com.cireda.ledger.core.model.Decision;
-import com.cireda.ledger.core.model.RecommendationState;
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.FlatDecision;
+import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.VersionId;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record RecommendationView(
     VersionId id,
     @Nullable RecommendationVersion content,
-    RecommendationState state,
+    FlatRecommendation state,
     Disposition disposition,
     Staleness staleness) {
   public RecommendationVersion version() {
@@ -29,12 +30,15 @@ public record RecommendationView(
     DEFERRED;
 
     /** A deferral ends by time alone, with no write. */
-    public static Disposition of(Decision decision, long systemTime) {
-      return switch (decision.getKind()) {
-        case ACCEPT -> ACCEPTED;
-        case DISMISS -> DISMISSED;
-        case DEFER -> systemTime < decision.getDeferUntil() ? DEFERRED : OPEN;
-        case KIND_UNSPECIFIED, UNRECOGNIZED -> OPEN;
+    public static Disposition of(@Nullable FlatDecision decision, long systemTime) {
+      if (decision == null) {
+        return OPEN;
+      }
+      return switch (decision.kind()) {
+        case Action.Kind.ACCEPT_VALUE -> ACCEPTED;
+        case Action.Kind.DISMISS_VALUE -> DISMISSED;
+        case Action.Kind.DEFER_VALUE -> systemTime < decision.deferUntil() ? DEFERRED : OPEN;
+        default -> OPEN;
       };
     }
   }

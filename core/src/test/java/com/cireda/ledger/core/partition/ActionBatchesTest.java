@@ -42,10 +42,12 @@ class ActionBatchesTest {
 
     var event =
         MemberEvent.newBuilder()
-            .setActions(output.toSpan().parseMessage(ActionBatch.parser()))
+            .setActions(ActionBatch.newBuilder().setPacked(output.toSpan().toByteString()))
             .addAllVerdicts(Collections.nCopies(2, Verdict.getDefaultInstance()));
     assertThat(full.getAllFields().keySet()).containsAll(Action.getDescriptor().getFields());
     assertThat(citationIndexes).containsExactly(0, 1, 0);
-    assertThat(ActionBatches.unpackActions(event)).map(DecidedAction::getAction).isEqualTo(actions);
+    assertThat(ActionBatches.unpackActions("m", event))
+        .map(DecidedAction::getAction)
+        .isEqualTo(actions);
   }
 }

@@ -324,7 +324,8 @@ record AnswerChecks(Coverage coverage) {
             .mapToLong(SavedAction::time)
             .max()
             .orElse(0);
-    assertThat(view.state().getPreviousDecision().getSystemTime()).isEqualTo(previousDecisionTime);
+    assertThat(view.state().toMessage().getPreviousDecision().getSystemTime())
+        .isEqualTo(previousDecisionTime);
   }
 
   private static Disposition computeDisposition(SavedAction saved, long time) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.apply.ReplicaHost;
+import com.cireda.ledger.core.apply.SliceOutline;
 import com.cireda.ledger.core.apply.SliceQueue;
 import com.cireda.ledger.core.apply.SliceTask;
 import com.cireda.ledger.core.model.Recomputation;
@@ -54,7 +55,8 @@ final class SimulatedReplica implements ReplicaHost {
       Slice slice = entry.slices().get(number);
       if (slice != null) {
         byte[] data = (ignoresMemos ? removeMemos(slice) : slice).toByteArray();
-        queue.addSlice(new SliceTask(entry.position(), ByteBuffer.wrap(data), 0, 0, null));
+        queue.addSlice(
+            new SliceTask(entry.position(), new SliceOutline(ByteBuffer.wrap(data)), 0, 0, null));
       }
     }
   }

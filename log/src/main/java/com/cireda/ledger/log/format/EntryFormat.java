@@ -35,7 +35,9 @@ public final class EntryFormat {
   private static final int BROADCAST_TAG = -1;
   private static final int CONTROL_TAG = -2;
   private static final int COMPRESSED_TAG = -3;
-  private static final int MIN_COMPRESSED_BYTES = 2 << 10;
+
+  /** Above an ordinary sync, whose packed form would cost more to compress than to send. */
+  private static final int MIN_COMPRESSED_BYTES = 10 << 10;
 
   private EntryFormat() {}
 

@@ -26,8 +26,8 @@ final class Truncator {
       long startNanos = System.nanoTime();
       nextRunNanos = startNanos + MIN_INTERVAL_NANOS;
       session.truncateThrough(index);
-      // A snapshot's cost grows with the number of registers; this keeps it near 5% of a thread.
-      nextRunNanos += Math.min(MAX_DELAY_NANOS, 20 * (System.nanoTime() - startNanos));
+      // A snapshot's cost grows with the number of registers; this keeps it near 1% of a thread.
+      nextRunNanos += Math.min(MAX_DELAY_NANOS, 100 * (System.nanoTime() - startNanos));
     }
   }
 }

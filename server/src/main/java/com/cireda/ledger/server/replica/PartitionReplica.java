@@ -8,6 +8,7 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -145,6 +146,10 @@ public final class PartitionReplica extends Replica {
 
   void setRouter(SliceRouter router) {
     this.router = router;
+  }
+
+  void planPrefetch(SliceTask task, ByteCache.Prefetch prefetch) {
+    queue.planPrefetch(task, prefetch);
   }
 
   /** Queues a slice, blocking while the queue is full and is being applied. */

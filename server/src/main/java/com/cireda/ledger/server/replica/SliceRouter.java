@@ -1,13 +1,16 @@
 package com.cireda.ledger.server.replica;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.apply.SliceOutline;
 import com.cireda.ledger.core.apply.SliceTask;
+import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
 import com.cireda.ledger.server.transport.wire.EntryControl;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -88,17 +91,23 @@ final class SliceRouter {
     long offset = logOffset.addAndGet(measureBytes(entry));
     long nowNanos = System.nanoTime();
     lastEntryNanos = nowNanos;
+    record Routed(PartitionReplica replica, SliceTask task) {}
+    var routed = new ArrayList<Routed>(entry.slices().size());
+    var prefetch = new ByteCache.Prefetch();
     for (Slice slice : entry.slices()) {
       PartitionReplica replica = replicas.get(slice.partition());
       if (replica != null) {
-        replica.enqueueTask(
+        String gatewayId = pushed.get(slice.partition()) ? control.getGatewayId() : null;
+        var task =
             new SliceTask(
-                entryPosition,
-                slice.data(),
-                offset,
-                nowNanos,
-                pushed.get(slice.partition()) ? control.getGatewayId() : null));
+                entryPosition, new SliceOutline(slice.data()), offset, nowNanos, gatewayId);
+        replica.planPrefetch(task, prefetch);
+        routed.add(new Routed(replica, task));
       }
+    }
+    prefetch.loadEntries();
+    for (Routed item : routed) {
+      item.replica().enqueueTask(item.task());
     }
     synchronized (this) {
       position = entryPosition;

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Separation;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
@@ -16,7 +17,6 @@ import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.SectionPager;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
@@ -206,8 +206,7 @@ final class Tracer {
 
     private Optional<Issued> readAffectedPackage(long issuedAt) {
       List<Row> rows = snapshot.readRows(snapshot.planEventRead(memberId, issuedAt));
-      return Optional.ofNullable(Messages.parseFirst(MemberEvent.parser(), rows))
-          .flatMap(this::findAffectedPackage);
+      return Optional.ofNullable(FlatEvent.parseFirst(rows)).flatMap(this::findAffectedPackage);
     }
 
     private Optional<Issued> findAffectedPackage(MemberEvent event) {

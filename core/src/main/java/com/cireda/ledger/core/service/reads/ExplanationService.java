@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
@@ -70,8 +71,7 @@ public final class ExplanationService {
     Snapshot snapshot = transactions.beginMemberRead(user, asOf, "readPackage", memberId);
     long issuedAt = PackageIds.parseSystemTime(packageId);
     MemberEvent event =
-        Messages.parseFirst(
-            MemberEvent.parser(), snapshot.readRows(snapshot.planEventRead(memberId, issuedAt)));
+        FlatEvent.parseFirst(snapshot.readRows(snapshot.planEventRead(memberId, issuedAt)));
     if (event == null
         || issuedAt > snapshot.asOf()
         || !PackageIds.isIssued(event, packageId, event.getDeviceId())) {
@@ -82,7 +82,8 @@ public final class ExplanationService {
         snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, event.getState()));
     var assembler = new AdviceAssembler(snapshot.rewindTo(issuedAt));
     PackageView view =
-        assembler.assemblePackage(memberId, event, getClinicianId(snapshot, event), versions);
+        assembler.assemblePackage(
+            memberId, FlatEvent.of(event), getClinicianId(snapshot, event), versions);
     Credentials credentials = snapshot.catalog().getCredentials();
     int generation =
         Math.max(

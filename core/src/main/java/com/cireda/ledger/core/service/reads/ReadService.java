@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.PageRequest;
@@ -143,7 +144,8 @@ public final class ReadService {
     var versions = snapshot.readVersions(AdviceAssembler.listStandingIds(memberId, state));
     return new AsOf<>(
         snapshot.asOf(),
-        new AdviceAssembler(snapshot).assembleAdvice(member, state, pending, versions));
+        new AdviceAssembler(snapshot)
+            .assembleAdvice(member, FlatState.of(state), pending, versions));
   }
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {

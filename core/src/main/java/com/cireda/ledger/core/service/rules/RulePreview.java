@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.DryRun;
+import com.cireda.ledger.core.partition.FlatDecision;
 import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.Triggers;
 import com.cireda.ledger.core.partition.VersionId;
@@ -154,7 +155,7 @@ final class RulePreview {
               ruleId,
               standing == null ? null : getFinding.apply(standing),
               next == null ? null : getFinding.apply(next),
-              RecommendationView.Disposition.of(decision, snapshot.asOf()),
+              RecommendationView.Disposition.of(FlatDecision.of(decision), snapshot.asOf()),
               flagChangedIds.contains(ruleId) ? flagChange : null));
     }
     return changes;

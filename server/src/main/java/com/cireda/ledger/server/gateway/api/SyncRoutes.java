@@ -59,7 +59,7 @@ public final class SyncRoutes {
             request.getBody());
     return ledger
         .getSync()
-        .startSync(request.getCaller(), codec.getRequest(), codec::needsContent, eventLoop)
+        .startSync(request.getCaller(), codec.getRequest(), codec.getRenderedVersions(), eventLoop)
         .thenCompose(SyncRoutes::moveToWorkerIfLarge)
         .thenApply(codec::createReply);
   }

@@ -33,9 +33,10 @@ public final class AdviceWriter {
     this.cachedVersions = cachedVersions;
   }
 
-  /** Returns whether the version must be read; if not, this writer now holds its rendered form. */
-  public boolean needsContent(VersionId id) {
-    return versionFragments.computeIfAbsent(id, cachedVersions::findFragment) == null;
+  /** Removes from {@code ids} the cached versions, which this writer then holds. */
+  public void removeRendered(List<VersionId> ids) {
+    cachedVersions.findFragments(ids, versionFragments);
+    ids.removeIf(versionFragments::containsKey);
   }
 
   /** Writes a package's payload, as it is signed. */
@@ -71,7 +72,7 @@ public final class AdviceWriter {
         versionFragments.computeIfAbsent(
             view.id(), _ -> cachedVersions.addVersion(view.version())));
     json.put("disposition", view.disposition());
-    RecommendationState state = view.state();
+    RecommendationState state = view.state().toMessage();
     if (state.hasDecision()) {
       json.putObject("decision", _ -> ActionJson.writeDecision(json, state.getDecision()));
     }

@@ -5,6 +5,8 @@ import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.json.FragmentPacker;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,11 @@ public final class JsonVersions {
   public @Nullable JsonFragment findFragment(VersionId id) {
     byte[] packed = cache.get(id.encodeKey(), true);
     return packed == null ? null : packer.unpackFragment(packed);
+  }
+
+  void findFragments(List<VersionId> ids, Map<VersionId, JsonFragment> found) {
+    cache.getAll(
+        ids, VersionId::encodeKey, (id, packed) -> found.put(id, packer.unpackFragment(packed)));
   }
 
   public JsonFragment addVersion(RecommendationVersion version) {

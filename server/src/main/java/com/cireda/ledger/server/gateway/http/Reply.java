@@ -25,8 +25,11 @@ public record Reply(int status, Map<String, String> headers, Body body) {
   }
 
   public static Reply ofBytes(String contentType, byte[] content) {
-    return new Reply(200, JSON_HEADERS, output -> output.write(content))
-        .withHeader(CONTENT_TYPE, contentType);
+    return ofBody(contentType, output -> output.write(content));
+  }
+
+  public static Reply ofBody(String contentType, Body body) {
+    return new Reply(200, JSON_HEADERS, body).withHeader(CONTENT_TYPE, contentType);
   }
 
   /** Returns the RFC 9457 document for {@code problem}. */

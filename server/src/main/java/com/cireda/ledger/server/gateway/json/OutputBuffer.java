@@ -45,7 +45,7 @@ public final class OutputBuffer extends ByteArrayOutputStream {
   }
 
   /** Like {@link #write(byte[], int, int)}, without its lock. */
-  void appendBytes(byte[] source, int offset, int length) {
+  public void appendBytes(byte[] source, int offset, int length) {
     reserveBytes(length);
     System.arraycopy(source, offset, buf, count, length);
     count += length;

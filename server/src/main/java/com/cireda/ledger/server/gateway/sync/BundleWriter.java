@@ -1,162 +1,132 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-
-import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.RecommendationView;
-import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
-import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import java.security.MessageDigest;
-import java.util.BitSet;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Encodes, digests and signs the packages of one reply. */
+/** Digests and signs the packages of one reply. Their versions are copied only to its output. */
 final class BundleWriter {
+  /** A cached version, whose bytes belong at {@code offset} of {@link #entries}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Insertion(int offset, byte[] version) {}
+
   private final CompactVersions versions;
+  private final List<Long> heldDigests;
   private final Map<VersionId, byte[]> foundVersions = HashMap.newHashMap(96);
-  private final Map<Long, Integer> heldIndexes;
-  private final MessageDigest partDigest = CompactFormat.createDigest();
-  private final MessageDigest packageDigest = CompactFormat.createDigest();
-  private final Wire.Manifest.Builder manifest = Wire.Manifest.newBuilder();
-
-  // The members of a sync share these objects.
-  private final IdentityHashMap<Staleness, Integer> stalenessIndexes = new IdentityHashMap<>();
-  private final IdentityHashMap<Freshness, ByteString> watermarkMasks = new IdentityHashMap<>();
-
-  private final Map<String, Integer> watermarkIndexes = HashMap.newHashMap(48);
+  private final Map<Long, Integer> heldIndexes = new HashMap<>();
+  private final List<Insertion> insertions = new ArrayList<>();
+  private WireWriter entries = new WireWriter(0);
+  private int insertedBytes;
 
   BundleWriter(CompactVersions versions, List<Long> heldDigests) {
     this.versions = versions;
-    heldIndexes = HashMap.newHashMap(heldDigests.size());
+    this.heldDigests = heldDigests;
+  }
+
+  void removeRendered(List<VersionId> ids) {
+    versions.findEntries(ids, foundVersions);
+    ids.removeIf(foundVersions::containsKey);
+  }
+
+  /** Writes the bundle field of a {@link Wire.SyncReply}, once. */
+  void writeBundle(List<PackageView> packages, SigningKey key, OutputBuffer output) {
     for (int index = 0; index < heldDigests.size(); index++) {
       heldIndexes.put(heldDigests.get(index), index);
     }
-  }
-
-  boolean needsContent(VersionId id) {
-    return foundVersions.computeIfAbsent(id, versions::findEntry) == null;
-  }
-
-  Wire.PackageBundle.Builder encodeBundle(List<PackageView> packages, SigningKey key) {
-    PackageView first = packages.getFirst();
-    manifest
-        .setDeviceId(first.deviceId())
-        .setSystemTime(first.getSystemTime())
-        .setExpiresAt(first.getExpiresAt());
-    WireMessages.setIfNotEmpty(first.clinicianId(), manifest::setClinicianId);
-    Wire.PackageBundle.Builder bundle = Wire.PackageBundle.newBuilder();
+    entries = new WireWriter(PackageEncoder.EXPECTED_PACKAGE_BYTES * packages.size());
+    var encoder = new PackageEncoder();
+    MessageDigest digest = CompactFormat.createDigest();
+    var packageDigests = new ArrayList<byte[]>(packages.size());
     for (PackageView view : packages) {
-      bundle.addEntries(encodeEntry(view));
+      packageDigests.add(addEntry(encoder.encodePackage(view), view.advice(), digest));
     }
-    ByteString manifestBytes = manifest.build().toByteString();
-    return bundle
-        .setManifest(manifestBytes)
-        .setKeyId(key.getKeyId())
-        .setSignature(unsafeWrap(key.signManifest(manifestBytes)));
+    ByteSpan manifest = encoder.encodeManifest(packages.getFirst(), packageDigests);
+    var signed = new WireWriter(manifest.getLength() + 256);
+    signed.putBytes(Wire.PackageBundle.MANIFEST_FIELD_NUMBER, manifest);
+    signed.putText(Wire.PackageBundle.KEY_ID_FIELD_NUMBER, key.getKeyId());
+    signed.putBytes(
+        Wire.PackageBundle.SIGNATURE_FIELD_NUMBER,
+        ByteSpan.of(key.signManifest(manifest.toByteString())));
+    var header = new WireWriter(32);
+    header.putHeader(
+        Wire.SyncReply.BUNDLE_FIELD_NUMBER,
+        signed.getLength() + entries.getLength() + insertedBytes);
+    output.appendBytes(header.toSpan().data(), 0, header.getLength());
+    output.appendBytes(signed.toSpan().data(), 0, signed.getLength());
+    writeEntries(output);
   }
 
-  private Wire.PackageBundle.Entry.Builder encodeEntry(PackageView view) {
-    byte[] payload = encodePackage(view).toByteArray();
-    var entry = Wire.PackageBundle.Entry.newBuilder().setPayload(unsafeWrap(payload));
-    packageDigest.update(partDigest.digest(payload));
-    for (RecommendationView recommendation : view.advice().recommendations()) {
-      byte[] version = foundVersions.get(recommendation.id());
-      if (version == null) {
-        version = versions.addEntry(recommendation.version());
-      }
-      packageDigest.update(version, 0, CompactFormat.DIGEST_BYTES);
-      entry.addVersions(encodeContent(version));
-    }
-    manifest.addPackageDigests(unsafeWrap(packageDigest.digest()));
-    return entry;
-  }
-
-  private Wire.Content.Builder encodeContent(byte[] version) {
-    Integer heldIndex = heldIndexes.get(CompactFormat.truncateDigest(version));
-    return heldIndex == null
-        ? Wire.Content.newBuilder().setPlain(unsafeWrap(versions.expandEntry(version)))
-        : Wire.Content.newBuilder().setHeldIndex(heldIndex);
-  }
-
-  private Wire.Package encodePackage(PackageView view) {
-    Advice advice = view.advice();
-    Wire.Package.Builder wire =
-        Wire.Package.newBuilder()
-            .setPackageId(view.issued().getPackageId())
-            .setMemberId(advice.member().getMemberId())
-            .setIdentityVersion(advice.member().getIdentityVersion())
-            .setMember(WireMessages.encodeDemographics(advice.member().getDemographics()))
-            .setWatermarkMask(
-                watermarkMasks.computeIfAbsent(advice.freshness(), this::addWatermarks))
-            .setStalenessIndex(
-                stalenessIndexes.computeIfAbsent(advice.staleness(), this::addStaleness));
-    for (Visit visit : view.issued().getVisitsList()) {
-      wire.addVisits(
-          Wire.Visit.newBuilder().setVisitId(visit.getVisitId()).setStart(visit.getStart()));
-    }
-    advice.reassessAt().ifPresent(time -> wire.setReassessAt(Times.clampTime(time)));
-    for (Advice.CannotAssess item : advice.cannotAssess()) {
-      wire.addCannotAssess(WireMessages.encodeCannotAssess(item));
-    }
+  /** Returns the package's digest. */
+  private byte[] addEntry(ByteSpan payload, Advice advice, MessageDigest digest) {
+    digest.update(payload.data(), payload.start(), payload.getLength());
+    digest.update(digest.digest());
+    var cached = new ArrayList<byte[]>(advice.recommendations().size());
+    int entryBytes = measureField(payload.getLength());
     for (RecommendationView recommendation : advice.recommendations()) {
-      wire.addRecommendations(encodeRecommendation(recommendation));
+      byte[] version = foundVersions.get(recommendation.id());
+      cached.add(version != null ? version : versions.addEntry(recommendation.version()));
+      digest.update(cached.getLast(), 0, CompactFormat.DIGEST_BYTES);
+      entryBytes += measureField(measureContent(cached.getLast()));
     }
-    return wire.build();
+    entries.putHeader(Wire.PackageBundle.ENTRIES_FIELD_NUMBER, entryBytes);
+    entries.putBytes(Wire.PackageBundle.Entry.PAYLOAD_FIELD_NUMBER, payload);
+    for (byte[] version : cached) {
+      addContent(version);
+    }
+    return digest.digest();
   }
 
-  private Wire.Recommendation.Builder encodeRecommendation(RecommendationView view) {
-    Wire.Recommendation.Builder wire =
-        Wire.Recommendation.newBuilder()
-            .setRuleId(view.id().ruleId())
-            .setVersion(view.id().version())
-            .setDisposition(
-                switch (view.disposition()) {
-                  case OPEN -> Wire.Recommendation.Disposition.OPEN;
-                  case ACCEPTED -> Wire.Recommendation.Disposition.ACCEPTED;
-                  case DISMISSED -> Wire.Recommendation.Disposition.DISMISSED;
-                  case DEFERRED -> Wire.Recommendation.Disposition.DEFERRED;
-                })
-            .setStalenessIndex(
-                stalenessIndexes.computeIfAbsent(view.staleness(), this::addStaleness));
-    if (view.state().hasDecision()) {
-      wire.setDecision(WireMessages.encodeDecision(view.state().getDecision()));
+  private void addContent(byte[] version) {
+    entries.putHeader(Wire.PackageBundle.Entry.VERSIONS_FIELD_NUMBER, measureContent(version));
+    Wire.Content held = findHeld(version);
+    if (held != null) {
+      entries.appendBytes(ByteSpan.of(held.toByteArray()));
+      return;
     }
-    if (view.state().hasPreviousDecision()) {
-      wire.setPreviousDecision(WireMessages.encodeDecision(view.state().getPreviousDecision()));
-    }
-    return wire;
+    int byteCount = versions.measureVersion(version);
+    entries.putHeader(Wire.Content.PLAIN_FIELD_NUMBER, byteCount);
+    insertions.add(new Insertion(entries.getLength(), version));
+    insertedBytes += byteCount;
   }
 
-  private int addStaleness(Staleness staleness) {
-    return manifest.addStalenesses(WireMessages.encodeStaleness(staleness)).getStalenessesCount()
-        - 1;
+  private int measureContent(byte[] version) {
+    Wire.Content held = findHeld(version);
+    return held == null ? measureField(versions.measureVersion(version)) : held.getSerializedSize();
   }
 
-  private ByteString addWatermarks(Freshness freshness) {
-    var mask = new BitSet();
-    for (Source source : freshness.sources()) {
-      mask.set(watermarkIndexes.computeIfAbsent(source.getSourceId(), _ -> addWatermark(source)));
-    }
-    return unsafeWrap(mask.toByteArray());
+  private Wire.@Nullable Content findHeld(byte[] version) {
+    Integer index =
+        heldIndexes.isEmpty() ? null : heldIndexes.get(CompactFormat.truncateDigest(version));
+    return index == null ? null : Wire.Content.newBuilder().setHeldIndex(index).build();
   }
 
-  private int addWatermark(Source source) {
-    var watermark = Wire.Manifest.Watermark.newBuilder().setSourceId(source.getSourceId());
-    if (source.hasWatermark()) {
-      watermark.setTime(source.getWatermark());
+  private void writeEntries(OutputBuffer output) {
+    byte[] data = entries.toSpan().data();
+    int offset = 0;
+    for (Insertion insertion : insertions) {
+      output.appendBytes(data, offset, insertion.offset() - offset);
+      versions.writeVersion(insertion.version(), output);
+      offset = insertion.offset();
     }
-    return manifest.addCurrentWatermarks(watermark).getCurrentWatermarksCount() - 1;
+    output.appendBytes(data, offset, entries.getLength() - offset);
+  }
+
+  /** For a length-delimited field with a tag of one byte. */
+  private static int measureField(int valueBytes) {
+    return 1 + CodedOutputStream.computeUInt32SizeNoTag(valueBytes) + valueBytes;
   }
 }

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.view.FactChange;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import java.util.List;
 
@@ -19,7 +20,8 @@ import java.util.List;
 final class CompactReplyWriter {
   private CompactReplyWriter() {}
 
-  static Wire.SyncReply encodeReply(SyncReply reply, BundleWriter bundleWriter, SigningKey key) {
+  static void writeReply(
+      SyncReply reply, BundleWriter bundleWriter, SigningKey key, OutputBuffer output) {
     Wire.SyncReply.Builder wire =
         Wire.SyncReply.newBuilder()
             .setSystemTime(reply.systemTime())
@@ -44,10 +46,10 @@ final class CompactReplyWriter {
               .setReason(Wire.Recall.Reason.valueOf(recall.reason().name())));
     }
     reply.notices().forEach(notice -> wire.addNotices(encodeNotice(notice)));
+    output.writeBytes(wire.build().toByteArray());
     if (!reply.packages().isEmpty()) {
-      wire.setBundle(bundleWriter.encodeBundle(reply.packages(), key));
+      bundleWriter.writeBundle(reply.packages(), key, output);
     }
-    return wire.build();
   }
 
   private static Wire.Result.Builder encodeResult(ActionView result, SyncReply reply) {

@@ -32,9 +32,19 @@ final class CompactRequestReader {
   private static final int FIELD = 8;
   private static final int DELIMITED = WIRETYPE_LENGTH_DELIMITED;
 
+  /** The fields of a {@link Wire.Action}. */
+  private static final class SentAction {
+    int citationIndex;
+    int kind;
+    OptionalLong occurredAt = OptionalLong.empty();
+    String overrideReason = "";
+    String note = "";
+    OptionalLong deferUntil = OptionalLong.empty();
+  }
+
   private final CodedInputStream input;
   private final List<Action> citations = new ArrayList<>();
-  private final List<Wire.Action.Builder> actions = new ArrayList<>();
+  private final List<SentAction> actions = new ArrayList<>();
   private final List<HeldPackage> held = new ArrayList<>();
   private final List<Long> heldDigests = new ArrayList<>();
 
@@ -124,21 +134,21 @@ final class CompactRequestReader {
     return citation.build();
   }
 
-  private Wire.Action.Builder readAction() throws IOException {
-    Wire.Action.Builder action = Wire.Action.newBuilder();
+  private SentAction readAction() throws IOException {
+    var action = new SentAction();
     int outerLimit = input.pushLimit(input.readRawVarint32());
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
         case Wire.Action.CITATION_INDEX_FIELD_NUMBER * FIELD ->
-            action.setCitationIndex(input.readUInt32());
-        case Wire.Action.KIND_FIELD_NUMBER * FIELD -> action.setKindValue(input.readEnum());
+            action.citationIndex = input.readUInt32();
+        case Wire.Action.KIND_FIELD_NUMBER * FIELD -> action.kind = input.readEnum();
         case Wire.Action.OCCURRED_AT_FIELD_NUMBER * FIELD ->
-            action.setOccurredAt(input.readSInt64());
+            action.occurredAt = OptionalLong.of(input.readSInt64());
         case Wire.Action.OVERRIDE_REASON_FIELD_NUMBER * FIELD + DELIMITED ->
-            action.setOverrideReason(readText());
-        case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.setNote(readText());
+            action.overrideReason = readText();
+        case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.note = readText();
         case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD ->
-            action.setDeferUntil(input.readSInt64());
+            action.deferUntil = OptionalLong.of(input.readSInt64());
         default -> skipField(tag);
       }
     }
@@ -162,24 +172,26 @@ final class CompactRequestReader {
           "the sequences from first_sequence must be from 1 to " + Long.MAX_VALUE);
     }
     List<Action> joined = new ArrayList<>(actions.size());
-    for (Wire.Action.Builder sent : actions) {
-      boolean hasCitation = Integer.compareUnsigned(sent.getCitationIndex(), citations.size()) < 0;
+    for (SentAction sent : actions) {
+      boolean hasCitation = Integer.compareUnsigned(sent.citationIndex, citations.size()) < 0;
       Action.Builder action =
-          hasCitation ? citations.get(sent.getCitationIndex()).toBuilder() : Action.newBuilder();
+          hasCitation ? citations.get(sent.citationIndex).toBuilder() : Action.newBuilder();
       action.setSequence(firstSequence + joined.size());
-      if (sent.getKind() == Wire.Action.Kind.UNRECOGNIZED) {
-        ActionJson.rejectValue(action, "kind", Integer.toString(sent.getKindValue()));
+      if (Wire.Action.Kind.forNumber(sent.kind) == null) {
+        ActionJson.rejectValue(action, "kind", Integer.toString(sent.kind));
       } else {
-        action.setKindValue(sent.getKindValue());
+        action.setKindValue(sent.kind);
       }
-      if (sent.hasOccurredAt() && checkTime(action, "occurredAt", sent.getOccurredAt())) {
-        action.setOccurredAt(sent.getOccurredAt());
+      if (sent.occurredAt.isPresent()
+          && checkTime(action, "occurredAt", sent.occurredAt.getAsLong())) {
+        action.setOccurredAt(sent.occurredAt.getAsLong());
       }
       action.setOverrideReason(
-          checkText(action, "overrideReason", sent.getOverrideReason(), Texts::checkNote));
-      action.setNote(checkText(action, "note", sent.getNote(), Texts::checkNote));
-      if (sent.hasDeferUntil() && checkTime(action, "deferUntil", sent.getDeferUntil())) {
-        action.setDeferUntil(sent.getDeferUntil());
+          checkText(action, "overrideReason", sent.overrideReason, Texts::checkNote));
+      action.setNote(checkText(action, "note", sent.note, Texts::checkNote));
+      if (sent.deferUntil.isPresent()
+          && checkTime(action, "deferUntil", sent.deferUntil.getAsLong())) {
+        action.setDeferUntil(sent.deferUntil.getAsLong());
       }
       joined.add(ActionJson.completeAction(action, hasCitation));
     }

@@ -8,7 +8,10 @@ import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.json.InternTable;
+import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,11 @@ final class CompactVersions {
   /** Returns an entry, which starts with the version's digest. */
   byte @Nullable [] findEntry(VersionId id) {
     return cache.get(id.encodeKey(), true);
+  }
+
+  /** Adds the entries of those {@code ids} that have one to {@code found}. */
+  void findEntries(List<VersionId> ids, Map<VersionId, byte[]> found) {
+    cache.getAll(ids, VersionId::encodeKey, found::put);
   }
 
   byte[] addEntry(RecommendationVersion version) {
@@ -65,17 +73,22 @@ final class CompactVersions {
     return entry;
   }
 
-  /** Returns the serialized version. */
-  byte[] expandEntry(byte[] entry) {
+  int measureVersion(byte[] entry) {
+    ByteBuffer header = ByteBuffer.wrap(entry);
+    return parts.getValue(header.getShort(DIGEST_BYTES)).length
+        + parts.getValue(header.getShort(DIGEST_BYTES + Short.BYTES)).length
+        + entry.length
+        - HEADER_BYTES;
+  }
+
+  void writeVersion(byte[] entry, OutputBuffer output) {
     ByteBuffer header = ByteBuffer.wrap(entry).position(DIGEST_BYTES);
     byte[] conclusion = parts.getValue(header.getShort());
     byte[] sources = parts.getValue(header.getShort());
     int tailStart = HEADER_BYTES + header.getInt();
-    return ByteBuffer.allocate(conclusion.length + sources.length + entry.length - HEADER_BYTES)
-        .put(conclusion)
-        .put(entry, HEADER_BYTES, tailStart - HEADER_BYTES)
-        .put(sources)
-        .put(entry, tailStart, entry.length - tailStart)
-        .array();
+    output.appendBytes(conclusion, 0, conclusion.length);
+    output.appendBytes(entry, HEADER_BYTES, tailStart - HEADER_BYTES);
+    output.appendBytes(sources, 0, sources.length);
+    output.appendBytes(entry, tailStart, entry.length - tailStart);
   }
 }

@@ -1,6 +1,6 @@
 package com.cireda.ledger.server.gateway.sync;
 
-import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.protocol.CompactFormat;
@@ -11,7 +11,6 @@ import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ public final class SyncCodec {
 
   private final SigningKeyRing keyRing;
   private final SyncService.Request request;
-  private final Predicate<VersionId> needsContent;
+  private final RenderedVersions rendered;
   private final BiFunction<SyncReply, SigningKey, Reply> renderer;
 
   /** Parses {@code body}, which is JSON unless {@code contentType} is the compact one. */
@@ -43,16 +42,16 @@ public final class SyncCodec {
     }
     if (prefersCompact(accept)) {
       BundleWriter bundle = versions.createBundleWriter(heldDigests);
-      needsContent = bundle::needsContent;
+      rendered = bundle::removeRendered;
       renderer =
           (reply, key) ->
-              Reply.ofBytes(
+              Reply.ofBody(
                   CompactFormat.MEDIA_TYPE,
-                  CompactReplyWriter.encodeReply(reply, bundle, key).toByteArray());
+                  output -> CompactReplyWriter.writeReply(reply, bundle, key, output));
     } else {
       versions.recordJsonClient();
       AdviceWriter advice = versions.createWriter();
-      needsContent = advice::needsContent;
+      rendered = advice::removeRendered;
       renderer =
           (reply, key) -> Reply.ofJson(json -> SyncJson.writeReply(json, reply, advice, key));
     }
@@ -62,9 +61,8 @@ public final class SyncCodec {
     return request;
   }
 
-  /** Returns whether the version must be read; if not, this codec now holds its rendered form. */
-  public boolean needsContent(VersionId id) {
-    return needsContent.test(id);
+  public RenderedVersions getRenderedVersions() {
+    return rendered;
   }
 
   public Reply createReply(SyncReply reply) {

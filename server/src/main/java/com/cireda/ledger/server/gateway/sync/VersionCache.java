@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * that replica may have supplied some of its content.
  */
 public final class VersionCache {
-  /** Two generations of one heap region each. */
+  /** At least two generations of one heap region each. */
   private static final long STRIPE_BYTES = 8 << 20;
 
   /** A representation that no client uses takes almost no memory. */
@@ -28,7 +28,7 @@ public final class VersionCache {
 
     static ByteCache createCache(int heapDivisor) {
       long maxBytes = Runtime.getRuntime().maxMemory() / heapDivisor;
-      return new ByteCache(maxBytes, Math.clamp(maxBytes / STRIPE_BYTES, 1, 256));
+      return new ByteCache(maxBytes, Math.clamp(maxBytes / STRIPE_BYTES, 1, 32));
     }
   }
 

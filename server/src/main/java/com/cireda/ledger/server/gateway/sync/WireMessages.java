@@ -2,13 +2,14 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Decision;
-import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Watermark;
+import com.cireda.ledger.core.partition.FlatDecision;
 import com.cireda.ledger.core.partition.NamedEvidence;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.Staleness;
 import com.cireda.ledger.protocol.Wire;
@@ -117,31 +118,23 @@ final class WireMessages {
     setIfNotEmpty(fact.getValidToDate(), wire::setValidToDate);
   }
 
-  static Wire.Decision.Builder encodeDecision(Decision decision) {
-    Wire.Decision.Builder wire =
-        Wire.Decision.newBuilder()
-            .setKindValue(decision.getKindValue())
-            .setDeviceId(decision.getDeviceId())
-            .setSystemTime(decision.getSystemTime())
-            .setVersion(decision.getVersion());
-    if (decision.hasDeferUntil()) {
-      wire.setDeferUntil(decision.getDeferUntil());
-    }
-    if (decision.hasOccurredAt()) {
-      wire.setOccurredAt(decision.getOccurredAt());
-    }
-    return wire;
+  static Wire.Decision encodeDecision(Decision decision) {
+    var output = new WireWriter(64);
+    writeDecision(FlatDecision.of(decision), output);
+    return output.toSpan().parseMessage(Wire.Decision.parser());
   }
 
-  static Wire.Demographics.Builder encodeDemographics(Demographics member) {
-    Wire.Demographics.Builder wire =
-        Wire.Demographics.newBuilder()
-            .setName(member.getName())
-            .setBirthDate(member.getBirthDate())
-            .setSex(member.getSex());
-    return member.hasDeceasedAt()
-        ? wire.setDeceasedAt(Times.clampTime(member.getDeceasedAt()))
-        : wire;
+  static void writeDecision(FlatDecision decision, WireWriter output) {
+    output.putVarint(Wire.Decision.KIND_FIELD_NUMBER, decision.kind());
+    output.putBytes(Wire.Decision.DEVICE_ID_FIELD_NUMBER, decision.deviceId());
+    output.putVarint(Wire.Decision.SYSTEM_TIME_FIELD_NUMBER, decision.systemTime());
+    output.putVarint(Wire.Decision.VERSION_FIELD_NUMBER, decision.version());
+    if (decision.deferUntil() != FlatDecision.NO_TIME) {
+      output.putSignedVarint(Wire.Decision.DEFER_UNTIL_FIELD_NUMBER, decision.deferUntil());
+    }
+    if (decision.occurredAt() != FlatDecision.NO_TIME) {
+      output.putSignedVarint(Wire.Decision.OCCURRED_AT_FIELD_NUMBER, decision.occurredAt());
+    }
   }
 
   static Wire.Staleness.Builder encodeStaleness(Staleness staleness) {

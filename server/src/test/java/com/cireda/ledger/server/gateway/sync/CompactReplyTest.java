@@ -28,6 +28,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -178,8 +179,13 @@ class CompactReplyTest {
     var codec = new SyncCodec(KEY_RING, versions, CompactFormat.MEDIA_TYPE, accept, request);
     reply
         .packages()
-        .forEach(
-            view -> view.advice().recommendations().forEach(item -> codec.needsContent(item.id())));
+        .forEach(view ->
+            view.advice()
+                .recommendations()
+                .forEach(item ->
+                    codec
+                        .getRenderedVersions()
+                        .removeRendered(new ArrayList<>(List.of(item.id())))));
     var output = new OutputBuffer(0);
     codec.createReply(reply).body().writeTo(output);
     return output.toByteArray();

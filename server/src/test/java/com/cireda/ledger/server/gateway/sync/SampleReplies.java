@@ -17,6 +17,7 @@ import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Watermark;
+import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.view.ActionView;
@@ -201,7 +202,7 @@ final class SampleReplies {
                 new RecommendationView(
                     VersionId.of(version),
                     version,
-                    state.build(),
+                    FlatRecommendation.of(state.build()),
                     RecommendationView.Disposition.DEFERRED,
                     staleness))));
   }

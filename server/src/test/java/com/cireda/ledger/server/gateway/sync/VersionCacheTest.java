@@ -7,6 +7,7 @@ import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.RecommendationView;
@@ -15,6 +16,7 @@ import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -42,7 +44,9 @@ class VersionCacheTest {
   }
 
   private boolean needsContent() {
-    return cache.createWriter().needsContent(VersionId.of(VERSION));
+    var ids = new ArrayList<>(List.of(VersionId.of(VERSION)));
+    cache.createWriter().removeRendered(ids);
+    return !ids.isEmpty();
   }
 
   private static String renderVersion(AdviceWriter writer, String summary) throws IOException {
@@ -51,7 +55,7 @@ class VersionCacheTest {
         new RecommendationView(
             VersionId.of(VERSION),
             VERSION.toBuilder().setSummary(summary).build(),
-            RecommendationState.getDefaultInstance(),
+            FlatRecommendation.of(RecommendationState.getDefaultInstance()),
             RecommendationView.Disposition.OPEN,
             staleness);
     var advice =

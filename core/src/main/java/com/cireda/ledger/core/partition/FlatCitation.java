@@ -1,0 +1,30 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Citation;
+
+/**
+ * What revalidation needs of a {@link Citation}.
+ *
+ * @param packageNumber -1 if no package can have the cited id
+ * @param ruleId empty if the recommendation is not one of the member's
+ * @param deferUntil like {@code occurredAt}, {@link FlatDecision#NO_TIME} if absent
+ */
+record FlatCitation(
+    long packageTime,
+    int packageNumber,
+    String ruleId,
+    int version,
+    int kind,
+    long deferUntil,
+    long occurredAt) {
+  static FlatCitation of(String memberId, Citation citation) {
+    return new FlatCitation(
+        PackageIds.parseSystemTime(citation.getPackageId()),
+        PackageIds.parseNumber(citation.getPackageId()),
+        Recommendations.parseRuleId(memberId, citation.getRecommendationId()),
+        citation.getVersion(),
+        citation.getLastKindValue(),
+        citation.hasLastDeferUntil() ? citation.getLastDeferUntil() : FlatDecision.NO_TIME,
+        citation.hasLastOccurredAt() ? citation.getLastOccurredAt() : FlatDecision.NO_TIME);
+  }
+}

@@ -1,0 +1,64 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.MemberSync;
+import com.cireda.ledger.core.model.PackageRecord;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.WireReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link MemberSync}, with the components of {@link FlatEvent}.
+ *
+ * @param released the message, if it has the form of 0.1.0, whose event must be a message too
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record FlatMemberSync(
+    byte[] memberKey,
+    int packageNumber,
+    ByteSpan visits,
+    List<FlatCitation> citations,
+    ByteSpan packedActions,
+    @Nullable MemberSync released) {
+  static FlatMemberSync of(ByteSpan serialized) {
+    byte[] memberKey =
+        Keys.encode(WireReader.findBytes(serialized, MemberSync.MEMBER_ID_FIELD_NUMBER));
+    var input = new WireReader(WireReader.findBytes(serialized, MemberSync.PACKED_FIELD_NUMBER));
+    if (input.isAtEnd()) {
+      return convertMessage(memberKey, serialized.parseMessage(MemberSync.parser()));
+    }
+    int packageNumber = (int) input.readVarint() - 1;
+    ByteSpan visits = input.readBytes();
+    ByteSpan actions = input.readBytes();
+    return new FlatMemberSync(
+        memberKey, packageNumber, visits, ActionBatches.unpackCitations(actions), actions, null);
+  }
+
+  /** Returns the row that stores {@code event}, which is flat. */
+  byte[] toStoredRow(byte[] event) {
+    if (released == null) {
+      return event;
+    }
+    MemberEvent.Builder message = FlatEvent.parseMessage(event).toBuilder();
+    return (released.hasActions() ? message.setActions(released.getActions()) : message)
+        .build()
+        .toByteArray();
+  }
+
+  private static FlatMemberSync convertMessage(byte[] memberKey, MemberSync sync) {
+    PackageRecord requested = sync.getRequestedPackage();
+    return new FlatMemberSync(
+        memberKey,
+        sync.hasRequestedPackage()
+            ? Integer.parseInt(requested.getPackageId())
+            : FlatEvent.NO_PACKAGE,
+        FlatEvent.encodeVisits(requested),
+        sync.getActions().getCitationsList().stream()
+            .map(citation -> FlatCitation.of(sync.getMemberId(), citation))
+            .toList(),
+        ByteSpan.EMPTY,
+        sync);
+  }
+}

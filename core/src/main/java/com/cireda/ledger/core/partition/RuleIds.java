@@ -1,0 +1,45 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.storage.WireWriter;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Map;
+
+/** Writes a rule id as its number in a fixed table, or else as zero and its text. */
+final class RuleIds {
+  /** Part of the storage format: any change, even an addition, changes what entries write. */
+  private static final List<String> TABLE =
+      List.of(
+          "metformin-renal",
+          "hyperkalemia-raas",
+          "anticoagulant-nsaid",
+          "inr-overdue",
+          "opioid-benzodiazepine",
+          "fall-risk-medication",
+          "hba1c-overdue",
+          "statin-gap",
+          "refill-gap",
+          "heart-failure-weight",
+          "discharge-reconciliation",
+          "drug-allergy");
+
+  private static final Map<String, Integer> NUMBERS =
+      Maps.toMap(TABLE, id -> TABLE.indexOf(id) + 1);
+
+  private RuleIds() {}
+
+  static void writeId(String ruleId, WireWriter output) {
+    int number = NUMBERS.getOrDefault(ruleId, 0);
+    output.appendVarint(number);
+    if (number == 0) {
+      output.appendDelimited(ByteSpan.ofText(ruleId));
+    }
+  }
+
+  static String readId(WireReader input) {
+    int number = (int) input.readVarint();
+    return number == 0 ? input.readBytes().decodeText() : TABLE.get(number - 1);
+  }
+}

@@ -1,0 +1,43 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.ByteCache;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The sync in a serialized {@link Slice}. */
+public final class SyncSlice {
+  final List<FlatMemberSync> memberSyncs = new ArrayList<>(2);
+  ByteSpan deviceId = ByteSpan.EMPTY;
+  ByteSpan deviceSync = ByteSpan.EMPTY;
+  private boolean hasOtherFields;
+
+  public SyncSlice(byte[] slice) {
+    for (var fields = new WireReader(ByteSpan.of(slice)); fields.nextField(); ) {
+      switch (fields.getFieldNumber()) {
+        case Slice.DEVICE_ID_FIELD_NUMBER -> deviceId = fields.getBytes();
+        case Slice.MEMBER_SYNCS_FIELD_NUMBER ->
+            memberSyncs.add(FlatMemberSync.of(fields.getBytes()));
+        case Slice.DEVICE_SYNC_FIELD_NUMBER -> deviceSync = fields.getBytes();
+        default -> hasOtherFields = true;
+      }
+    }
+  }
+
+  public boolean hasOtherFields() {
+    return hasOtherFields;
+  }
+
+  void planPrefetch(Heads heads, ByteCache.Prefetch prefetch) {
+    for (FlatMemberSync sync : memberSyncs) {
+      heads.planPrefetch(sync.memberKey(), prefetch);
+      if (!sync.citations().isEmpty()) {
+        heads.planPrefetch(
+            Keys.append(sync.memberKey(), sync.citations().getFirst().packageTime()), prefetch);
+      }
+    }
+  }
+}

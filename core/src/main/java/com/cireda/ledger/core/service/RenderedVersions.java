@@ -1,0 +1,11 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.partition.VersionId;
+import java.util.List;
+
+/** The versions that the renderer of a sync's reply has, and that need not be read. */
+@FunctionalInterface
+public interface RenderedVersions {
+  /** Removes from {@code ids} those that it has, and keeps them until the reply is rendered. */
+  void removeRendered(List<VersionId> ids);
+}
