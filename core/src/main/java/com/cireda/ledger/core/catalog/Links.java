@@ -19,12 +19,15 @@ final class Links {
   private static final long INDEX_BYTES = 256 << 20;
 
   private static final int SCAN_ROW_COUNT = 4096;
+  private static final int SCANS_PER_STEP = 32;
 
   private final VersionedTable<String> stored;
   private final LinkIndex index = new LinkIndex(INDEX_BYTES);
 
   /** Whether every stored link has been offered to the index. */
   private volatile boolean indexLoaded;
+
+  private byte[] unreadKey = Keys.FIRST;
 
   Links(KeyValueReader reader) {
     stored = new VersionedTable<>(reader, Table.LINKS, ByteString::toStringUtf8);
@@ -51,24 +54,21 @@ final class Links {
   }
 
   /**
-   * Indexes the stored links. It may run concurrently with {@link #put}, whose later links take
-   * precedence.
+   * Indexes the next stored links, if any remain, on one thread. It may run concurrently with
+   * {@link #put}, whose later links take precedence.
    */
   void loadIndex() {
-    byte[] from = Keys.FIRST;
-    while (!index.isBudgetSpent()) {
-      List<Row> rows = stored.reader().scan(Table.LINKS, from, Keys.LAST, SCAN_ROW_COUNT, false);
-      if (rows.isEmpty()) {
-        indexLoaded = true;
-        return;
-      }
+    for (int scan = 0; scan < SCANS_PER_STEP && !indexLoaded && !index.isBudgetSpent(); scan++) {
+      List<Row> rows =
+          stored.reader().scan(Table.LINKS, unreadKey, Keys.LAST, SCAN_ROW_COUNT, false);
       for (Row row : rows) {
         String[] ids = Keys.decodeId(row.key()).split("\0", 2);
         VersionedTable.Version<String> latest =
             stored.decodeVersions(row.value()).versions().getLast();
         index.put(ids[0], ids[1], Objects.requireNonNull(latest.value()), latest.systemTime());
       }
-      from = Keys.getSuccessor(rows.getLast().key());
+      indexLoaded = rows.size() < SCAN_ROW_COUNT;
+      unreadKey = indexLoaded ? Keys.LAST : Keys.getSuccessor(rows.getLast().key());
     }
   }
 }

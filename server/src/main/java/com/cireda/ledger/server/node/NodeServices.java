@@ -60,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 final class NodeServices implements NodeRuntime {
 
   private static final int CACHED_BUNDLE_COUNT = 8;
+  private static final Duration MAX_UNLOADED_SYNC_WAIT = Duration.ofMillis(25);
 
   private final NodeConfig config;
   private final ReplicatedLog log;
@@ -149,7 +150,9 @@ final class NodeServices implements NodeRuntime {
             syncs.updateResponders(
                 router.assignPartitions(), Duration.ofMillis(budget.getApplyLagMillis())));
     tasks.schedulePeriodicTask(
-        "cache-loader", Duration.ofMillis(50), new CacheLoader(replicas)::loadCaches);
+        "cache-loader",
+        Duration.ofMillis(50),
+        new CacheLoader(replicas, this::hasSpareCapacity)::loadCaches);
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
     tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
@@ -191,6 +194,10 @@ final class NodeServices implements NodeRuntime {
             .setStoragePressure(storage.getPressure())
             .setPinsLog(backups.isRunning()));
     budget.updateFromReports(replicas.getTopology(), reports);
+  }
+
+  private boolean hasSpareCapacity() {
+    return health.isReady() && syncWaitSource.get().compareTo(MAX_UNLOADED_SYNC_WAIT) < 0;
   }
 
   private void indexReviews(ReviewIndexer indexer) {

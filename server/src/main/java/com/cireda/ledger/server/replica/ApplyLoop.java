@@ -50,15 +50,6 @@ final class ApplyLoop {
 
   void start() {
     thread.execute(this::run);
-    Thread.ofPlatform().name("link-index-loader").daemon().start(this::loadLinkIndex);
-  }
-
-  private void loadLinkIndex() {
-    try {
-      catalog.getCatalog().getDirectory().loadLinkIndex();
-    } catch (RuntimeException e) {
-      catalog.fail(e);
-    }
   }
 
   CatalogReplica getCatalog() {

@@ -6,11 +6,12 @@ import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads ahead what syncs need: every device's credential and caseload, and its members' profiles
- * and heads. The latest events are thus the heads' checkpoint. For one thread.
+ * and heads. Also fills the index of links. For one thread.
  */
 public final class CacheLoader {
   private static final int DEVICES_PER_STEP = 100;
@@ -19,21 +20,25 @@ public final class CacheLoader {
   private static final Duration SWEEP_INTERVAL = Duration.ofHours(1);
 
   private final LocalReplicas replicas;
+  private final BooleanSupplier hasSpareCapacity;
   private List<PartitionReplica> sweptReplicas = List.of();
   private long sweepStartNanos;
 
   /** Null between sweeps. */
   private @Nullable String lastDeviceId;
 
-  public CacheLoader(LocalReplicas replicas) {
+  /** A request loads only what it needs, so reading ahead waits for {@code hasSpareCapacity}. */
+  public CacheLoader(LocalReplicas replicas, BooleanSupplier hasSpareCapacity) {
+    this.hasSpareCapacity = hasSpareCapacity;
     this.replicas = replicas;
   }
 
   public void loadCaches() {
-    if (!replicas.isCaughtUp()) {
+    if (!replicas.isCaughtUp() || !hasSpareCapacity.getAsBoolean()) {
       return;
     }
     Catalog catalog = replicas.getCatalog().getCatalog();
+    catalog.getDirectory().loadLinkIndex();
     catalog.getSchedule().drainChangedClinicians().forEach(id -> loadCaseload(catalog, id));
     List<PartitionReplica> caughtUp =
         replicas.listPartitions().stream().filter(PartitionReplica::isCaughtUp).toList();
