@@ -24,23 +24,34 @@ import org.slf4j.LoggerFactory;
  */
 final class ClassArchive {
   private static final Logger LOG = LoggerFactory.getLogger(ClassArchive.class);
-  private static final String RECORDING_PREFIX = "-XX:DumpLoadedClassList=";
+  private static final String ARCHIVE_FILE = "node.jsa";
   private static final Duration RECORDING_DURATION = Duration.ofSeconds(45);
 
   private ClassArchive() {}
 
-  /** Returns the JVM option, chosen by {@code bin/cireda}, that uses or records the archive. */
+  /**
+   * Returns the JVM option that uses the archive in the directory that {@code bin/cireda} chose, or
+   * records one.
+   */
   static Optional<String> findJvmOption() {
-    return Optional.ofNullable(System.getenv("CIREDA_CLASS_ARCHIVE_OPTION"))
-        .filter(option -> !option.isEmpty());
+    return findDirectory()
+        .map(directory ->
+            Files.exists(directory.resolve(ARCHIVE_FILE))
+                ? "-XX:SharedArchiveFile=" + directory.resolve(ARCHIVE_FILE)
+                : "-XX:DumpLoadedClassList=" + directory.resolve("%p.classlist"));
+  }
+
+  private static Optional<Path> findDirectory() {
+    return Optional.ofNullable(System.getenv("CIREDA_CLASS_ARCHIVE_DIRECTORY"))
+        .filter(name -> !name.isEmpty())
+        .map(Path::of);
   }
 
   /** Does nothing unless this process records its classes. */
   static void scheduleCreation() {
-    findJvmOption()
-        .filter(option -> option.startsWith(RECORDING_PREFIX))
-        .map(option -> option.substring(RECORDING_PREFIX.length()))
-        .map(name -> Path.of(name.replace("%p", "pid" + ProcessHandle.current().pid())))
+    findDirectory()
+        .map(directory -> directory.resolve("pid" + ProcessHandle.current().pid() + ".classlist"))
+        .filter(Files::exists)
         .ifPresent(classList ->
             Thread.ofPlatform()
                 .name("class-archive")
@@ -50,7 +61,7 @@ final class ClassArchive {
 
   private static void createArchive(Path classList) {
     classList.toFile().deleteOnExit();
-    Path archive = classList.resolveSibling("node.jsa");
+    Path archive = classList.resolveSibling(ARCHIVE_FILE);
     try (var lockFile = FileChannel.open(classList.resolveSibling("lock"), CREATE, WRITE)) {
       Thread.sleep(RECORDING_DURATION);
       if (lockFile.tryLock() != null && !Files.exists(archive)) {
