@@ -97,18 +97,26 @@ public final class Importer {
     long fileSize = Files.size(file.path());
     String name = file.path().toString();
     try (var input = BoundedInputStream.builder().setPath(file.path()).get();
-        BufferedReader text = TextFiles.openText(input, charset)) {
+        BufferedReader text = TextFiles.openText(input, charset);
+        var queue =
+            new TranslationQueue(
+                name,
+                file.format(),
+                item -> {
+                  addItem(item);
+                  if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
+                    recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
+                  }
+                })) {
       options
           .createReader(file, session, references, unterminated && setsWatermark)
           .readRecords(
               text,
               record -> {
-                fileRecordCount++;
                 if (++readCount > resumedCount) {
-                  addItem(LoadItem.translateRecord(name, file.format(), record));
-                  if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
-                    recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
-                  }
+                  queue.addRecord(record);
+                } else {
+                  fileRecordCount++;
                 }
               });
     }
@@ -130,6 +138,7 @@ public final class Importer {
   }
 
   private void addItem(LoadItem item) {
+    fileRecordCount++;
     boolean failed = item.hasErrors();
     loader.addItem(item);
     if (failed && ++fileErrorCount >= ERROR_COUNT_MAX && fileErrorCount > fileRecordCount / 2) {
