@@ -15,6 +15,7 @@ import com.cireda.ledger.log.format.EntryFormat;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.SubmitRequest;
 import com.cireda.ledger.log.format.proto.SubmitReply;
+import com.cireda.ledger.log.raft.RoundClock;
 import com.cireda.ledger.log.voter.Voter;
 import io.netty.channel.EventLoop;
 import java.nio.ByteBuffer;

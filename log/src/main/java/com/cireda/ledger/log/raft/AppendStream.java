@@ -27,14 +27,12 @@ import org.jspecify.annotations.Nullable;
  * Pipelined appends to one follower on one connection. It first probes for the end of the common
  * log, then sends entries and each new commit index. All state belongs to the event loop.
  *
- * <p>Under heavy load new entries are held until the previous batch commits, for 2 ms at most. They
- * then share one request, one sync and the commit notice, which saves thread wake-ups. Under light
- * load holding would only add latency.
+ * <p>In a busy cluster the first new entry is held until the rest of its round has arrived. They
+ * then share one request, one sync and one commit notice.
  */
 final class AppendStream {
   private static final int MAX_BATCH_BYTES = 256 << 10;
-  private static final long MAX_HOLD_MILLIS = 2;
-  private static final int MIN_UNCOMMITTED_TO_HOLD = 8;
+  private static final long HOLD_MILLIS = 2;
 
   private static final int MAX_UNACKNOWLEDGED_BYTES = 8 << 20;
   private static final int MAX_UNACKNOWLEDGED_BATCHES = 64;
@@ -47,12 +45,14 @@ final class AppendStream {
 
   private final CompletableFuture<Void> snapshotNeeded = new CompletableFuture<>();
   private final AtomicBoolean sendScheduled = new AtomicBoolean();
+  private final RoundClock rounds = new RoundClock();
   private final CatchUpPacer pacer = new CatchUpPacer(System.nanoTime());
   private boolean probing = true;
   private long probeStep;
   private long nextIndex;
+  private long releasedEnd;
   private volatile long sentCommitIndex = -1;
-  private volatile @Nullable ScheduledFuture<?> holdTimer;
+  private volatile boolean isHolding;
   private long unacknowledgedBytes;
   private int unacknowledgedBatchCount;
   private int unacknowledgedHeartbeatCount;
@@ -80,7 +80,7 @@ final class AppendStream {
   }
 
   void scheduleSend() {
-    boolean held = holdTimer != null && log.getLastCommittedIndex() <= sentCommitIndex;
+    boolean held = isHolding && log.getLastCommittedIndex() <= sentCommitIndex;
     if (!held && sendScheduled.compareAndSet(false, true)) {
       try {
         eventLoop.execute(() -> {
@@ -117,48 +117,37 @@ final class AppendStream {
     if (probing) {
       return;
     }
-    long firstUnsentIndex = nextIndex;
-    if (log.getLastCommittedIndex() >= nextIndex - 1) {
-      releaseHold();
+    if (!rounds.isBusy()) {
+      releasedEnd = log.getNextIndex();
+    } else if (!isHolding && releasedEnd < log.getNextIndex()) {
+      isHolding = true;
+      var _ =
+          eventLoop.schedule(
+              () -> runStep(this::releaseEntries), HOLD_MILLIS, TimeUnit.MILLISECONDS);
     }
-    long endIndex = log.getNextIndex();
-    while (holdTimer == null
-        && nextIndex < endIndex
+    while (nextIndex < releasedEnd
         && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES
         && unacknowledgedBatchCount < MAX_UNACKNOWLEDGED_BATCHES
         && !snapshotNeeded.isDone()
-        && (!appender.isFollowerCatchingUp() || pacer.isBatchDue(System.nanoTime(), endIndex))) {
+        && (!appender.isFollowerCatchingUp()
+            || pacer.isBatchDue(System.nanoTime(), log.getNextIndex()))) {
       sendBatch();
     }
-    if (nextIndex > firstUnsentIndex) {
-      if (nextIndex - 1 - sentCommitIndex >= MIN_UNCOMMITTED_TO_HOLD) {
-        holdTimer =
-            eventLoop.schedule(
-                () ->
-                    runStep(() -> {
-                      releaseHold();
-                      sendPendingUpdates();
-                    }),
-                MAX_HOLD_MILLIS,
-                TimeUnit.MILLISECONDS);
-      }
-    } else if (Math.min(log.getLastCommittedIndex(), nextIndex - 1) > sentCommitIndex
-        // Held entries carry the commit index within the hold, which halves the requests.
-        && (holdTimer == null || nextIndex == endIndex)
+    if (Math.min(log.getLastCommittedIndex(), nextIndex - 1) > sentCommitIndex
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {
       sendCommitNotice();
     }
   }
 
-  private void releaseHold() {
-    ScheduledFuture<?> timer = holdTimer;
-    if (timer != null) {
-      timer.cancel(false);
-      holdTimer = null;
-    }
+  private void releaseEntries() throws IOException {
+    // Cleared first, so that an entry which the next line misses schedules another step.
+    isHolding = false;
+    releasedEnd = log.getNextIndex();
+    sendPendingUpdates();
   }
 
   private void sendHeartbeatIfIdle() throws IOException {
+    rounds.recordProgress(log.getLastCommittedIndex(), System.nanoTime());
     if (!probing
         && !sentSinceHeartbeatCheck
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {

@@ -1,4 +1,4 @@
-package com.cireda.ledger.log.node;
+package com.cireda.ledger.log.raft;
 
 import java.time.Instant;
 import java.time.temporal.ChronoField;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * without a message. Skewed clocks only add rounds. For one thread; journal/log-rounds.md has the
  * figures.
  */
-final class RoundClock {
+public final class RoundClock {
   /** Below this rate of the whole log, waiting would cost more latency than it saves. */
   private static final int BUSY_ENTRIES_PER_SECOND = 900;
 
@@ -24,7 +24,7 @@ final class RoundClock {
   private long sampleStartIndex = Long.MAX_VALUE;
   private long periodNanos;
 
-  void recordProgress(long committedIndex, long nowNanos) {
+  public void recordProgress(long committedIndex, long nowNanos) {
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       long entryCount = Math.max(0, committedIndex - sampleStartIndex);
       long rate = TimeUnit.SECONDS.toNanos(entryCount) / (nowNanos - sampleStartNanos);
@@ -37,12 +37,12 @@ final class RoundClock {
     }
   }
 
-  boolean isBusy() {
+  public boolean isBusy() {
     return periodNanos > 0;
   }
 
   /** Returns the time until the next round, or the shortest period if the log is not busy. */
-  long computeDelayNanos(Instant now) {
+  public long computeDelayNanos(Instant now) {
     return isBusy()
         ? periodNanos - now.getLong(ChronoField.NANO_OF_SECOND) % periodNanos
         : MIN_PERIOD_NANOS;
