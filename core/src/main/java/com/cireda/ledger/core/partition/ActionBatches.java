@@ -13,6 +13,7 @@ import com.cireda.ledger.core.storage.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Packs one device's actions on one member. Actions that cite the same package and version get the
@@ -67,8 +68,15 @@ public final class ActionBatches {
 
   /** Lists the actions of {@code event} in sequence order, without the event's own member id. */
   public static List<DecidedAction> unpackActions(String memberId, MemberEventOrBuilder event) {
+    return unpackActions(memberId, event, _ -> true);
+  }
+
+  static List<DecidedAction> unpackActions(
+      String memberId, MemberEventOrBuilder event, Predicate<Verdict> filter) {
     if (event.getActions().getPacked().isEmpty()) {
-      return unpackColumns(event);
+      return unpackColumns(event).stream()
+          .filter(action -> filter.test(action.getVerdict()))
+          .toList();
     }
     var input = new WireReader(ByteSpan.of(event.getActions().getPacked().toByteArray()));
     var codec = new CitationCodec();
@@ -77,13 +85,17 @@ public final class ActionBatches {
     var actions = new ArrayList<DecidedAction>();
     for (long sequence = 0; !input.isAtEnd(); ) {
       int citationIndex = (int) input.readVarint();
-      var action = citedIds[citationIndex].toBuilder().setKindValue((int) input.readVarint());
+      int kind = (int) input.readVarint();
       sequence += input.readVarint();
       long time = codec.readOccurredAt(input);
+      ByteSpan remainder = input.readBytes();
+      if (!filter.test(event.getVerdicts(citationIndex))) {
+        continue;
+      }
+      var action = citedIds[citationIndex].toBuilder().setKindValue(kind);
       if (time != FlatDecision.NO_TIME) {
         action.setOccurredAt(time);
       }
-      ByteSpan remainder = input.readBytes();
       if (remainder.getLength() > 0) {
         action.mergeFrom(remainder.parseMessage(Action.parser()));
       }

@@ -20,13 +20,15 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
@@ -34,7 +36,7 @@ import java.util.function.Predicate;
 final class ReviewCollector {
   private final KeyValueReader reader;
   private final Environment environment;
-  private final Map<String, Set<ReviewItem>> itemsByMember = new LinkedHashMap<>();
+  private final Map<String, List<ReviewItem>> itemsByMember = new LinkedHashMap<>();
   private final Map<String, List<Identifier>> importedByMember = new HashMap<>();
 
   ReviewCollector(KeyValueReader reader, Environment environment) {
@@ -44,16 +46,15 @@ final class ReviewCollector {
 
   void addConflicts(String memberId, MemberEventOrBuilder event) {
     if (event.getVerdictsList().stream().anyMatch(Revalidation::isConflict)) {
-      for (DecidedAction action : ActionBatches.unpackActions(memberId, event)) {
-        if (Revalidation.isConflict(action.getVerdict())) {
-          addReview(
-              memberId,
-              ReviewItem.Cause.CONFLICT,
-              event.getDeviceId(),
-              event.getSystemTime(),
-              action,
-              0);
-        }
+      for (DecidedAction action :
+          ActionBatches.unpackActions(memberId, event, Revalidation::isConflict)) {
+        addReview(
+            memberId,
+            ReviewItem.Cause.CONFLICT,
+            event.getDeviceId(),
+            event.getSystemTime(),
+            action,
+            0);
       }
     }
   }
@@ -86,7 +87,7 @@ final class ReviewCollector {
       DecidedAction action,
       long omittedCount) {
     itemsByMember
-        .computeIfAbsent(memberId, _ -> new LinkedHashSet<>())
+        .computeIfAbsent(memberId, _ -> new ArrayList<>())
         .add(
             ReviewItem.newBuilder()
                 .setCause(cause)
@@ -175,12 +176,12 @@ final class ReviewCollector {
   /** Adds items that a gateway raised. */
   void addItems(ReviewItems raised) {
     itemsByMember
-        .computeIfAbsent(raised.getMemberId(), _ -> new LinkedHashSet<>())
+        .computeIfAbsent(raised.getMemberId(), _ -> new ArrayList<>())
         .addAll(raised.getItemsList());
   }
 
   boolean hasUndermined(String memberId) {
-    return itemsByMember.getOrDefault(memberId, Set.of()).stream()
+    return itemsByMember.getOrDefault(memberId, List.of()).stream()
         .anyMatch(item -> item.getAction().getVerdict().getReason() == Verdict.Reason.APPLIED);
   }
 
@@ -196,9 +197,16 @@ final class ReviewCollector {
             ReviewItems.newBuilder()
                 .setMemberId(memberId)
                 .setSystemTime(systemTime)
-                .addAllItems(items)
+                .addAllItems(removeDuplicates(items))
                 .build()
                 .toByteArray()));
+  }
+
+  /** A conflict is raised once, and hashing its message costs more than deciding it. */
+  private static Collection<ReviewItem> removeDuplicates(List<ReviewItem> items) {
+    return Iterables.all(items, item -> item.getCause() == ReviewItem.Cause.CONFLICT)
+        ? items
+        : new LinkedHashSet<>(items);
   }
 
   private boolean isEvidence(RecordHistory history) {
