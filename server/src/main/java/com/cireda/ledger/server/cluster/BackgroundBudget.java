@@ -11,7 +11,8 @@ import java.util.function.ToDoubleFunction;
 /**
  * The share of its full speed at which background work may run: bulk batches, recomputation and
  * copies of replicas. It falls linearly with the lag of the slowest partition, judged by the best
- * majority of its replicas, so that one slow node does not throttle the rest.
+ * majority of its replicas, so that one slow node does not throttle the rest. A {@link
+ * SyncDelayLimit} caps it.
  */
 public final class BackgroundBudget {
   /** The lag at which the share is 0. */
@@ -22,6 +23,12 @@ public final class BackgroundBudget {
 
   private static final long MAX_BULK_CREDIT_BYTES = 2 << 20;
 
+  /** The share that one batch in flight takes. Below it, batches start only in some intervals. */
+  private static final double BATCH_SHARE = 1.0 / 8;
+
+  private final SyncDelayLimit syncDelayLimit = new SyncDelayLimit();
+  private double unusedShare;
+  private volatile boolean isBulkPaused;
   private volatile double share = 1;
   private volatile double applyLagMillis;
   private volatile double medianApplyLagMillis;
@@ -33,7 +40,7 @@ public final class BackgroundBudget {
 
   /** Returns how many bytes of bulk requests this gateway may have in flight. */
   public long getBulkCreditBytes() {
-    return (long) (share * MAX_BULK_CREDIT_BYTES);
+    return isBulkPaused ? 0 : (long) (share * MAX_BULK_CREDIT_BYTES);
   }
 
   /**
@@ -75,7 +82,17 @@ public final class BackgroundBudget {
     medianApplyLagMillis =
         selectNth(servingById.values(), servingById.size() / 2 + 1, NodeReport::getApplyLagMillis);
     applyLagMillis = maxApplyLagMillis;
-    share = 1 - maxLag;
+    share =
+        (1 - maxLag)
+            * syncDelayLimit.updateLimit(
+                topology.members().stream()
+                    .map(Topology.Member::id)
+                    .filter(reports::isReachable)
+                    .map(reports::getLast)
+                    .toList());
+    unusedShare += share;
+    isBulkPaused = unusedShare < BATCH_SHARE;
+    unusedShare %= BATCH_SHARE;
   }
 
   /** Returns from 0 to 1 how far a node is behind with its entries, syncs or compactions. */

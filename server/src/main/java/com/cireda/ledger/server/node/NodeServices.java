@@ -154,7 +154,8 @@ final class NodeServices implements NodeRuntime {
         Duration.ofMillis(50),
         new CacheLoader(replicas, this::hasSpareCapacity)::loadCaches);
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
-    tasks.schedulePeriodicTask("reports", Duration.ofMillis(100), () -> exchangeReports(exchange));
+    tasks.schedulePeriodicTask(
+        "reports", Duration.ofMillis(100), () -> exchangeReports(exchange, syncs));
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
@@ -181,12 +182,13 @@ final class NodeServices implements NodeRuntime {
         threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
   }
 
-  private void exchangeReports(ReportExchange exchange) {
+  private void exchangeReports(ReportExchange exchange, SyncSubmitter syncs) {
     exchange.collectReports();
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
-        NodeReport.newBuilder()
+        syncs
+            .drainCounts(NodeReport.newBuilder())
             .setReady(health.isReady())
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())

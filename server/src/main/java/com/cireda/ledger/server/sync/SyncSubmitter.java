@@ -4,17 +4,24 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.replica.EntryControls;
+import com.cireda.ledger.server.transport.wire.NodeReport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Submits syncs whose entries name the replicas that push the rows to this gateway. */
 public final class SyncSubmitter {
   /** After this and twice the replicas' lag, missing rows are read from any replica. */
   private static final Duration MIN_PUSH_TIMEOUT = Duration.ofMillis(100);
 
+  /** Half of the 100 ms within which a sync should end; the rest is for its client's connection. */
+  private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(50);
+
+  private final AtomicInteger syncCount = new AtomicInteger();
+  private final AtomicInteger slowSyncCount = new AtomicInteger();
   private final String nodeId;
   private final LogWriter writer;
   private final SyncRowCollector collector;
@@ -29,10 +36,24 @@ public final class SyncSubmitter {
   /** As {@link Cluster#submitSync}. */
   public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
     int partitionCount = proposal.countSlices();
+    long startNanos = System.nanoTime();
     return writer
         .commitProposal(proposal, control)
         .thenCompose(
-            commit -> collector.collectRows(commit, commit.admitted() ? partitionCount : 0));
+            commit -> collector.collectRows(commit, commit.admitted() ? partitionCount : 0))
+        .whenComplete((_, _) -> countSync(System.nanoTime() - startNanos));
+  }
+
+  /** Adds to {@code report} the counts of the syncs since the last call. */
+  public NodeReport.Builder drainCounts(NodeReport.Builder report) {
+    return report.setSlowSyncCount(slowSyncCount.getAndSet(0)).setSyncCount(syncCount.getAndSet(0));
+  }
+
+  private void countSync(long durationNanos) {
+    syncCount.incrementAndGet();
+    if (durationNanos > SLOW_SYNC_DURATION.toNanos()) {
+      slowSyncCount.incrementAndGet();
+    }
   }
 
   /** Called periodically, with the partitions by the node that is to answer for them. */

@@ -92,6 +92,16 @@ class ReportDecisionsTest {
   }
 
   @Test
+  void slowSyncsLeaveBulkWorkOneIntervalInEightUntilTheyEnd() {
+    var budget = new BackgroundBudget();
+    assertThat(countIntervalsWithCredit(budget, 2)).isEqualTo(80);
+    assertThat(countIntervalsWithCredit(budget, 20)).isLessThan(40);
+    assertThat(countIntervalsWithCredit(budget, 20)).isEqualTo(10);
+    assertThat(countIntervalsWithCredit(budget, 0)).isGreaterThan(40);
+    assertThat(countIntervalsWithCredit(budget, 0)).isEqualTo(80);
+  }
+
+  @Test
   void twoSlowNodesOfSixAreStragglersAlthoughTheyShareAPartition() {
     Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 1), Set.of(), 2);
     List<String> slowIds = large.getPlacement(0).replicas().subList(0, 2);
@@ -130,6 +140,18 @@ class ReportDecisionsTest {
       reports.recordReport(createReport("n2", 0).setDivergenceCount(count).build());
     }
     assertThat(reports.getDivergenceCount()).isEqualTo(3);
+  }
+
+  /** Runs 80 intervals, each with 100 syncs. */
+  private int countIntervalsWithCredit(BackgroundBudget budget, int slowSyncCount) {
+    reports.recordReport(
+        createReport("n1", 0).setSyncCount(100).setSlowSyncCount(slowSyncCount).build());
+    int count = 0;
+    for (int interval = 0; interval < 80; interval++) {
+      budget.updateFromReports(topology, reports);
+      count += Long.signum(budget.getBulkCreditBytes());
+    }
+    return count;
   }
 
   private static NodeReport.Builder createReport(String nodeId, long flushedIndex) {
