@@ -1,5 +1,7 @@
 package com.cireda.ledger.log.raft;
 
+import com.cireda.ledger.log.format.Protos;
+import java.util.Comparator;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.ClusterView;
@@ -43,7 +45,7 @@ final class Succession {
     RaftPeerId leader = division.getInfo().getLeaderId();
     String leaderId = leader == null ? "" : leader.toString();
     boolean isSilent = isLeaderSilent();
-    if (inbox.pollRefusedCandidate() && leader == null && rankCandidates("").contains(selfId)) {
+    if (inbox.pollRefusedCandidate() && leader == null && rankCandidates("", false).contains(selfId)) {
       inbox.standForElection(true, isSameTerm);
     }
     if (!division.getInfo().isFollower() || !(isSilent || view.isPersistentlySlow(leaderId))) {
@@ -51,7 +53,7 @@ final class Succession {
       return;
     }
     // Candidates stand in turn, so that they do not split the votes.
-    int rank = rankCandidates(leaderId).indexOf(selfId);
+    int rank = rankCandidates(leaderId, isSilent).indexOf(selfId);
     if (rank >= 0
         && nowNanos - leaderAcceptedNanos
             > ClusterView.STEP.toNanos() + rank * electionTimeoutNanos / 3
@@ -73,16 +75,16 @@ final class Succession {
     return System.nanoTime() - inbox.getLastRequestNanos() > electionTimeoutNanos;
   }
 
-  private List<String> rankCandidates(String leaderId) {
+  /** Only a long log can win, but the voters agree on the lengths only once the leader is silent. */
+private List<String> rankCandidates(String leaderId, boolean isSilent) {
     return view.listReports().stream()
         .map(StatusReport::status)
         .filter(NodeStatus::getRecovered)
-        .map(NodeStatus::getNodeId)
+        .sorted(Comparator.comparing((NodeStatus status) -> isSilent ? status.getLastEntry() : Protos.EMPTY_LOG, Protos.POSITION_ORDER.reversed()).thenComparing(NodeStatus::getNodeId)).map(NodeStatus::getNodeId)
         .filter(id -> !id.equals(leaderId) && view.getHealth(id) == Health.HEALTHY)
         .filter(id ->
             division.getRaftConf().getCurrentPeers().stream()
                 .anyMatch(peer -> peer.getId().toString().equals(id)))
-        .sorted()
         .toList();
   }
 }
