@@ -74,9 +74,10 @@ final class RemoteReader implements AutoCloseable {
     } catch (ExecutionException _) {
       TimeUnit.NANOSECONDS.sleep(timeoutNanos);
     }
-    outstanding = null;
     source = request.peer();
     failedPeer = entries.isEmpty() ? source : null;
+    // The next batch travels while the caller applies this one.
+    outstanding = entries.isEmpty() ? null : sendRequest(firstIndex + entries.size());
     return entries;
   }
 

@@ -1,12 +1,12 @@
 package com.cireda.ledger.log.raft;
 
-import com.cireda.ledger.log.format.Protos;
-import java.util.Comparator;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -45,7 +45,9 @@ final class Succession {
     RaftPeerId leader = division.getInfo().getLeaderId();
     String leaderId = leader == null ? "" : leader.toString();
     boolean isSilent = isLeaderSilent();
-    if (inbox.pollRefusedCandidate() && leader == null && rankCandidates("", false).contains(selfId)) {
+    if (inbox.pollRefusedCandidate()
+        && leader == null
+        && rankCandidates("", false).contains(selfId)) {
       inbox.standForElection(true, isSameTerm);
     }
     if (!division.getInfo().isFollower() || !(isSilent || view.isPersistentlySlow(leaderId))) {
@@ -75,12 +77,19 @@ final class Succession {
     return System.nanoTime() - inbox.getLastRequestNanos() > electionTimeoutNanos;
   }
 
-  /** Only a long log can win, but the voters agree on the lengths only once the leader is silent. */
-private List<String> rankCandidates(String leaderId, boolean isSilent) {
+  /**
+   * Only a long log can win, but the voters agree on the lengths only once the leader is silent.
+   */
+  private List<String> rankCandidates(String leaderId, boolean isSilent) {
     return view.listReports().stream()
         .map(StatusReport::status)
         .filter(NodeStatus::getRecovered)
-        .sorted(Comparator.comparing((NodeStatus status) -> isSilent ? status.getLastEntry() : Protos.EMPTY_LOG, Protos.POSITION_ORDER.reversed()).thenComparing(NodeStatus::getNodeId)).map(NodeStatus::getNodeId)
+        .sorted(
+            Comparator.comparing(
+                    (NodeStatus status) -> isSilent ? status.getLastEntry() : Protos.EMPTY_LOG,
+                    Protos.POSITION_ORDER.reversed())
+                .thenComparing(NodeStatus::getNodeId))
+        .map(NodeStatus::getNodeId)
         .filter(id -> !id.equals(leaderId) && view.getHealth(id) == Health.HEALTHY)
         .filter(id ->
             division.getRaftConf().getCurrentPeers().stream()

@@ -3,6 +3,7 @@ package com.cireda.ledger.log.state;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
+import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.format.EntryFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,7 +18,11 @@ import org.apache.ratis.server.raftlog.RaftLog;
 /** Reads this voter's committed entries. */
 public final class CommittedLog {
   private static final int MAX_BATCH_ENTRIES = 1_024;
+
+  /** Of the parts that a tail gets, which in a large cluster are a fraction of those decoded. */
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  private static final int MAX_DECODED_BYTES = 8 << 20;
 
   /** A tail within this many entries of the end reads Ratis's cache. */
   private static final int MAX_CACHED_LAG = 512;
@@ -58,7 +63,10 @@ public final class CommittedLog {
             : List.of();
     int count = segment.isEmpty() ? outcomes.size() : Math.min(outcomes.size(), segment.size());
     long byteCount = 0;
-    for (int i = 0; i < count && byteCount < MAX_BATCH_BYTES; i++) {
+    long decodedBytes = 0;
+    for (int i = 0;
+        i < count && byteCount < MAX_BATCH_BYTES && decodedBytes < MAX_DECODED_BYTES;
+        i++) {
       Outcome outcome = outcomes.get(i);
       long index = firstIndex + i;
       LogEntryProto stored = null;
@@ -67,8 +75,9 @@ public final class CommittedLog {
       }
       if (stored != null && stored.hasStateMachineLogEntry()) {
         ByteBuffer parts = partsCache.getParts(index, getPayload(stored));
-        byteCount += parts.remaining();
+        decodedBytes += parts.remaining();
         entries.add(EntryFormat.decodeParts(parts, index, outcome.systemTimeMicros(), partitions));
+        byteCount += countBytes(entries.getLast());
       } else {
         entries.add(
             new CommittedEntry(
@@ -92,6 +101,15 @@ public final class CommittedLog {
 
   static ByteBuffer getPayload(LogEntryProto entry) {
     return entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer().slice();
+  }
+
+  private static long countBytes(CommittedEntry entry) {
+    ByteBuffer broadcast = entry.broadcast();
+    long byteCount = broadcast == null ? 0 : broadcast.remaining();
+    for (Slice slice : entry.slices()) {
+      byteCount += slice.data().remaining();
+    }
+    return byteCount;
   }
 
   private LogEntryProto loadEntry(long index) throws IOException, InterruptedException {

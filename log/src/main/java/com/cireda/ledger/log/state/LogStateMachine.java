@@ -199,7 +199,7 @@ public final class LogStateMachine extends BaseStateMachine {
     commitListener.accept(index);
     machine.applyOutcome(outcome);
     recentSubmissions.appendOutcome(submissionId, outcome);
-    history.appendOutcome(outcome);
+    history.appendOutcome(outcome, countUnappliedEntries() <= 1);
     updateLastAppliedTermIndex(term, index);
   }
 }

@@ -13,6 +13,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * own.
  */
 final class OutcomeHistory {
+  private static final int MAX_ENTRIES_PER_SIGNAL = 256;
+
   private final ReentrantLock lock = new ReentrantLock();
   private final java.util.concurrent.locks.Condition appended = lock.newCondition();
   private final List<Outcome> outcomes = new ArrayList<>();
@@ -28,12 +30,15 @@ final class OutcomeHistory {
     return lastIndex;
   }
 
-  void appendOutcome(Outcome outcome) {
+  /** Readers are woken only by the last entry of a commit, so that each gets them all at once. */
+  void appendOutcome(Outcome outcome, boolean isLastCommitted) {
     lock.lock();
     try {
       outcomes.add(outcome);
       lastIndex = base.index() + outcomes.size();
-      appended.signalAll();
+      if (isLastCommitted || lastIndex % MAX_ENTRIES_PER_SIGNAL == 0) {
+        appended.signalAll();
+      }
     } finally {
       lock.unlock();
     }

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * weak, so a young collection copies none of the bytes.
  */
 final class PartsCache {
-  private static final int SLOT_COUNT = 256;
+  private static final int SLOT_COUNT = 1_024;
 
   private static final class Slot {
     private long index = -1;
