@@ -69,9 +69,10 @@ final class NodeHealth {
     return replicas.getTopology().findMember(nodeId).isPresent();
   }
 
-  boolean hasSlowLink() {
+  /** A link that is too slow for the log also shows as lag, while polls may pass between bursts. */
+boolean hasSlowLink() {
     Health own = log.getMonitor().getHealth(nodeId);
-    return started && (own == Health.SLOW_RESPONSES || own == Health.UNRESPONSIVE);
+    return started && (!ready || own == Health.SLOW_RESPONSES || own == Health.UNRESPONSIVE);
   }
 
   void updateReadiness(long dispatchLagNanos) {
