@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** Long-polls one other voter for committed entries, and another if that one fails or lags. */
 final class RemoteReader implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration REBALANCE_INTERVAL = Duration.ofSeconds(10);
+  
 
   private final String nodeId;
   private final ClusterView view;
@@ -37,9 +37,9 @@ final class RemoteReader implements AutoCloseable {
   private final ByteString partitions;
   private final LagDetector lag;
   private @Nullable Request outstanding;
-  private @Nullable Peer source;
+  
   private @Nullable Peer failedPeer;
-  private long nextRebalanceNanos = System.nanoTime();
+  private long failedNanos; private boolean isReplaceable = true;
 
   private record Request(
       Peer peer, long firstIndex, CompletableFuture<List<CommittedEntry>> reply) {}
@@ -74,10 +74,10 @@ final class RemoteReader implements AutoCloseable {
     } catch (ExecutionException _) {
       TimeUnit.NANOSECONDS.sleep(timeoutNanos);
     }
-    source = request.peer();
-    failedPeer = entries.isEmpty() ? source : null;
-    // The next batch travels while the caller applies this one.
-    outstanding = entries.isEmpty() ? null : sendRequest(firstIndex + entries.size());
+    if (entries.isEmpty()) { outstanding = null; recordFailure(request.peer()); } else {
+// The next batch travels while the caller applies this one.
+isReplaceable = true;
+outstanding = sendRequest(firstIndex + entries.size()); }
     return entries;
   }
 
@@ -88,14 +88,15 @@ final class RemoteReader implements AutoCloseable {
 
   /** A request is replaced once at most, or a large reply on a slow link would never arrive. */
   private boolean shouldReplace(Request request) throws LogTruncatedException {
-    if (failedPeer != null || (!lag.isLagging() && isHealthy(request.peer()))) {
+    if (!isReplaceable || (!lag.isLagging() && isHealthy(request.peer()))) {
       return false;
     }
-    failedPeer = request.peer();
-    return !request.peer().equals(chooseSource(request.firstIndex()));
+    recordFailure(request.peer()); return !request.peer().equals(chooseSource(request.firstIndex()));
   }
 
-  private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
+  private void recordFailure(Peer peer) { failedPeer = peer; failedNanos = System.nanoTime(); isReplaceable = false; }
+
+private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
     Peer peer = chooseSource(firstIndex);
     if (peer == null) {
       return null;
@@ -113,19 +114,6 @@ final class RemoteReader implements AutoCloseable {
         connections.getConnection(peer).call(LogMethod.READ, Protos::decodeEntries, body));
   }
 
-  /** Spreads the nodes' tails evenly, as failovers would gather them on one or two followers. */
-  private @Nullable Peer findAssignedSource(List<StatusReport> holders) {
-    List<Peer> followers =
-        holders.stream()
-            .filter(report -> !report.status().getLeader())
-            .map(StatusReport::peer)
-            .sorted(Comparator.comparing(Peer::nodeId))
-            .toList();
-    return followers.isEmpty()
-        ? null
-        : followers.get(Math.floorMod(nodeId.hashCode(), followers.size()));
-  }
-
   private boolean isHealthy(Peer peer) {
     return view.getHealth(peer.nodeId()) == Health.HEALTHY;
   }
@@ -136,23 +124,18 @@ final class RemoteReader implements AutoCloseable {
             > RaftSession.MAX_UNAPPLIED_ENTRIES;
   }
 
-  /** Prefers a healthy voter that has not just failed, then a follower, then the current source. */
+  /** Prefers a healthy voter that has not just failed, then a follower. The nodes start at different followers. */
   private @Nullable Peer chooseSource(long firstIndex) throws LogTruncatedException {
     List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, firstIndex));
     holders.removeIf(report -> report.peer().nodeId().equals(nodeId));
-    Collections.shuffle(holders);
-    if (System.nanoTime() - nextRebalanceNanos >= 0) {
-      nextRebalanceNanos = System.nanoTime() + REBALANCE_INTERVAL.toNanos();
-      source = findAssignedSource(holders);
-    }
-    return holders.stream()
+    holders.sort(Comparator.comparing((StatusReport report) -> report.status().getLeader()).thenComparing(report -> report.peer().nodeId()));
+Collections.rotate(holders.subList(0, Math.max(0, holders.size() - 1)), nodeId.hashCode());
+Peer avoided = System.nanoTime() - failedNanos < REPLY_TIMEOUT.toNanos() ? failedPeer : null;
+return holders.stream()
         .min(
             Comparator.comparing((StatusReport report) ->
                     !isHealthy(report.peer()) || isReplaying(report.status()))
-                .thenComparing(report -> report.peer().equals(failedPeer))
-                .thenComparing(report -> report.status().getLeader())
-                .thenComparing(report -> !report.peer().equals(source)))
-        .map(StatusReport::peer)
+                .thenComparing(report -> report.peer().equals(avoided))).map(StatusReport::peer)
         .orElse(null);
   }
 }
