@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
@@ -39,13 +40,16 @@ public final class ReadRouter {
   private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofMillis(40);
   private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofMillis(640);
 
-  private final String nodeId;
+  /** About the length of a pause. A node that is late for longer is soon late again. */
+private static final Duration AVOIDANCE_DURATION = Duration.ofMillis(200);
+
+private final String nodeId;
   private final LocalReplicas replicas;
   private final LocalReader localReader;
   private final PeerTransport transport;
   private final Reports reports;
   private final BackgroundBudget budget;
-  private final NodeMonitor monitor;
+  private final NodeMonitor monitor; private final Map<String, Long> lateNanosByNodeId = new ConcurrentHashMap<>();
 
   public ReadRouter(
       String nodeId,
@@ -80,7 +84,10 @@ public final class ReadRouter {
     }
   }
 
-  /** Returns the partitions by the node that a read would ask first. */
+  /** Makes reads avoid a node whose rows are overdue, starting with the read that replaces them. */
+public void recordLateNode(String lateId) { lateNanosByNodeId.put(lateId, System.nanoTime()); }
+
+/** Returns the partitions by the node that a read would ask first. */
   public Map<String, BitSet> assignPartitions() {
     Topology topology = replicas.getTopology();
     Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
@@ -111,7 +118,7 @@ public final class ReadRouter {
           (reports.isReachable(candidateId) ? 64 : 0)
               + (reports.isServing(candidateId, partition) ? 32 : 0)
               + (monitor.getHealth(candidateId) == Health.HEALTHY ? 16 : 0)
-              + (isStraggler(candidateId) ? 0 : 8)
+              + (isStraggler(candidateId) || wasLate(candidateId) ? 0 : 8)
               + (candidateId.equals(nodeId) ? 4 : 0)
               + (zoneNodeIds.contains(candidateId) ? 2 : 0)
               + (chosenIds.contains(candidateId) ? 1 : 0)
@@ -135,7 +142,11 @@ public final class ReadRouter {
     return replica != null && replica.isServing() && !isStraggler(nodeId);
   }
 
-  private boolean isStraggler(String candidateId) {
+  /** This node's own replicas are exempt, because its syncs wait for its apply loop anyway. */
+private boolean wasLate(String candidateId) { Long lateNanos = lateNanosByNodeId.get(candidateId);
+return lateNanos != null && !candidateId.equals(nodeId) && System.nanoTime() - lateNanos < AVOIDANCE_DURATION.toNanos(); }
+
+private boolean isStraggler(String candidateId) {
     return budget.isStraggler(reports.getLast(candidateId));
   }
 

@@ -95,7 +95,7 @@ final class NodeServices implements NodeRuntime {
     var writer = new LogWriter(log, replicas);
     rulePreparation = new RulePreparation(replicas, reports);
     var syncRows = new SyncRowCollector();
-    var syncs = new SyncSubmitter(nodeId, writer, syncRows);
+    var syncs = new SyncSubmitter(nodeId, writer, syncRows, router::recordLateNode);
     cluster = new NodeCluster(writer, syncs, replicas, router, rulePreparation::awaitNodes);
     membership = new Membership(log, writer, replicas);
     // Compiling takes hundreds of milliseconds, and would otherwise be repeated on the dispatcher.

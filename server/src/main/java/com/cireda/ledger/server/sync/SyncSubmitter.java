@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.sync;
 
+import java.util.function.Consumer;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.cluster.LogWriter;
@@ -25,9 +26,12 @@ public final class SyncSubmitter {
   private final String nodeId;
   private final LogWriter writer;
   private final SyncRowCollector collector;
-  private volatile ByteBuffer control = EntryControls.encodePlain();
+  private final Consumer<String> lateNodeListener;
+private volatile Responders responders = new Responders(Map.of(), EntryControls.encodePlain());
 
-  public SyncSubmitter(String nodeId, LogWriter writer, SyncRowCollector collector) {
+private record Responders(Map<String, BitSet> partitionsByNodeId, ByteBuffer control) {}
+
+  public SyncSubmitter(String nodeId, LogWriter writer, SyncRowCollector collector, Consumer<String> lateNodeListener) { this.lateNodeListener = lateNodeListener;
     this.nodeId = nodeId;
     this.writer = writer;
     this.collector = collector;
@@ -36,12 +40,14 @@ public final class SyncSubmitter {
   /** As {@link Cluster#submitSync}. */
   public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
     int partitionCount = proposal.countSlices();
-    long startNanos = System.nanoTime();
+    long startNanos = System.nanoTime(); Responders asked = responders;
     return writer
-        .commitProposal(proposal, control)
+        .commitProposal(proposal, asked.control())
         .thenCompose(
             commit -> collector.collectRows(commit, commit.admitted() ? partitionCount : 0))
-        .whenComplete((_, _) -> countSync(System.nanoTime() - startNanos));
+        .whenComplete((result, _) -> { countSync(System.nanoTime() - startNanos);
+if (result != null && result.commit().admitted() && result.rowsByPartition().size() < partitionCount) {
+asked.partitionsByNodeId().forEach((responderId, partitions) -> { if (partitions.stream().anyMatch(partition -> proposal.hasSlice(partition) && !result.rowsByPartition().containsKey(partition))) { lateNodeListener.accept(responderId); } }); } });
   }
 
   /** Adds to {@code report} the counts of the syncs since the last call. */
@@ -57,8 +63,7 @@ public final class SyncSubmitter {
   }
 
   /** Called periodically, with the partitions by the node that is to answer for them. */
-  public void updateResponders(Map<String, BitSet> responders, Duration applyLag) {
-    control = EntryControls.encodeSync(nodeId, responders);
+  public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) { responders = new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
     collector.expireSyncs(MIN_PUSH_TIMEOUT.plus(applyLag.multipliedBy(2)).toNanos());
   }
 }
