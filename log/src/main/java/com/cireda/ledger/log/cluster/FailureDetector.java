@@ -29,13 +29,17 @@ final class FailureDetector {
   private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
   private volatile Map<String, Health> healthByNodeId = Map.of();
 
-  private record Suspicion(long incarnation, long excessNanos, Health health) {}
+  private final LatencyOutliers outliers = new LatencyOutliers();
+
+private record Suspicion(long incarnation, long excessNanos, Health health) {}
 
   FailureDetector(String selfId) {
     this.selfId = selfId;
   }
 
-  Health getHealth(String nodeId) {
+  boolean isOutlier(String nodeId) { return outliers.contains(nodeId); }
+
+Health getHealth(String nodeId) {
     return healthByNodeId.getOrDefault(nodeId, Health.UNRESPONSIVE);
   }
 
@@ -63,7 +67,7 @@ final class FailureDetector {
     long limitNanos = TOLERANCE_NANOS + 2 * medianNanos;
 
     suspicions.keySet().retainAll(statuses.keySet());
-    var updated = new HashMap<String, Health>();
+    outliers.updateOutliers(observers.keySet(), id -> Math.min(roundTrip.applyAsLong(id), TOLERANCE_NANOS)); var updated = new HashMap<String, Health>();
     statuses.forEach((id, status) -> {
       Health observed =
           roundTrip.applyAsLong(id) > limitNanos

@@ -135,7 +135,7 @@ return holders.stream()
         .min(
             Comparator.comparing((StatusReport report) ->
                     !isHealthy(report.peer()) || isReplaying(report.status()))
-                .thenComparing(report -> report.peer().equals(avoided))).map(StatusReport::peer)
+                .thenComparing(report -> report.peer().equals(avoided)).thenComparing(report -> view.isOutlier(report.peer().nodeId()))).map(StatusReport::peer)
         .orElse(null);
   }
 }
