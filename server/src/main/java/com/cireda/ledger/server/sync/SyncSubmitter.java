@@ -16,7 +16,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Submits syncs whose entries name the replicas that push the rows to this gateway. */
 public final class SyncSubmitter {
   /** After this and twice the replicas' lag, missing rows are read from any replica. */
-  private static final Duration MIN_PUSH_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration LOCAL_PUSH_TIMEOUT = Duration.ofMillis(100);
+
+/** The same with several responders, one of which is often in a pause. */
+private static final Duration REMOTE_PUSH_TIMEOUT = Duration.ofMillis(30);
 
   /** Half of the 100 ms within which a sync should end; the rest is for its client's connection. */
   private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(50);
@@ -64,6 +67,6 @@ asked.partitionsByNodeId().forEach((responderId, partitions) -> { if (partitions
 
   /** Called periodically, with the partitions by the node that is to answer for them. */
   public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) { responders = new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
-    collector.expireSyncs(MIN_PUSH_TIMEOUT.plus(applyLag.multipliedBy(2)).toNanos());
+    Duration timeout = partitionsByNodeId.size() > 1 ? REMOTE_PUSH_TIMEOUT : LOCAL_PUSH_TIMEOUT; collector.expireSyncs(timeout.plus(applyLag.multipliedBy(2)).toNanos());
   }
 }
