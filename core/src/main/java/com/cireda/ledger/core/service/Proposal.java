@@ -99,9 +99,13 @@ public final class Proposal {
     return sharedKeys.toArray();
   }
 
-  public int countSlices() { return slices.size() + encodedSlices.size(); }
+  public int countSlices() {
+    return slices.size() + encodedSlices.size();
+  }
 
-public boolean hasSlice(int partition) { return slices.containsKey(partition) || encodedSlices.containsKey(partition); }
+  public boolean hasSlice(int partition) {
+    return slices.containsKey(partition) || encodedSlices.containsKey(partition);
+  }
 
   /** Sets the whole slice of a partition for which {@link #editSlice} is not called. */
   void putEncodedSlice(int partition, ByteSpan slice) {

@@ -159,9 +159,13 @@ public final class ClusterView implements NodeMonitor {
         status.getAttachmentVersion(), status.getAttachment().asReadOnlyByteBuffer());
   }
 
-  @Override public boolean isOutlier(String nodeId) { return detector.isOutlier(nodeId); }
+  @Override
+  public boolean isOutlier(String nodeId) {
+    return detector.isOutlier(nodeId);
+  }
 
- @Override public Health getHealth(String nodeId) {
+  @Override
+  public Health getHealth(String nodeId) {
     return detector.getHealth(nodeId);
   }
 

@@ -31,15 +31,17 @@ final class FailureDetector {
 
   private final LatencyOutliers outliers = new LatencyOutliers();
 
-private record Suspicion(long incarnation, long excessNanos, Health health) {}
+  private record Suspicion(long incarnation, long excessNanos, Health health) {}
 
   FailureDetector(String selfId) {
     this.selfId = selfId;
   }
 
-  boolean isOutlier(String nodeId) { return outliers.contains(nodeId); }
+  boolean isOutlier(String nodeId) {
+    return outliers.contains(nodeId);
+  }
 
-Health getHealth(String nodeId) {
+  Health getHealth(String nodeId) {
     return healthByNodeId.getOrDefault(nodeId, Health.UNRESPONSIVE);
   }
 
@@ -67,7 +69,9 @@ Health getHealth(String nodeId) {
     long limitNanos = TOLERANCE_NANOS + 2 * medianNanos;
 
     suspicions.keySet().retainAll(statuses.keySet());
-    outliers.updateOutliers(observers.keySet(), id -> Math.min(roundTrip.applyAsLong(id), TOLERANCE_NANOS)); var updated = new HashMap<String, Health>();
+    outliers.updateOutliers(
+        observers.keySet(), id -> Math.min(roundTrip.applyAsLong(id), TOLERANCE_NANOS));
+    var updated = new HashMap<String, Health>();
     statuses.forEach((id, status) -> {
       Health observed =
           roundTrip.applyAsLong(id) > limitNanos

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Long-polls one other voter for committed entries, and another if that one fails or lags. */
 final class RemoteReader implements AutoCloseable {
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(500);
-  
 
   private final String nodeId;
   private final ClusterView view;
@@ -37,9 +36,10 @@ final class RemoteReader implements AutoCloseable {
   private final ByteString partitions;
   private final LagDetector lag;
   private @Nullable Request outstanding;
-  
+
   private @Nullable Peer failedPeer;
-  private long failedNanos; private boolean isReplaceable = true;
+  private long failedNanos;
+  private boolean isReplaceable = true;
 
   private record Request(
       Peer peer, long firstIndex, CompletableFuture<List<CommittedEntry>> reply) {}
@@ -74,10 +74,14 @@ final class RemoteReader implements AutoCloseable {
     } catch (ExecutionException _) {
       TimeUnit.NANOSECONDS.sleep(timeoutNanos);
     }
-    if (entries.isEmpty()) { outstanding = null; recordFailure(request.peer()); } else {
-// The next batch travels while the caller applies this one.
-isReplaceable = true;
-outstanding = sendRequest(firstIndex + entries.size()); }
+    if (entries.isEmpty()) {
+      outstanding = null;
+      recordFailure(request.peer());
+    } else {
+      // The next batch travels while the caller applies this one.
+      isReplaceable = true;
+      outstanding = sendRequest(firstIndex + entries.size());
+    }
     return entries;
   }
 
@@ -91,12 +95,17 @@ outstanding = sendRequest(firstIndex + entries.size()); }
     if (!isReplaceable || (!lag.isLagging() && isHealthy(request.peer()))) {
       return false;
     }
-    recordFailure(request.peer()); return !request.peer().equals(chooseSource(request.firstIndex()));
+    recordFailure(request.peer());
+    return !request.peer().equals(chooseSource(request.firstIndex()));
   }
 
-  private void recordFailure(Peer peer) { failedPeer = peer; failedNanos = System.nanoTime(); isReplaceable = false; }
+  private void recordFailure(Peer peer) {
+    failedPeer = peer;
+    failedNanos = System.nanoTime();
+    isReplaceable = false;
+  }
 
-private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
+  private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedException {
     Peer peer = chooseSource(firstIndex);
     if (peer == null) {
       return null;
@@ -124,18 +133,25 @@ private @Nullable Request sendRequest(long firstIndex) throws LogTruncatedExcept
             > RaftSession.MAX_UNAPPLIED_ENTRIES;
   }
 
-  /** Prefers a healthy voter that has not just failed, then a follower. The nodes start at different followers. */
+  /**
+   * Prefers a healthy voter that has not just failed, then a follower. The nodes start at different
+   * followers.
+   */
   private @Nullable Peer chooseSource(long firstIndex) throws LogTruncatedException {
     List<StatusReport> holders = new ArrayList<>(Sources.listHolders(view, firstIndex));
     holders.removeIf(report -> report.peer().nodeId().equals(nodeId));
-    holders.sort(Comparator.comparing((StatusReport report) -> report.status().getLeader()).thenComparing(report -> report.peer().nodeId()));
-Collections.rotate(holders.subList(0, Math.max(0, holders.size() - 1)), nodeId.hashCode());
-Peer avoided = System.nanoTime() - failedNanos < REPLY_TIMEOUT.toNanos() ? failedPeer : null;
-return holders.stream()
+    holders.sort(
+        Comparator.comparing((StatusReport report) -> report.status().getLeader())
+            .thenComparing(report -> report.peer().nodeId()));
+    Collections.rotate(holders.subList(0, Math.max(0, holders.size() - 1)), nodeId.hashCode());
+    Peer avoided = System.nanoTime() - failedNanos < REPLY_TIMEOUT.toNanos() ? failedPeer : null;
+    return holders.stream()
         .min(
             Comparator.comparing((StatusReport report) ->
                     !isHealthy(report.peer()) || isReplaying(report.status()))
-                .thenComparing(report -> report.peer().equals(avoided)).thenComparing(report -> view.isOutlier(report.peer().nodeId()))).map(StatusReport::peer)
+                .thenComparing(report -> report.peer().equals(avoided))
+                .thenComparing(report -> view.isOutlier(report.peer().nodeId())))
+        .map(StatusReport::peer)
         .orElse(null);
   }
 }

@@ -26,10 +26,12 @@ class LatencyOutliersTest {
     assertThat(advanceSteps(5, 1, roundTripMillis)).isEmpty();
   }
 
-  private List<String> advanceSteps(int nodeCount, int stepCount, IntUnaryOperator roundTripMillis) {
+  private List<String> advanceSteps(
+      int nodeCount, int stepCount, IntUnaryOperator roundTripMillis) {
     List<String> ids = IntStream.range(0, nodeCount).mapToObj(Integer::toString).toList();
     for (int step = 0; step < stepCount; step++) {
-      outliers.updateOutliers(Set.copyOf(ids), id -> roundTripMillis.applyAsInt(Integer.parseInt(id)) * 1_000_000L);
+      outliers.updateOutliers(
+          Set.copyOf(ids), id -> roundTripMillis.applyAsInt(Integer.parseInt(id)) * 1_000_000L);
     }
     return ids.stream().filter(outliers::contains).toList();
   }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.cluster;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -41,15 +41,16 @@ public final class ReadRouter {
   private static final Duration MAX_ATTEMPT_TIMEOUT = Duration.ofMillis(640);
 
   /** About the length of a pause. A node that is late for longer is soon late again. */
-private static final Duration AVOIDANCE_DURATION = Duration.ofMillis(200);
+  private static final Duration AVOIDANCE_DURATION = Duration.ofMillis(200);
 
-private final String nodeId;
+  private final String nodeId;
   private final LocalReplicas replicas;
   private final LocalReader localReader;
   private final PeerTransport transport;
   private final Reports reports;
   private final BackgroundBudget budget;
-  private final NodeMonitor monitor; private final Map<String, Long> lateNanosByNodeId = new ConcurrentHashMap<>();
+  private final NodeMonitor monitor;
+  private final Map<String, Long> lateNanosByNodeId = new ConcurrentHashMap<>();
 
   public ReadRouter(
       String nodeId,
@@ -85,9 +86,11 @@ private final String nodeId;
   }
 
   /** Makes reads avoid a node whose rows are overdue, starting with the read that replaces them. */
-public void recordLateNode(String lateId) { lateNanosByNodeId.put(lateId, System.nanoTime()); }
+  public void recordLateNode(String lateId) {
+    lateNanosByNodeId.put(lateId, System.nanoTime());
+  }
 
-/** Returns the partitions by the node that a read would ask first. */
+  /** Returns the partitions by the node that a read would ask first. */
   public Map<String, BitSet> assignPartitions() {
     Topology topology = replicas.getTopology();
     Set<String> zoneNodeIds = topology.findZoneMembers(nodeId);
@@ -143,10 +146,14 @@ public void recordLateNode(String lateId) { lateNanosByNodeId.put(lateId, System
   }
 
   /** This node's own replicas are exempt, because its syncs wait for its apply loop anyway. */
-private boolean isLikelyLate(String candidateId) { Long lateNanos = lateNanosByNodeId.get(candidateId);
-return !candidateId.equals(nodeId) && (monitor.isOutlier(candidateId) || (lateNanos != null && System.nanoTime() - lateNanos < AVOIDANCE_DURATION.toNanos())); }
+  private boolean isLikelyLate(String candidateId) {
+    Long lateNanos = lateNanosByNodeId.get(candidateId);
+    return !candidateId.equals(nodeId)
+        && (monitor.isOutlier(candidateId)
+            || (lateNanos != null && System.nanoTime() - lateNanos < AVOIDANCE_DURATION.toNanos()));
+  }
 
-private boolean isStraggler(String candidateId) {
+  private boolean isStraggler(String candidateId) {
     return budget.isStraggler(reports.getLast(candidateId));
   }
 

@@ -63,7 +63,7 @@ public final class Gateway implements AutoCloseable {
                 tokens,
                 ledger.getAccess()::authenticatePrincipal,
                 runtime::isReady,
-                () -> runtime.hasSlowLink() && admission.isBehindPeers(),
+                () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),
                 admission,
                 priority -> priority == Priority.BACKFILL ? backfillThreads : virtualThreads,
                 meters));

@@ -70,7 +70,7 @@ final class NodeHealth {
   }
 
   /** A link that is too slow for the log also shows as lag, while polls may pass between bursts. */
-boolean hasSlowLink() {
+  boolean hasSlowLink() {
     Health own = log.getMonitor().getHealth(nodeId);
     return started && (!ready || own == Health.SLOW_RESPONSES || own == Health.UNRESPONSIVE);
   }

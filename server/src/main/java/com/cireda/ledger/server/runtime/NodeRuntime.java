@@ -26,7 +26,10 @@ public interface NodeRuntime {
   /** Whether its link, disk or replicas are far slower than the others'. Does not block. */
   boolean isDegraded();
 
-  /** Whether the log, or most voters' replies, reach this node much later than they reach the others. */
+  /**
+   * Whether the log, or most voters' replies, reach this node much later than they reach the
+   * others.
+   */
   boolean hasSlowLink();
 
   /** Rises after a replica on any node has stopped over its digest. Does not block. */

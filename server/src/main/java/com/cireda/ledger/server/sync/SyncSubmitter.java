@@ -1,6 +1,5 @@
 package com.cireda.ledger.server.sync;
 
-import java.util.function.Consumer;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.cluster.LogWriter;
@@ -12,14 +11,15 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Submits syncs whose entries name the replicas that push the rows to this gateway. */
 public final class SyncSubmitter {
   /** After this and twice the replicas' lag, missing rows are read from any replica. */
   private static final Duration LOCAL_PUSH_TIMEOUT = Duration.ofMillis(100);
 
-/** The same with several responders, one of which is often in a pause. */
-private static final Duration REMOTE_PUSH_TIMEOUT = Duration.ofMillis(30);
+  /** The same with several responders, one of which is often in a pause. */
+  private static final Duration REMOTE_PUSH_TIMEOUT = Duration.ofMillis(30);
 
   /** Half of the 100 ms within which a sync should end; the rest is for its client's connection. */
   private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(50);
@@ -30,11 +30,16 @@ private static final Duration REMOTE_PUSH_TIMEOUT = Duration.ofMillis(30);
   private final LogWriter writer;
   private final SyncRowCollector collector;
   private final Consumer<String> lateNodeListener;
-private volatile Responders responders = new Responders(Map.of(), EntryControls.encodePlain());
+  private volatile Responders responders = new Responders(Map.of(), EntryControls.encodePlain());
 
-private record Responders(Map<String, BitSet> partitionsByNodeId, ByteBuffer control) {}
+  private record Responders(Map<String, BitSet> partitionsByNodeId, ByteBuffer control) {}
 
-  public SyncSubmitter(String nodeId, LogWriter writer, SyncRowCollector collector, Consumer<String> lateNodeListener) { this.lateNodeListener = lateNodeListener;
+  public SyncSubmitter(
+      String nodeId,
+      LogWriter writer,
+      SyncRowCollector collector,
+      Consumer<String> lateNodeListener) {
+    this.lateNodeListener = lateNodeListener;
     this.nodeId = nodeId;
     this.writer = writer;
     this.collector = collector;
@@ -43,14 +48,29 @@ private record Responders(Map<String, BitSet> partitionsByNodeId, ByteBuffer con
   /** As {@link Cluster#submitSync}. */
   public CompletableFuture<SyncCommit> submitSync(Proposal proposal) {
     int partitionCount = proposal.countSlices();
-    long startNanos = System.nanoTime(); Responders asked = responders;
+    long startNanos = System.nanoTime();
+    Responders asked = responders;
     return writer
         .commitProposal(proposal, asked.control())
         .thenCompose(
             commit -> collector.collectRows(commit, commit.admitted() ? partitionCount : 0))
-        .whenComplete((result, _) -> { countSync(System.nanoTime() - startNanos);
-if (result != null && result.commit().admitted() && result.rowsByPartition().size() < partitionCount) {
-asked.partitionsByNodeId().forEach((responderId, partitions) -> { if (partitions.stream().anyMatch(partition -> proposal.hasSlice(partition) && !result.rowsByPartition().containsKey(partition))) { lateNodeListener.accept(responderId); } }); } });
+        .whenComplete((result, _) -> {
+          countSync(System.nanoTime() - startNanos);
+          if (result != null
+              && result.commit().admitted()
+              && result.rowsByPartition().size() < partitionCount) {
+            asked
+                .partitionsByNodeId()
+                .forEach((responderId, partitions) -> {
+                  if (partitions.stream()
+                      .anyMatch(partition ->
+                          proposal.hasSlice(partition)
+                              && !result.rowsByPartition().containsKey(partition))) {
+                    lateNodeListener.accept(responderId);
+                  }
+                });
+          }
+        });
   }
 
   /** Adds to {@code report} the counts of the syncs since the last call. */
@@ -66,7 +86,10 @@ asked.partitionsByNodeId().forEach((responderId, partitions) -> { if (partitions
   }
 
   /** Called periodically, with the partitions by the node that is to answer for them. */
-  public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) { responders = new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
-    Duration timeout = partitionsByNodeId.size() > 1 ? REMOTE_PUSH_TIMEOUT : LOCAL_PUSH_TIMEOUT; collector.expireSyncs(timeout.plus(applyLag.multipliedBy(2)).toNanos());
+  public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) {
+    responders =
+        new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
+    Duration timeout = partitionsByNodeId.size() > 1 ? REMOTE_PUSH_TIMEOUT : LOCAL_PUSH_TIMEOUT;
+    collector.expireSyncs(timeout.plus(applyLag.multipliedBy(2)).toNanos());
   }
 }

@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
  * refusal would have to cross that link, and wait for its retransmissions.
  */
 final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
-  static final long SLOW_LINK_DELAY_MILLIS = 300;
+  static final long SLOW_LINK_DELAY_MILLIS = 500;
 
   private final List<Object> heldMessages = new ArrayList<>(2);
   private final boolean hasSlowLink;
