@@ -54,11 +54,11 @@ final class Succession {
       leaderAcceptedNanos = nowNanos;
       return;
     }
-    // Candidates stand in turn, so that they do not split the votes.
+    // Candidates stand in turn, so that they do not split the votes. They notice silence at the same time, but not a slow leader.
     int rank = rankCandidates(leaderId, isSilent).indexOf(selfId);
     if (rank >= 0
         && nowNanos - leaderAcceptedNanos
-            > ClusterView.STEP.toNanos() + rank * electionTimeoutNanos / 3
+            > ClusterView.STEP.toNanos() + rank * electionTimeoutNanos / (isSilent ? 3 : 1)
         && nowNanos - nextAttemptNanos > 0) {
       nextAttemptNanos = nowNanos + electionTimeoutNanos;
       if (!isSilent) {
