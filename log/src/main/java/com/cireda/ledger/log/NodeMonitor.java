@@ -24,9 +24,6 @@ public interface NodeMonitor {
 
   Health getHealth(String nodeId);
 
-  /** Whether the node is among the few that have lately answered clearly later than most. */
-  boolean isOutlier(String nodeId);
-
   /** A node's attachment, whose {@code version} changes with each publication. */
   record Attachment(long version, ByteBuffer content) {}
 }

@@ -160,11 +160,6 @@ public final class ClusterView implements NodeMonitor {
   }
 
   @Override
-  public boolean isOutlier(String nodeId) {
-    return detector.isOutlier(nodeId);
-  }
-
-  @Override
   public Health getHealth(String nodeId) {
     return detector.getHealth(nodeId);
   }

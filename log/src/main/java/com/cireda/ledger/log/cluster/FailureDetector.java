@@ -29,16 +29,10 @@ final class FailureDetector {
   private final Map<String, Suspicion> suspicions = new ConcurrentHashMap<>();
   private volatile Map<String, Health> healthByNodeId = Map.of();
 
-  private final LatencyOutliers outliers = new LatencyOutliers();
-
   private record Suspicion(long incarnation, long excessNanos, Health health) {}
 
   FailureDetector(String selfId) {
     this.selfId = selfId;
-  }
-
-  boolean isOutlier(String nodeId) {
-    return outliers.contains(nodeId);
   }
 
   Health getHealth(String nodeId) {
@@ -69,8 +63,7 @@ final class FailureDetector {
     long limitNanos = TOLERANCE_NANOS + 2 * medianNanos;
 
     suspicions.keySet().retainAll(statuses.keySet());
-    outliers.updateOutliers(
-        observers.keySet(), id -> Math.min(roundTrip.applyAsLong(id), TOLERANCE_NANOS));
+
     var updated = new HashMap<String, Health>();
     statuses.forEach((id, status) -> {
       Health observed =

@@ -149,8 +149,7 @@ final class RemoteReader implements AutoCloseable {
         .min(
             Comparator.comparing((StatusReport report) ->
                     !isHealthy(report.peer()) || isReplaying(report.status()))
-                .thenComparing(report -> report.peer().equals(avoided))
-                .thenComparing(report -> view.isOutlier(report.peer().nodeId())))
+                .thenComparing(report -> report.peer().equals(avoided)))
         .map(StatusReport::peer)
         .orElse(null);
   }

@@ -54,7 +54,8 @@ final class Succession {
       leaderAcceptedNanos = nowNanos;
       return;
     }
-    // Candidates stand in turn, so that they do not split the votes. They notice silence at the same time, but not a slow leader.
+    // Candidates stand in turn, so that they do not split the votes. They notice silence at the
+    // same time, but not a slow leader.
     int rank = rankCandidates(leaderId, isSilent).indexOf(selfId);
     if (rank >= 0
         && nowNanos - leaderAcceptedNanos

@@ -121,7 +121,7 @@ public final class ReadRouter {
           (reports.isReachable(candidateId) ? 64 : 0)
               + (reports.isServing(candidateId, partition) ? 32 : 0)
               + (monitor.getHealth(candidateId) == Health.HEALTHY ? 16 : 0)
-              + (isStraggler(candidateId) || isLikelyLate(candidateId) ? 0 : 8)
+              + (isStraggler(candidateId) || wasLate(candidateId) ? 0 : 8)
               + (candidateId.equals(nodeId) ? 4 : 0)
               + (zoneNodeIds.contains(candidateId) ? 2 : 0)
               + (chosenIds.contains(candidateId) ? 1 : 0)
@@ -146,11 +146,11 @@ public final class ReadRouter {
   }
 
   /** This node's own replicas are exempt, because its syncs wait for its apply loop anyway. */
-  private boolean isLikelyLate(String candidateId) {
+  private boolean wasLate(String candidateId) {
     Long lateNanos = lateNanosByNodeId.get(candidateId);
-    return !candidateId.equals(nodeId)
-        && (monitor.isOutlier(candidateId)
-            || (lateNanos != null && System.nanoTime() - lateNanos < AVOIDANCE_DURATION.toNanos()));
+    return lateNanos != null
+        && !candidateId.equals(nodeId)
+        && System.nanoTime() - lateNanos < AVOIDANCE_DURATION.toNanos();
   }
 
   private boolean isStraggler(String candidateId) {

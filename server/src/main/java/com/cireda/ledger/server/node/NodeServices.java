@@ -278,7 +278,6 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isDegraded() {
     return log.getMonitor().getHealth(config.node().id()) != Health.HEALTHY
-        || log.getMonitor().isOutlier(config.node().id())
         || budget.isStraggler(reports.getLast(config.node().id()));
   }
 

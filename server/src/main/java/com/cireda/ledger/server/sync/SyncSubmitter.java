@@ -16,10 +16,7 @@ import java.util.function.Consumer;
 /** Submits syncs whose entries name the replicas that push the rows to this gateway. */
 public final class SyncSubmitter {
   /** After this and twice the replicas' lag, missing rows are read from any replica. */
-  private static final Duration LOCAL_PUSH_TIMEOUT = Duration.ofMillis(100);
-
-  /** The same with several responders, one of which is often in a pause. */
-  private static final Duration REMOTE_PUSH_TIMEOUT = Duration.ofMillis(30);
+  private static final Duration MIN_PUSH_TIMEOUT = Duration.ofMillis(100);
 
   /** Half of the 100 ms within which a sync should end; the rest is for its client's connection. */
   private static final Duration SLOW_SYNC_DURATION = Duration.ofMillis(50);
@@ -89,7 +86,6 @@ public final class SyncSubmitter {
   public void updateResponders(Map<String, BitSet> partitionsByNodeId, Duration applyLag) {
     responders =
         new Responders(partitionsByNodeId, EntryControls.encodeSync(nodeId, partitionsByNodeId));
-    Duration timeout = partitionsByNodeId.size() > 1 ? REMOTE_PUSH_TIMEOUT : LOCAL_PUSH_TIMEOUT;
-    collector.expireSyncs(timeout.plus(applyLag.multipliedBy(2)).toNanos());
+    collector.expireSyncs(MIN_PUSH_TIMEOUT.plus(applyLag.multipliedBy(2)).toNanos());
   }
 }
