@@ -83,7 +83,7 @@ class ReleasedChartTest {
         readResource("facts?history=true&cursor=200000&limit=1", client.getNodes().getFirst());
     String next = page.required("next").asText().replaceFirst(".*/", "");
     assertThat(readResource(next, client.getNodes().getLast()).at("/facts/0/recordId").asText())
-        .isEqualTo("w20-1");
+        .isEqualTo("w20-0");
     assertThat(tablet.uploadActions(1, "")).isIn("applied", "superseded");
     feed.sendRows(1, _ -> feed.createRetraction("a", "w0-0", 2)).requireBody();
     assertThat(

@@ -104,8 +104,7 @@ public record ChartHandle(
   <T> T loadSegments(BiFunction<Integer, List<byte[]>, T> decoder) {
     if (uncompactedBytes > 0) {
       ChartCompactor compactor =
-          reader.decodeValue(
-              Table.LEGACY_CHARTS, Keys.encode(holder), ChartCompactor::ofLegacyChart);
+          LegacyPageRead.decodeLegacyChart(reader, holder, ChartCompactor::ofLegacyChart);
       unsealedSegments.forEach(segment -> compactor.addStoredBlocks(segment, _ -> {}));
       return decoder.apply(
           countStreamedPages(compactor.getSealedIndex()), compactor.encodeSegments());

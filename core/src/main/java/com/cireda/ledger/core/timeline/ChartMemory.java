@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 public enum ChartMemory {
   EVALUATIONS,
   /** Separate, so that reads never delay an evaluation. */
-  READS;
+  READS,
+  /**
+   * Copies from a legacy value. A replica also makes them for attempts that their gateway has
+   * abandoned.
+   */
+  LEGACY_COPIES;
 
   /** A chart with a lower estimate is loaded without waiting. */
   public static final int SMALL_CHART_HEAP_BYTES = 1 << 20;

@@ -13,6 +13,7 @@ import com.google.protobuf.WireFormat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads one page of a chart that release 0.1.0 stored as a single value, a row per segment. A fact
@@ -34,8 +35,15 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
   }
 
   static List<byte[]> readSegments(KeyValueReader reader, String holder, int pageNumber) {
-    return reader.decodeValue(
-        Table.LEGACY_CHARTS, Keys.encode(holder), legacy -> copySegments(legacy, pageNumber));
+    return decodeLegacyChart(reader, holder, legacy -> copySegments(legacy, pageNumber));
+  }
+
+  /** Runs {@code decoder}, which holds a page and what it keeps of it, once that memory is free. */
+  static <T> T decodeLegacyChart(
+      KeyValueReader reader, String holder, Function<ByteString, T> decoder) {
+    return ChartMemory.LEGACY_COPIES.runTask(
+        2L * PAGE_BYTES,
+        () -> reader.decodeValue(Table.LEGACY_CHARTS, Keys.encode(holder), decoder));
   }
 
   static List<byte[]> copySegments(ByteString legacy, int pageNumber) {
