@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -15,11 +14,9 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -36,13 +33,18 @@ final class AppliedActions {
    */
   private static final int MAX_LEGACY_BYTES = 64 << 20;
 
+  /** Holds about four million actions of one member. Older ones are not examined. */
+  private static final long MAX_SCANNED_BYTES = 1L << 30;
+
   private final int maxBytes;
+  private final long maxScannedBytes;
   private final List<AppliedAction.Builder> newestFirst = new ArrayList<>();
   private final Map<VersionId, AppliedAction.Builder> oldestByVersion = new HashMap<>();
   private int byteCount;
 
   AppliedActions(int engineVersion) {
     maxBytes = engineVersion == 1 ? MAX_LEGACY_BYTES : MAX_BYTES;
+    maxScannedBytes = engineVersion == 1 ? Long.MAX_VALUE : MAX_SCANNED_BYTES;
   }
 
   /**
@@ -54,32 +56,13 @@ final class AppliedActions {
       String memberId,
       long beforeTime,
       Predicate<RecommendationVersion> filter) {
-    var numbersByRule = new HashMap<String, BitSet>();
-    long earliestTime = beforeTime;
-    byte[] prefix = Keys.encode(memberId);
-    for (RecommendationVersion version :
-        RowScanner.parseRows(
-            RecommendationVersion.parser(),
-            RowScanner.scanRows(
-                reader, Table.VERSIONS, prefix, Keys.getPrefixEnd(prefix), false))) {
-      if (filter.test(version)) {
-        numbersByRule
-            .computeIfAbsent(version.getRuleId(), _ -> new BitSet())
-            .set(version.getVersion());
-        earliestTime = Math.min(earliestTime, version.getSystemTime());
-      }
-    }
-    for (MemberEvent event : scanEventsNewestFirst(reader, memberId, earliestTime, beforeTime)) {
-      for (DecidedAction decided : ActionBatches.unpackActions(memberId, event).reversed()) {
-        VersionId id = VersionId.of(memberId, decided.getAction());
-        BitSet numbers = numbersByRule.get(id.ruleId());
-        if (decided.getVerdict().getReason() == Verdict.Reason.APPLIED
-            && numbers != null
-            && numbers.get(id.version())) {
-          offerAction(id, 1, () -> joinWithVersion(reader, id, event, decided));
-        }
-      }
-    }
+    var scan = new ActionScan(reader, memberId, filter, maxScannedBytes);
+    scan.visitActions(
+        beforeTime,
+        (event, decided) -> {
+          VersionId id = VersionId.of(memberId, decided.getAction());
+          offerAction(id, 1, () -> joinWithVersion(scan, id, event, decided));
+        });
     return this;
   }
 
@@ -96,7 +79,13 @@ final class AppliedActions {
             Keys.encode(memberId),
             Keys.encode(memberId, beforeTime),
             true);
-    for (InheritedActions inherited : RowScanner.parseRows(InheritedActions.parser(), rows)) {
+    long scannedBytes = 0;
+    for (Row row : rows) {
+      scannedBytes += row.value().length;
+      if (scannedBytes > maxScannedBytes) {
+        break;
+      }
+      InheritedActions inherited = Messages.parse(InheritedActions.parser(), row.value());
       for (AppliedAction applied : inherited.getActionsList().reversed()) {
         if (filter.test(applied)) {
           Action action = applied.getAction().getAction();
@@ -115,17 +104,6 @@ final class AppliedActions {
     return newestFirst.reversed().stream().map(AppliedAction.Builder::build).distinct().toList();
   }
 
-  private static Iterable<MemberEvent> scanEventsNewestFirst(
-      KeyValueReader reader, String memberId, long fromTime, long beforeTime) {
-    return FlatEvent.parseRows(
-        RowScanner.scanRows(
-            reader,
-            Table.EVENTS,
-            Keys.encode(memberId, fromTime),
-            Keys.encode(memberId, beforeTime),
-            true));
-  }
-
   private void offerAction(VersionId id, long actionCount, Supplier<AppliedAction> factory) {
     AppliedAction.Builder later = oldestByVersion.get(id);
     if (byteCount < (later == null ? maxBytes : maxBytes / 2)) {
@@ -140,7 +118,7 @@ final class AppliedActions {
   }
 
   private AppliedAction joinWithVersion(
-      KeyValueReader reader, VersionId id, MemberEvent event, DecidedAction decided) {
+      ActionScan scan, VersionId id, MemberEvent event, DecidedAction decided) {
     var action =
         AppliedAction.newBuilder()
             .setDeviceId(event.getDeviceId())
@@ -149,12 +127,7 @@ final class AppliedActions {
             .setRuleId(id.ruleId());
     AppliedAction.Builder later = oldestByVersion.get(id);
     List<Fact> supporting =
-        later != null
-            ? later.getSupportingList()
-            : Messages.parse(
-                    RecommendationVersion.parser(),
-                    Objects.requireNonNull(reader.get(Table.VERSIONS, id.encodeKey())))
-                .getSupportingList();
+        later != null ? later.getSupportingList() : scan.readVersion(id).getSupportingList();
     for (Fact fact : supporting) {
       action.addSupporting(
           Fact.newBuilder()

@@ -139,6 +139,52 @@ class BoundedWorkTest {
   }
 
   @Test
+  void reviewFindsActionsThatManyDownloadsAndLargeVersionsSeparate() {
+    Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
+    ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
+    for (int sequence = 1; sequence <= 3; sequence++) {
+      Action.Builder acceptance = createAcceptance(device).setSequence(sequence);
+      int version =
+          ledger
+              .getReads()
+              .getAdvice(ROOT, "a", OptionalLong.empty())
+              .value()
+              .recommendations()
+              .getFirst()
+              .id()
+              .version();
+      Action action = acceptance.setRecommendationVersion(version).build();
+      ledger
+          .getSync()
+          .syncDevice(device, new SyncService.Request(List.of(action), List.of(), false));
+      for (int download = 0; download < 70; download++) {
+        if (download < 8) {
+          String recordId = sequence + "-" + download;
+          ingestFacts(
+              1,
+              _ ->
+                  ALLERGY.toBuilder()
+                      .setRecordId(recordId)
+                      .setType(Fact.Type.MEDICATION_ORDER)
+                      .setDisplay("d".repeat(16_000)));
+        }
+        var _ = createAcceptance(device);
+      }
+    }
+    long correctedAt = cluster.getLastPosition().systemTime();
+
+    ingestFacts(1, _ -> ALLERGY.toBuilder().setRevision(1000).setStatus(Fact.Status.RETRACTED));
+
+    assertThat(
+            ledger
+                .getSync()
+                .syncDevice(
+                    device, new SyncService.Request(List.of(), List.of(), true, correctedAt))
+                .notices())
+        .hasSize(3);
+  }
+
+  @Test
   void explanationsPastTheReadLimitSayThatTheirChangesAreUnknown() {
     Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
     ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
