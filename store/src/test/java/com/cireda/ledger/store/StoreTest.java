@@ -124,17 +124,23 @@ class StoreTest {
       }
       store.commit(new Position(attempt, attempt), writes);
       store.flush();
-      var filesBefore = Set.of(path.toFile().list());
+      var filesBefore = listTableFiles(path);
       var compaction =
           CompletableFuture.runAsync(store::compact, task -> Thread.ofPlatform().start(task));
-      while (!compaction.isDone() && filesBefore.containsAll(Set.of(path.toFile().list()))) {
+      while (!compaction.isDone() && filesBefore.containsAll(listTableFiles(path))) {
         Thread.onSpinWait();
       }
       store.close();
-      isCancelled = compaction.handle((_, failure) -> failure != null).get();
+      isCancelled =
+          compaction.handle((_, failure) -> failure != null).get()
+              && listTableFiles(path).containsAll(filesBefore);
       store = engine.openStore(path);
     }
     assertThat(isCancelled).as("RocksDB has cancelled a compaction").isTrue();
+  }
+
+  private static Set<String> listTableFiles(Path path) {
+    return Set.of(path.toFile().list((_, name) -> name.endsWith(".sst")));
   }
 
   /** The value exceeds the ring, so it reaches RocksDB at once. */

@@ -12,7 +12,6 @@ import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -152,25 +151,35 @@ class LopsidedInputTest {
 
   @Test
   void swappedIdentifierFields() {
-    for (List<Integer> batch : Lists.partition(IntStream.range(0, 160_000).boxed().toList(), 64)) {
-      var members =
-          batch.stream()
-              .map(index ->
-                  Map.of(
-                      "memberId",
-                      "swapped" + index,
-                      "name",
-                      "A",
-                      "birthDate",
-                      "1950",
-                      "sex",
-                      "male",
-                      "identifiers",
-                      List.of(Map.of("sourceId", "p" + index, "patientId", "lab"))));
-      client
-          .send(client.createAdminPost("/v1/members", Map.of("members", members.toList())))
-          .requireBody();
+    for (int first = 0; first < 88_000; first += 8000) {
+      assertThat(enrollSwapped(first, 8000).status()).isIn(200, 400);
     }
+    // A request with at most 64 unregistered sources is accepted.
+    for (int first = 0; first < 16_000; first += 8) {
+      enrollSwapped(first, 8).requireBody();
+    }
+  }
+
+  private static Outcome enrollSwapped(int firstIndex, int memberCount) {
+    IntFunction<Object> createMember =
+        index ->
+            Map.of(
+                "memberId",
+                "swapped" + index,
+                "name",
+                "A",
+                "birthDate",
+                "1950",
+                "sex",
+                "male",
+                "identifiers",
+                IntStream.range(0, 8)
+                    .mapToObj(source ->
+                        Map.of("sourceId", index + "-" + source, "patientId", "s" + source))
+                    .toList());
+    var members = IntStream.range(firstIndex, firstIndex + memberCount).mapToObj(createMember);
+    client.clearExchanges();
+    return client.send(client.createAdminPost("/v1/members", Map.of("members", members.toList())));
   }
 
   @Test
