@@ -1723,6 +1723,9 @@ components:
         packages: {type: array, items: {$ref: "#/components/schemas/SignedPackage"}}
         recalls: {type: array, items: {$ref: "#/components/schemas/Recall"}}
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
+        visitsOmittedFrom:
+          $ref: "#/components/schemas/Time"
+          description: Present if the caseload exceeds 2,000 visits. The packages lack visits that start at this time or later.
     Recall:
       type: object
       allOf: [{$ref: "#/components/schemas/HeldPackage"}]

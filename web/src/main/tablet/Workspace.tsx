@@ -1,6 +1,6 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 import { Badge, Form, Notice, Panel } from "../shared/components";
-import { formatCount, formatDuration } from "../shared/format";
+import { formatCount, formatDuration, formatTime } from "../shared/format";
 import { readClock } from "./clock";
 import { type Draft, OrphanedDraft } from "./DecisionForm";
 import { listPending } from "./outbox";
@@ -160,6 +160,12 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
             <Notice tone="critical">
               Hidden after a failed signature check: {formatCount(invalidCount, "package")}. Sync to
               download again.
+            </Notice>
+          )}
+          {state.visitsOmittedFrom && (
+            <Notice tone="critical">
+              Your schedule is too large for one sync. Visits from{" "}
+              {formatTime(state.visitsOmittedFrom)} on are missing from this tablet.
             </Notice>
           )}
           <UnreadNotices notices={notices} />

@@ -31,6 +31,8 @@ export interface TabletState {
   recalls: { packageId: string; memberName: string }[];
   notices: StoredNotice[];
   noticesAfter?: string;
+  /** Present if the last download left out the visits from this time on. */
+  visitsOmittedFrom?: string;
   lastDownload: ClockReference | null;
 }
 

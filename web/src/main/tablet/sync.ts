@@ -112,6 +112,7 @@ async function exchangeBatch(
   }
   const download = isLastBatch && {
     ...(await verifyPackages(state, reply)),
+    visitsOmittedFrom: reply.visitsOmittedFrom,
     lastDownload: { systemTimeMs: Date.parse(reply.systemTime), deviceTimeMs },
   };
   // One write: verdicts beside the earlier packages would show withdrawn items as current.

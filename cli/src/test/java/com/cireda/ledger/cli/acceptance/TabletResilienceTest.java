@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
 import com.cireda.ledger.client.tablet.PackageView;
@@ -47,6 +48,26 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TabletResilienceTest {
 
   @RegisterExtension final TestLedger ledger = new TestLedger();
+
+  @Test
+  void tabletLearnsThatItsCaseloadIsCut() {
+    ledger.skipChecker(); // Its model has no limit on a caseload.
+    String memberId = ledger.enrollMemberWithAlert("p");
+    TestDevice device = ledger.createDevice("tablet", memberId);
+    Tablet tablet = createTablet(device, ledger.getTransport(), new MemoryTabletStorage());
+    assertThat(tablet.sync().visitsOmittedFrom()).isNull();
+
+    Instant start = ledger.readTime();
+    ledger
+        .getAdmin()
+        .scheduleVisits(
+            IntStream.range(0, 2001)
+                .mapToObj(index ->
+                    new Visit(memberId + index, ledger.toId("tablet"), memberId, start, false))
+                .toList());
+
+    assertThat(tablet.sync().visitsOmittedFrom()).isEqualTo(start);
+  }
 
   @Test
   void cutConnectionKeepsOutboxAndPackages() throws IOException {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.core.partition.FlatEvent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.core.model.ActionBatch;
@@ -22,7 +21,6 @@ import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -38,6 +36,7 @@ import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;

@@ -12,7 +12,8 @@ public record SyncReply(
     List<SignedPackage> packages,
     List<Recall> recalls,
     List<Notice> notices,
-    @Nullable String clinicianId) {
+    @Nullable String clinicianId,
+    @Nullable Instant visitsOmittedFrom) {
   public SyncReply {
     results = Json.getOrEmpty(results);
     packages = Json.getOrEmpty(packages);

@@ -53,6 +53,8 @@ public final class Tablet {
   /** Guarded by {@link #syncLock}. True while looking for a reused sequence. */
   private boolean sendsSingly;
 
+  private @Nullable Instant visitsOmittedFrom;
+
   public Tablet(DeviceClient client, TabletStorage storage, InstantSource clock) {
     this.client = client;
     this.storage = storage;
@@ -159,7 +161,7 @@ public final class Tablet {
       while (resendCount <= RESEND_COUNT_MAX) {
         switch (sendSync(download, results, recalls)) {
           case COMPLETE -> {
-            return new SyncReport(null, results, recalls);
+            return new SyncReport(null, results, recalls, visitsOmittedFrom);
           }
           case PARTIAL -> resendCount = 0;
           case RESEND ->
@@ -172,12 +174,13 @@ public final class Tablet {
           new IllegalStateException(
               "verdicts are still missing after " + RESEND_COUNT_MAX + " resends"),
           results,
-          recalls);
+          recalls,
+          null);
     } catch (ApiException
         | UnavailableException
         | InvalidPackageException
         | UncheckedIOException e) {
-      return new SyncReport(e, results, recalls);
+      return new SyncReport(e, results, recalls, null);
     } finally {
       syncLock.unlock();
     }
@@ -249,6 +252,7 @@ public final class Tablet {
     }
     applyReply(decoded, request.packages() == null);
     results.addAll(reply.results());
+    visitsOmittedFrom = reply.visitsOmittedFrom();
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
   }
 

@@ -13,6 +13,9 @@ final class CaseloadCache {
   /** An entry lists visits this far beyond a sync's window, and lasts that long. */
   static final long LIFETIME_MICROS = TimeUnit.HOURS.toMicros(6);
 
+  /** As visits leave the window, a list that was cut has space for later ones. */
+  private static final long CUT_LIFETIME_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   private static final int CACHE_BYTES = 64 << 20;
   private static final int STRIPE_COUNT = 16;
   private static final int SLOT_COUNT = 1 << 16;
@@ -25,10 +28,11 @@ final class CaseloadCache {
     Caseload caseload =
         Messages.parseNullable(Caseload.parser(), caseloads.get(Keys.encode(clinicianId), true));
     return caseload != null
-            && caseload.getVisitsCount() < Schedule.MAX_CASELOAD_VISIT_COUNT
             && changeTimes.get(findSlot(clinicianId)) <= caseload.getSystemTime()
             && caseload.getSystemTime() <= asOf
-            && asOf <= caseload.getSystemTime() + LIFETIME_MICROS
+            && asOf
+                <= caseload.getSystemTime()
+                    + (caseload.hasOmittedFrom() ? CUT_LIFETIME_MICROS : LIFETIME_MICROS)
         ? caseload
         : null;
   }

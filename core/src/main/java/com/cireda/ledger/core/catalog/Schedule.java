@@ -6,13 +6,17 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -25,7 +29,21 @@ public final class Schedule {
   private static final long LOOK_AHEAD_MICROS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3));
 
   /** Bounds a sync's entry and reply. A clinician has about 20. */
-  static final int MAX_CASELOAD_VISIT_COUNT = 2000;
+  private static final int MAX_CASELOAD_VISIT_COUNT = 2000;
+
+  /** A moved or cancelled visit leaves a row behind, for as-of reads. */
+  private static final int MAX_CASELOAD_ROW_COUNT = 100_000;
+
+  /** Bounds {@link #countMemberRows}, and so a member's read and its identity changes. */
+  public static final int MAX_MEMBER_ROW_COUNT = 10_000;
+
+  /**
+   * The visits that a sync covers, soonest first.
+   *
+   * @param omittedFrom present if a limit has left out visits, which start no earlier than this
+   */
+  public record SyncWindow(
+      SequencedMap<String, List<Visit>> visitsByMember, OptionalLong omittedFrom) {}
 
   private static final int MAX_CHANGED_CLINICIAN_COUNT = 100_000;
 
@@ -51,6 +69,10 @@ public final class Schedule {
 
   /** Returns by member, soonest first, the visits that a sync at {@code asOf} covers. */
   public SequencedMap<String, List<Visit>> listCaseload(String clinicianId, long asOf) {
+    return readSyncWindow(clinicianId, asOf).visitsByMember();
+  }
+
+  public SyncWindow readSyncWindow(String clinicianId, long asOf) {
     Caseload cached = caseloads.findCaseload(clinicianId, asOf);
     Caseload known = cached == null ? readCaseload(clinicianId, asOf) : cached;
     boolean isChecked =
@@ -70,7 +92,9 @@ public final class Schedule {
       caseloads.putCaseload(
           clinicianId, known.toBuilder().setUnmergedAt(hasMergedMember ? 0 : asOf).build());
     }
-    return caseload;
+    boolean isCut = known.hasOmittedFrom() && known.getOmittedFrom() <= asOf + LOOK_AHEAD_MICROS;
+    return new SyncWindow(
+        caseload, isCut ? OptionalLong.of(known.getOmittedFrom()) : OptionalLong.empty());
   }
 
   /** Returns the clinicians whose visits have changed since the last call, up to a limit. */
@@ -85,8 +109,19 @@ public final class Schedule {
     byte[] from = Keys.encode(clinicianId, asOf - LOOK_BACK_MICROS);
     byte[] to =
         Keys.encode(clinicianId, asOf + LOOK_AHEAD_MICROS + CaseloadCache.LIFETIME_MICROS + 1);
-    for (Visit visit : visitsByClinician.listValues(from, to, asOf, MAX_CASELOAD_VISIT_COUNT)) {
-      caseload.addVisits(visit.toBuilder().clearClinicianId());
+    int rowCount = 0;
+    for (Row row : visitsByClinician.scanRows(from, to)) {
+      Visit visit = visitsByClinician.decodeValue(row.key(), row.value(), asOf);
+      if (++rowCount > MAX_CASELOAD_ROW_COUNT
+          || (visit != null && caseload.getVisitsCount() == MAX_CASELOAD_VISIT_COUNT)) {
+        caseload.setOmittedFrom(
+            Keys.decodeNumber(
+                Arrays.copyOfRange(row.key(), from.length - Long.BYTES, from.length)));
+        break;
+      }
+      if (visit != null) {
+        caseload.addVisits(visit.toBuilder().clearClinicianId());
+      }
     }
     return caseload.build();
   }
@@ -102,6 +137,30 @@ public final class Schedule {
     }
     visits.sort(Comparator.comparingLong(Visit::getStart));
     return visits;
+  }
+
+  /**
+   * Counts the current and future visits of {@code member} and of those merged into it, with every
+   * earlier start of a moved or cancelled one. It stops counting past {@link
+   * #MAX_MEMBER_ROW_COUNT}.
+   */
+  public int countMemberRows(Member member, long asOf) {
+    String memberId = member.getMemberId();
+    int rowCount = 0;
+    if (mayHaveVisit(memberId, asOf)) {
+      Iterable<Row> rows =
+          visitsByMember.scanRows(
+              Keys.encode(memberId, asOf - LOOK_BACK_MICROS),
+              Keys.getPrefixEnd(Keys.encode(memberId)));
+      rowCount = Iterables.size(Iterables.limit(rows, MAX_MEMBER_ROW_COUNT + 1));
+    }
+    for (String mergedId : member.getMergedFromList()) {
+      Member merged = directory.getMember(mergedId, asOf);
+      if (merged != null && rowCount <= MAX_MEMBER_ROW_COUNT) {
+        rowCount += countMemberRows(merged, asOf);
+      }
+    }
+    return rowCount;
   }
 
   /** Reads no store, and has false positives. */

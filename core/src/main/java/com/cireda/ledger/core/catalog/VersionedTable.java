@@ -6,6 +6,7 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
@@ -66,6 +67,10 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
     return history.getHasArchive()
         ? decodeValue(key, HistoryArchiver.readArchived(reader, table, key, asOf), asOf)
         : null;
+  }
+
+  Iterable<Row> scanRows(byte[] from, byte[] to) {
+    return RowScanner.scanRows(reader, table, from, to, false);
   }
 
   List<V> listValues(byte[] from, byte[] to, long asOf, int limit) {

@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** Builds the reply to a committed sync from its events. For one thread at a time. */
 final class SyncAssembly {
@@ -36,6 +37,7 @@ final class SyncAssembly {
   private final NoticeReader noticeReader;
   private final Recalls recalls;
   private final long acknowledgedThrough;
+  private final OptionalLong visitsOmittedFrom;
 
   /** Reads only if {@code pushedRows} lacks a partition of {@code plan}. */
   SyncAssembly(
@@ -46,6 +48,7 @@ final class SyncAssembly {
     this.snapshot = snapshot;
     SyncService.Request request = plan.getRequest();
     deviceId = plan.getDeviceId();
+    visitsOmittedFrom = plan.getVisitsOmittedFrom();
     assignments = snapshot.getAssignments(deviceId);
     clinicianId = assignments.getClinicianId(snapshot.asOf());
     noticeReader = new NoticeReader(snapshot, deviceId, request.noticesAfter());
@@ -116,7 +119,8 @@ final class SyncAssembly {
                     .filter(notice -> isOwn(notice.action()))
                     .toList())
             : List.of(),
-        snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration());
+        snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
+        visitsOmittedFrom);
   }
 
   private static Map<String, FlatEvent> collectEvents(

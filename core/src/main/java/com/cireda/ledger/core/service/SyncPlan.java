@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
@@ -30,6 +31,7 @@ final class SyncPlan {
   private List<ActionView> savedResults = List.of();
   private List<PlannedMember> members = List.of();
   private int partitionCount;
+  private OptionalLong visitsOmittedFrom = OptionalLong.empty();
 
   SyncPlan(Principal device, SyncService.Request request) {
     this.device = device;
@@ -117,6 +119,10 @@ final class SyncPlan {
     return members;
   }
 
+  OptionalLong getVisitsOmittedFrom() {
+    return visitsOmittedFrom;
+  }
+
   int countPartitions() {
     return partitionCount;
   }
@@ -127,6 +133,8 @@ final class SyncPlan {
     }
     String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
-    return snapshot.catalog().getSchedule().listCaseload(clinicianId, snapshot.asOf());
+    var window = snapshot.catalog().getSchedule().readSyncWindow(clinicianId, snapshot.asOf());
+    visitsOmittedFrom = window.omittedFrom();
+    return window.visitsByMember();
   }
 }

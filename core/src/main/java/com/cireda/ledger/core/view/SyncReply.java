@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * The answer to a sync.
@@ -14,6 +15,7 @@ import java.util.Map;
  * @param explanations by sequence, for the conflicts that a change of facts or identity caused
  * @param notices applied actions of this device that were undermined later
  * @param signingKeyGeneration the generation that signs {@code packages}
+ * @param visitsOmittedFrom present if {@code packages} lacks visits that start then or later
  */
 public record SyncReply(
     long systemTime,
@@ -26,7 +28,8 @@ public record SyncReply(
     List<PackageView> packages,
     List<Recall> recalls,
     List<ExplainedReview> notices,
-    int signingKeyGeneration) {
+    int signingKeyGeneration,
+    OptionalLong visitsOmittedFrom) {
   /** Returns the reply to a sync that is saved, but whose verdicts were not ready in time. */
   public static SyncReply ofIncomplete(long systemTime, long acknowledgedThrough) {
     return new SyncReply(
@@ -40,7 +43,8 @@ public record SyncReply(
         List.of(),
         List.of(),
         List.of(),
-        0);
+        0,
+        OptionalLong.empty());
   }
 
   /** Returns the id of the version that superseded the one that {@code result} cites. */

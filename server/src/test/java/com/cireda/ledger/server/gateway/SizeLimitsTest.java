@@ -19,25 +19,25 @@ class SizeLimitsTest {
     this.node = node;
   }
 
-  /**
-   * Each patient of a quarantine item gets a marker, which repeats the source's and the item's ids.
-   */
+  /** The record directory repeats each row that has a {@code reissueRevision}. */
   @Test
   void batchWithinTheBodyLimitWhoseEntryIsTooLargeGets413() {
     String sourceId = "s".repeat(128);
-    String patientIds = joinItems(8, "'%0128d'"::formatted);
-    String items =
+    String rows =
         joinItems(
             10_000,
             index ->
-                "{'quarantineId': '%0128d', 'cause': 'x', 'content': 'x', 'patientIds': %s}"
-                    .formatted(index, patientIds));
+                """
+                {'patientId': 'p%d', 'recordId': 'r%<d', 'revision': 1, 'reissueRevision': 2, 'type': 'vital', \
+                'system': 's', 'code': 'c', 'validFrom': '2020', 'display': '%s'}
+                """
+                    .formatted(index, "d".repeat(1480)));
 
     TestNode.Response response =
         node.tryPost(
             "/v1/sources/" + sourceId + "/observations",
             node.putSource(sourceId, "clinic"),
-            "{'observations': [], 'quarantine': " + items + "}");
+            "{'observations': " + rows + "}");
 
     response.assertProblem(413, "requestTooLarge");
     assertThat(response.getText("/detail")).contains("log entry");

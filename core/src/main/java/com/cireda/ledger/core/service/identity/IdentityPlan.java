@@ -108,6 +108,9 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
     }
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
+    if (!split) {
+      VisitLimit.checkMerge(snapshot, from, into);
+    }
     // Visits follow a merge, and return when a split restores the merged member.
     for (Visit visit :
         snapshot.catalog().getSchedule().listMemberVisits(split ? into : from, snapshot.asOf())) {

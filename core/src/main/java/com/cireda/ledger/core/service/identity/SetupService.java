@@ -36,7 +36,12 @@ public final class SetupService {
 
   public long putVisits(Principal admin, List<Visit> visits) {
     requireDistinct("visitId", visits, Visit::getVisitId);
-    return commitChange(admin, snapshot -> planVisits(snapshot, visits));
+    return commitChange(
+        admin,
+        snapshot -> {
+          VisitLimit.checkVisits(snapshot, visits);
+          return planVisits(snapshot, visits);
+        });
   }
 
   /** Gives a device's clinician an audited visit that starts now, and so the member's package. */

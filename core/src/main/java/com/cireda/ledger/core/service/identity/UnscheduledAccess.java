@@ -16,6 +16,9 @@ import java.util.concurrent.TimeUnit;
 record UnscheduledAccess(Principal device, String memberId, String reason) {
   private static final long WINDOW_MICROS = TimeUnit.HOURS.toMicros(24);
 
+  /** A repetition within this time keeps the visit's start, because each new start adds rows. */
+  private static final long REPEAT_MICROS = TimeUnit.MINUTES.toMicros(1);
+
   /** A clinician sees about 8 patients a day, so this covers a colleague's whole round. */
   private static final int MAX_USUAL_COUNT = 10;
 
@@ -24,12 +27,17 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
   Visit createVisit(Snapshot snapshot) {
     // Ids may contain the separator, and two devices must never share a visit id.
     String escapedDeviceId = device.id().replace("%", "%25").replace(":", "%3A");
-    return Visit.newBuilder()
-        .setVisitId("unscheduled:" + escapedDeviceId + ':' + memberId)
-        .setClinicianId(snapshot.authenticatePrincipal(device).getClinicianId())
-        .setMemberId(memberId)
-        .setStart(snapshot.asOf())
-        .build();
+    var visit =
+        Visit.newBuilder()
+            .setVisitId("unscheduled:" + escapedDeviceId + ':' + memberId)
+            .setClinicianId(snapshot.authenticatePrincipal(device).getClinicianId())
+            .setMemberId(memberId);
+    Visit previous = snapshot.catalog().getSchedule().getVisit(visit.getVisitId(), snapshot.asOf());
+    long start =
+        previous != null && Math.abs(snapshot.asOf() - previous.getStart()) < REPEAT_MICROS
+            ? previous.getStart()
+            : snapshot.asOf();
+    return visit.setStart(start).build();
   }
 
   /** Adds the count, the audit record and any review item. A member counts once in the window. */

@@ -51,6 +51,9 @@ public final class SyncJson {
           json.put("packageId", recall.held().packageId());
           json.put("reason", recall.reason());
         });
+    if (reply.visitsOmittedFrom().isPresent()) {
+      json.putTime("visitsOmittedFrom", reply.visitsOmittedFrom().getAsLong());
+    }
     json.putObjects("notices", reply.notices(), ExplanationJson::writeNotice);
   }
 

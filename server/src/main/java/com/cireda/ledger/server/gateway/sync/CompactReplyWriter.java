@@ -28,6 +28,7 @@ final class CompactReplyWriter {
             .setAcknowledgedThrough(reply.acknowledgedThrough())
             .setDecidedCount(reply.results().size());
     setIfNotEmpty(reply.clinicianId(), wire::setClinicianId);
+    reply.visitsOmittedFrom().ifPresent(wire::setVisitsOmittedFrom);
     if (!reply.results().isEmpty()) {
       wire.setFirstSequence(reply.results().getFirst().action().getSequence());
     }

@@ -113,7 +113,8 @@ final class SampleReplies {
             .map(reason -> new Recall(new HeldPackage("m-3", "p-0"), reason))
             .toList(),
         List.of(new ExplainedReview(review, explanation)),
-        0);
+        0,
+        OptionalLong.empty());
   }
 
   private static ActionView createResult(long sequence, long systemTime, Verdict.Reason reason) {
