@@ -38,6 +38,9 @@ syncs:
   actionCount: 200
   sharedMemberWeight: 0.5     # Actions on a shared member, relative to an exclusive one.
   heldVersionShare: 0         # Of the versions that a device has, those that it asks to omit.
+  # Resuming TLS sessions keeps the hybrid key exchange, and saves a gateway 0.06 ms a sync
+  # (journal/gateway.md). Off, because a node's restart ends its sessions. Turn it on to model a day without one.
+  resumesTls: false
   noteShare: 0                # Actions with a note of about 100 characters.
   unscheduledShare: 0         # Devices that open three unscheduled visits before their first sync.
   warmupCount: 4000           # Untimed full syncs before the devices download their packages.

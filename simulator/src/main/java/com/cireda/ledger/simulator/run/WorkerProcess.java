@@ -16,8 +16,6 @@ final class WorkerProcess implements WorkerHandle {
   private static final List<String> JVM_OPTIONS =
       List.of(
           "-XX:+PerfDisableSharedMem",
-          // Tablets share no TLS sessions, so every sync performs a full handshake.
-          "-Dio.netty.handler.ssl.openssl.sessionCacheClient=false",
           "-Dio.netty.leakDetection.level=disabled",
           // Standard output carries the protocol.
           "-Xlog:disable",
@@ -37,6 +35,9 @@ final class WorkerProcess implements WorkerHandle {
   WorkerProcess(Launcher launcher, CpuLayout cpus, WorkerTask task) throws IOException {
     this.task = task;
     List<String> jvmOptions = new ArrayList<>(JVM_OPTIONS);
+    jvmOptions.add(
+        "-Dio.netty.handler.ssl.openssl.sessionCacheClient="
+            + task.plan().scenario().syncs().resumesTls());
     jvmOptions.addAll(
         Runtime.getRuntime().availableProcessors() < MIN_LOW_LATENCY_CPU_COUNT
             ? LOW_CPU_OPTIONS

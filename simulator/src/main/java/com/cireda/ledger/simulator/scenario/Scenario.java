@@ -68,6 +68,7 @@ public record Scenario(
   /** The timed syncs. */
   public record Syncs(
       Client client,
+      boolean resumesTls,
       double perSecond,
       double capacityShare,
       double seconds,
