@@ -241,6 +241,7 @@ final class Call {
     boolean wasUploading =
         attempt.sent() && target.progress != null && !target.progress.isReceivingReply();
     target.inFlight = false;
+    target.exchange = null;
     target.progress = null;
     target.permit = null;
     if (result.isDone()) {

@@ -120,7 +120,9 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    abort(new IOException("the connection was closed"));
+    if (!isClosed) {
+      abort(new IOException("the connection was closed"));
+    }
   }
 
   @Override

@@ -3,6 +3,7 @@ package com.cireda.ledger.client.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
+import com.github.luben.zstd.Zstd;
 import java.net.URLEncoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,6 @@ public record Request(
     boolean splittable) {
   private static final String JSON = "application/json";
   private static final int COMPRESSED_BYTES_MIN = 1024;
-  private static final int COMPRESSION_LEVEL = 3;
 
   public Request(
       String method,
@@ -81,10 +81,7 @@ public record Request(
 
   /** Compresses the body on the caller's thread, unless it is small. */
   public Request withCompression() {
-    byte[] compressed =
-        body.length < COMPRESSED_BYTES_MIN
-            ? null
-            : Compression.compressBytes(body, COMPRESSION_LEVEL);
+    byte[] compressed = body.length < COMPRESSED_BYTES_MIN ? null : Zstd.compress(body);
     return withOptions(idempotent, tag, affinityKey, compressed, splittable);
   }
 

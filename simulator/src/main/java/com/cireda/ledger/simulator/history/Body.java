@@ -1,6 +1,7 @@
 package com.cireda.ledger.simulator.history;
 
 import com.cireda.ledger.client.transport.Compression;
+import com.github.luben.zstd.Zstd;
 
 /** An HTTP body in the content encoding in which it was transferred. The bytes are not copied. */
 @SuppressWarnings("ArrayRecordComponent")
@@ -39,7 +40,7 @@ public record Body(Format format, Encoding encoding, byte[] bytes) {
 
   public Body compress() {
     return encoding == Encoding.IDENTITY && bytes.length > COMPRESSION_THRESHOLD_BYTES
-        ? new Body(format, Encoding.ZSTD, Compression.compressBytes(bytes, 1))
+        ? new Body(format, Encoding.ZSTD, Zstd.compress(bytes, 1))
         : this;
   }
 }
