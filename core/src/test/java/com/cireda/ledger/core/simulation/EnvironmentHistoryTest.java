@@ -9,12 +9,18 @@ import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
+import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.rules.RuleService;
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationHandler;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -77,6 +83,42 @@ class EnvironmentHistoryTest {
 
     assertThat(compiledTexts)
         .containsExactly(formatBundle("active", 12, "true"), formatBundle("removed", 2, "true"));
+  }
+
+  @Test
+  void activatedBundleIsCompiledBeforeItsEntryIsApplied() {
+    var store = new InMemoryStore();
+    var bundles = new HashMap<String, RuleBundle>();
+    var catalog =
+        new Catalog(
+            store,
+            new Position(0, 0),
+            1,
+            text -> bundles.computeIfAbsent(text, RuleBundles::compile));
+    var random = new Random(0);
+    Cluster gateway =
+        new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000)
+            .connectGateway(_ -> {});
+    InvocationHandler forwardToCatalog =
+        (_, method, arguments) -> {
+          if (method.getName().equals("awaitPreparedRules")) {
+            catalog.getEnvironments().getCodeTables().prepareStagedRules();
+          } else if (arguments != null && arguments[0] instanceof Proposal proposal) {
+            int compiledCount = bundles.size();
+            long index = catalog.getPosition().index() + 1;
+            catalog.applyChange(index, proposal.editCatalog().build(), store);
+            store.commit();
+            catalog.advancePosition(new Position(index, index));
+            assertThat(bundles.size()).as("bundles compiled after apply").isEqualTo(compiledCount);
+          }
+          return method.invoke(gateway, arguments);
+        };
+
+    new Ledger(Reflection.newProxy(Cluster.class, forwardToCatalog))
+        .getRules()
+        .activateBundle(Principal.ROOT, formatBundle("active", 1, "true"));
+
+    assertThat(catalog.getEnvironments().get(Long.MAX_VALUE).rules().getRules()).hasSize(1);
   }
 
   @Test
