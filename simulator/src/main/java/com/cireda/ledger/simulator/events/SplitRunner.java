@@ -60,10 +60,9 @@ final class SplitRunner implements EventRunner {
                 member.listWrongIdentifiers(),
                 memberId + "-target",
                 "Different people"));
+    recordDuration("correctedMs", startNanos, meter);
     JsonNode trace = context.admin().get(tracePath);
-    meter.addCount(
-        "events." + name + ".correctedAndTracedMs",
-        Math.ceilDiv(System.nanoTime() - startNanos, 1_000_000));
+    recordDuration("correctedAndTracedMs", startNanos, meter);
     expectCount("factCount", settings.factCount(), trace.path("facts").size(), meter);
     expectCount(
         "versionCount",
@@ -97,6 +96,11 @@ final class SplitRunner implements EventRunner {
       device.prepareSync(0);
     }
     return meter.toMeasurement();
+  }
+
+  private void recordDuration(String field, long startNanos, Meter meter) {
+    long millis = Math.ceilDiv(System.nanoTime() - startNanos, 1_000_000);
+    meter.addCount("events." + name + "." + field, millis);
   }
 
   private void expectCount(String field, int expected, long actual, Meter meter) {
