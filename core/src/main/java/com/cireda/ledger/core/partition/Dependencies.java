@@ -2,7 +2,6 @@ package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.BlockRevisions;
 import com.cireda.ledger.core.model.Evaluation;
-import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -32,6 +31,10 @@ final class Dependencies {
   private static final int CITED_RECORDS = 2;
   private static final int RELEVANT_RECORDS = 3;
   private static final int ENTRY_LENGTH = 4;
+
+  /** Derives the hash of a member's second entry, which holds its wide filter. */
+  private static final long WIDE_HASH_MASK = 0x9e3779b97f4a7c14L;
+
   private static final int MAX_PROBE_COUNT = 16;
   private static final int READ_AHEAD_ROW_COUNT = 256;
 
@@ -51,19 +54,6 @@ final class Dependencies {
     this.maxBytes = maxBytes;
   }
 
-  /** Returns a Bloom filter of the record ids of {@code facts}. Part of the storage format. */
-  static long computeRecordBits(List<Fact> facts) {
-    long bits = 0;
-    for (int index = 0; index < facts.size() && bits != -1; index++) {
-      bits |= hashRecordId(facts.get(index).getRecordId());
-    }
-    return bits;
-  }
-
-  static boolean mayContain(long recordBits, String recordId) {
-    return (hashRecordId(recordId) & ~recordBits) == 0;
-  }
-
   /**
    * Revisions up to {@code lowestRevision} replace nothing. Unless {@code group} has all set bits,
    * every recorded evaluation must be committed.
@@ -79,6 +69,7 @@ final class Dependencies {
         || group.getBlock().size() > MAX_INSPECTED_BLOCK_BYTES) {
       return true;
     }
+    long citedBits = entries[entry + CITED_RECORDS];
     long relevantBits = entries[entry + RELEVANT_RECORDS];
     for (BlockRevisions.Revision fact :
         Messages.parse(REVISIONS_PARSER, group.getBlock()).getFactsList()) {
@@ -86,11 +77,12 @@ final class Dependencies {
           fact.getRevision() > lowestRevision
               && (fact.getPrefix()
                   ? relevantBits != 0
-                  : mayContain(relevantBits, fact.getRecordId()));
+                  : RecordFilters.mayContain(relevantBits, fact.getRecordId())
+                      && (!RecordFilters.needsWideFilter(relevantBits)
+                          || passesWideFilter(group.getHolder(), fact.getRecordId())));
       // A variant of a supporting record contradicts it, whatever its code.
       if (mayReplace
-          || (group.getRelevant()
-              && mayContain(entries[entry + CITED_RECORDS], fact.getRecordId()))) {
+          || (group.getRelevant() && RecordFilters.mayContain(citedBits, fact.getRecordId()))) {
         return true;
       }
     }
@@ -98,7 +90,20 @@ final class Dependencies {
   }
 
   void recordEvaluation(String memberId, Evaluation evaluation) {
-    var _ = putEntry(hashMemberId(memberId), evaluation);
+    long hash = hashMemberId(memberId);
+    var _ = putEntry(hash, evaluation);
+    if (RecordFilters.needsWideFilter(evaluation.getRelevantRecordBits())) {
+      var _ = putWideEntry(hash ^ WIDE_HASH_MASK, evaluation);
+    }
+  }
+
+  private boolean passesWideFilter(String memberId, String recordId) {
+    long hash = hashMemberId(memberId) ^ WIDE_HASH_MASK;
+    int entry = findEntry(hash);
+    if (entries[entry] != hash) {
+      entry = putWideEntry(hash, readEvaluation(memberId));
+    }
+    return RecordFilters.mayContainWide(entries, entry + 1, recordId);
   }
 
   private int loadEntry(String memberId) {
@@ -108,12 +113,14 @@ final class Dependencies {
       return entry;
     }
     readAhead();
+    return putEntry(hash, readEvaluation(memberId));
+  }
+
+  private Evaluation readEvaluation(String memberId) {
     byte[] stored = reader.get(Table.EVALUATIONS, Keys.encode(memberId));
-    return putEntry(
-        hash,
-        stored == null
-            ? Evaluation.getDefaultInstance()
-            : Messages.parse(Evaluation.parser(), stored));
+    return stored == null
+        ? Evaluation.getDefaultInstance()
+        : Messages.parse(Evaluation.parser(), stored);
   }
 
   /**
@@ -130,16 +137,30 @@ final class Dependencies {
   }
 
   private int putEntry(long hash, Evaluation evaluation) {
-    if (entryCount * ENTRY_LENGTH > entries.length * 2 / 3
+    int entry = allocateEntry(hash);
+    entries[entry + READ_SETS] = evaluation.getReadSetBits();
+    entries[entry + CITED_RECORDS] = evaluation.getCitedRecordBits();
+    entries[entry + RELEVANT_RECORDS] = evaluation.getRelevantRecordBits();
+    return entry;
+  }
+
+  private int putWideEntry(long hash, Evaluation evaluation) {
+    int entry = allocateEntry(hash);
+    for (int index = 0; index < RecordFilters.WIDE_WORD_COUNT; index++) {
+      entries[entry + 1 + index] =
+          evaluation.getWideRecordBitsCount() == 0 ? -1 : evaluation.getWideRecordBits(index);
+    }
+    return entry;
+  }
+
+  private int allocateEntry(long hash) {
+    if (entryCount * ENTRY_LENGTH > entries.length * 3 / 4
         && 2L * Long.BYTES * entries.length <= maxBytes) {
       doubleTable();
     }
     int entry = findEntry(hash);
     entryCount += entries[entry] == 0 ? 1 : 0;
     entries[entry] = hash;
-    entries[entry + READ_SETS] = evaluation.getReadSetBits();
-    entries[entry + CITED_RECORDS] = evaluation.getCitedRecordBits();
-    entries[entry + RELEVANT_RECORDS] = evaluation.getRelevantRecordBits();
     return entry;
   }
 
@@ -168,10 +189,5 @@ final class Dependencies {
   /** Never zero. Two of a partition's 40,000 members collide with a probability of 1e-10. */
   private static long hashMemberId(String memberId) {
     return Hashing.farmHashFingerprint64().hashBytes(Keys.encode(memberId)).asLong() | 1;
-  }
-
-  private static long hashRecordId(String recordId) {
-    int hash = Keys.getSlot(recordId.hashCode(), Long.SIZE * Long.SIZE);
-    return (1L << (hash % Long.SIZE)) | (1L << (hash / Long.SIZE));
   }
 }

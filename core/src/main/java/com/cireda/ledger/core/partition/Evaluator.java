@@ -169,7 +169,9 @@ final class Evaluator {
     if (context.environment().engineVersion() > 1 && context.reviews().hasUndermined(memberId)) {
       state.setUnderminedAt(context.systemTime());
     }
-    return state.setEvaluation(evaluation.toBuilder().clearRelevantRecordBits()).build();
+    return state
+        .setEvaluation(evaluation.toBuilder().clearRelevantRecordBits().clearWideRecordBits())
+        .build();
   }
 
   private static void writeVersion(

@@ -127,10 +127,8 @@ final class MemberEvaluation {
       evaluation.setDueAt(dueAt);
     }
     if (environment.engineVersion() > 1) {
-      evaluation
-          .setReadSetBits(readSetBits)
-          .setCitedRecordBits(citedRecordBits)
-          .setRelevantRecordBits(Dependencies.computeRecordBits(relevantFacts));
+      evaluation.setReadSetBits(readSetBits).setCitedRecordBits(citedRecordBits);
+      RecordFilters.setRelevantRecords(evaluation, relevantFacts);
     }
     return result.setState(next.setEvaluation(evaluation)).build();
   }
@@ -238,7 +236,7 @@ final class MemberEvaluation {
     readSetBits |= assessment.readSetBits();
     for (RuleOutcome outcome : assessment.outcomes()) {
       if (outcome instanceof RuleOutcome.Fires fires) {
-        citedRecordBits |= Dependencies.computeRecordBits(fires.supporting());
+        citedRecordBits |= RecordFilters.computeRecordBits(fires.supporting());
       }
     }
   }

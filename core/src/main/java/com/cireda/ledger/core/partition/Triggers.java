@@ -148,6 +148,6 @@ public final class Triggers {
     return evaluation.getReadSetBits() == 0
         || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt()
         || (environment.rules().computeSetBits(fact) & evaluation.getReadSetBits()) != 0
-        || Dependencies.mayContain(evaluation.getCitedRecordBits(), fact.getRecordId());
+        || RecordFilters.mayContain(evaluation.getCitedRecordBits(), fact.getRecordId());
   }
 }

@@ -1,0 +1,63 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Evaluation;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.List;
+
+/** The Bloom filters of record ids that an evaluation stores. Part of the storage format. */
+final class RecordFilters {
+  static final int WIDE_WORD_COUNT = 3;
+
+  private RecordFilters() {}
+
+  static long computeRecordBits(List<Fact> facts) {
+    long bits = 0;
+    for (int index = 0; index < facts.size() && bits != -1; index++) {
+      bits |= hashRecordId(facts.get(index).getRecordId());
+    }
+    return bits;
+  }
+
+  static boolean mayContain(long recordBits, String recordId) {
+    return (hashRecordId(recordId) & ~recordBits) == 0;
+  }
+
+  static boolean needsWideFilter(long recordBits) {
+    return Long.bitCount(recordBits) >= Long.SIZE / 4;
+  }
+
+  static void setRelevantRecords(Evaluation.Builder evaluation, List<Fact> facts) {
+    evaluation.setRelevantRecordBits(computeRecordBits(facts));
+    if (!needsWideFilter(evaluation.getRelevantRecordBits())) {
+      return;
+    }
+    long[] words = new long[WIDE_WORD_COUNT];
+    for (int index = 0; index < facts.size() && (words[0] & words[1] & words[2]) != -1; index++) {
+      int hash = hashWide(facts.get(index).getRecordId());
+      words[hash % WIDE_WORD_COUNT] |= selectBits(hash / WIDE_WORD_COUNT);
+    }
+    for (long word : words) {
+      evaluation.addWideRecordBits(word);
+    }
+  }
+
+  /** Tests the wide filter that starts at {@code offset} in {@code words}. */
+  static boolean mayContainWide(long[] words, int offset, String recordId) {
+    int hash = hashWide(recordId);
+    return (selectBits(hash / WIDE_WORD_COUNT) & ~words[offset + hash % WIDE_WORD_COUNT]) == 0;
+  }
+
+  private static long hashRecordId(String recordId) {
+    return selectBits(Keys.getSlot(recordId.hashCode(), Long.SIZE * Long.SIZE));
+  }
+
+  private static int hashWide(String recordId) {
+    return Keys.getSlot(
+        Integer.reverse(recordId.hashCode()), WIDE_WORD_COUNT * Long.SIZE * Long.SIZE);
+  }
+
+  private static long selectBits(int hash) {
+    return (1L << (hash % Long.SIZE)) | (1L << (hash / Long.SIZE));
+  }
+}
