@@ -74,6 +74,7 @@ public final class RatisLog implements ReplicatedLog {
   /** Starts listening and returns without waiting for a quorum. */
   public static ReplicatedLog open(LogConfig config) throws IOException {
     LogDirectory directory = new LogDirectory(config);
+    Thread.ofPlatform().name("log-read-ahead").daemon().start(directory::readSegmentsAhead);
     RpcTransport transport = null;
     try {
       KnownVoters knownVoters = new KnownVoters(directory.getVotersFile(), config.initialVoters());

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class LogDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogDirectory.class);
   private static final int FORMAT_VERSION = 1;
+  private static final int READ_AHEAD_SEGMENT_COUNT = 8;
 
   private static final String RAFT_DIRECTORY = "raft";
   private static final String CLEAN_STOP_FILE = "clean-stop";
@@ -62,6 +63,25 @@ public final class LogDirectory implements AutoCloseable {
   public static boolean holdsPredecessor(Path root, HistoryId history) throws IOException {
     return !HistoryFile.readRelatedHistory(root, history).equals(history)
         && Files.exists(root.resolve(RAFT_DIRECTORY));
+  }
+
+  /**
+   * Decodes the first segments while the process is young. The optimizing compiler would otherwise
+   * reach Ratis's checksum loop only after recovery has read the log four times.
+   */
+  public void readSegmentsAhead() {
+    try {
+      for (Segment segment :
+          Segment.listSegments(getRaftDirectory()).stream()
+              .limit(READ_AHEAD_SEGMENT_COUNT)
+              .toList()) {
+        if (!segment.isOpen()) {
+          segment.readEntries(_ -> {});
+        }
+      }
+    } catch (IOException | IllegalStateException _) {
+      // The log is absent, or recovery will meet the same failure.
+    }
   }
 
   public Path getVotersFile() {
