@@ -19,7 +19,7 @@ final class Links {
   private static final long INDEX_BYTES = 256 << 20;
 
   private static final int SCAN_ROW_COUNT = 4096;
-  private static final int SCANS_PER_STEP = 32;
+  private static final int SCANS_PER_STEP = 8;
 
   private final VersionedTable<String> stored;
   private final LinkIndex index = new LinkIndex(INDEX_BYTES);

@@ -19,7 +19,7 @@ final class HeadPreloader implements HistoryVisitor {
   /** Visiting this many rows costs as much as reading one head when it is needed. */
   private static final int ROWS_PER_HEAD = 8;
 
-  private static final int MAX_REMAINING_ROW_COUNT = 512;
+  private static final int MAX_REMAINING_ROW_COUNT = 4096;
 
   private static final class Progress {
     /** The latest event, until a sync shows that the member is worth caching. */

@@ -2,7 +2,7 @@ package com.cireda.ledger.server.gateway.admission;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
  * Holds the new connections of a node that has just started before their TLS handshakes, which cost
@@ -22,7 +22,7 @@ final class SlowStart {
 
   private record Held(Handshake handshake, long arrivalNanos) {}
 
-  private final Queue<Held> held = new ArrayDeque<>();
+  private final Deque<Held> held = new ArrayDeque<>();
   private final int maxWindow;
   private long endNanos;
   private long nextBypassNanos;
@@ -66,15 +66,19 @@ final class SlowStart {
     isActive = nowNanos - endNanos < 0;
   }
 
-  /** Starts the oldest handshakes, as far as the window has space beside {@code syncCount}. */
+  /**
+   * Starts handshakes as far as the window has space beside {@code syncCount}. Every other one is
+   * the newest, so that a read, whose priority is not known yet, does not wait for a whole backlog.
+   */
   void releaseHandshakes(int syncCount) {
     while (!held.isEmpty()) {
-      if (held.element().handshake().isAbandoned()) {
-        held.remove();
+      if (held.getFirst().handshake().isAbandoned()) {
+        held.removeFirst();
+      } else if (held.getLast().handshake().isAbandoned()) {
+        held.removeLast();
       } else if (hasSpace(syncCount)) {
-        releasedCount++;
         unfinishedCount++;
-        held.remove().handshake().start();
+        (releasedCount++ % 2 == 0 ? held.removeFirst() : held.removeLast()).handshake().start();
       } else {
         return;
       }

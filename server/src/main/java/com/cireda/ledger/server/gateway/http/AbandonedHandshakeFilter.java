@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.server.gateway.admission.Admission;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
@@ -19,9 +20,14 @@ import java.util.concurrent.TimeUnit;
 final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
   static final long SLOW_LINK_DELAY_MILLIS = 500;
 
+  // A TLS client sends only its ClientHello before the server's reply.
+  private static final int MAX_HELD_BYTES = 32 << 10;
+  private static final int MAX_HELD_MESSAGE_COUNT = 256;
+
   private final List<Object> heldMessages = new ArrayList<>(2);
   private final boolean hasSlowLink;
   private final Admission admission;
+  private int heldByteCount;
 
   AbandonedHandshakeFilter(boolean hasSlowLink, Admission admission) {
     this.admission = admission;
@@ -44,11 +50,26 @@ final class AbandonedHandshakeFilter extends ChannelInboundHandlerAdapter {
       }
     }
     heldMessages.add(message);
+    heldByteCount += ((ByteBuf) message).readableBytes();
+    if (heldByteCount > MAX_HELD_BYTES || heldMessages.size() > MAX_HELD_MESSAGE_COUNT) {
+      var _ = context.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    releaseMessages();
+    context.fireChannelInactive();
+  }
+
+  private void releaseMessages() {
+    heldMessages.forEach(ReferenceCountUtil::release);
+    heldMessages.clear();
   }
 
   private void forwardMessages(ChannelHandlerContext context) {
     if (!context.channel().isActive()) {
-      heldMessages.forEach(ReferenceCountUtil::release);
+      releaseMessages();
       return;
     }
     context.pipeline().remove(this);

@@ -59,7 +59,7 @@ class SlowStartTest {
     }
 
     assertThat(windows).isSorted().startsWith(SlowStart.INITIAL_WINDOW + 1).endsWith(MAX_WINDOW);
-    assertThat(startedIds).isSorted().allMatch(id -> id % 2 == 0);
+    assertThat(startedIds).startsWith(0, 1998, 2, 1996).allMatch(id -> id % 2 == 0);
   }
 
   @Test

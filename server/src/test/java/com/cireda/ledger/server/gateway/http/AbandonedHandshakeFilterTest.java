@@ -25,15 +25,22 @@ class AbandonedHandshakeFilterTest {
       channels.getLast().writeInbound(Unpooled.buffer().writeInt(1));
     }
     assertThat(channels.getLast().inboundMessages()).isEmpty();
+    var abandoned = new EmbeddedChannel(new AbandonedHandshakeFilter(false, admission));
+    ByteBuf clientHello = Unpooled.buffer().writeInt(1);
+    abandoned.writeInbound(clientHello);
+    abandoned.finish();
+    assertThat(clientHello.refCnt()).isZero();
 
     admission.handleTick();
 
-    for (EmbeddedChannel channel : channels) {
+    for (int step = 0; step < 3 * channels.size(); step++) {
+      EmbeddedChannel channel = channels.get(step % channels.size());
       channel.runPendingTasks();
-      assertThat(channel.inboundMessages()).hasSize(1);
       channel.advanceTimeBy(1, TimeUnit.SECONDS);
       channel.runPendingTasks();
     }
+
+    assertThat(channels).allMatch(channel -> channel.inboundMessages().size() == 1);
   }
 
   @Test
@@ -45,6 +52,15 @@ class AbandonedHandshakeFilterTest {
     channel.advanceTimeBy(AbandonedHandshakeFilter.SLOW_LINK_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     channel.runPendingTasks();
     assertThat(channel.inboundMessages()).hasSize(1);
+  }
+
+  @Test
+  void closesAHeldConnectionThatSendsMoreThanAClientHello() {
+    var channel = new EmbeddedChannel(new AbandonedHandshakeFilter(true, admission));
+
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[64 << 10]));
+
+    assertThat(channel.isOpen()).isFalse();
   }
 
   @ParameterizedTest
