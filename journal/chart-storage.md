@@ -42,6 +42,29 @@ Rewriting the old row in place was the first plan. A row of 560 MB of distinct f
 
 Such a chart stays that slow to list until new rows trigger its compaction.
 
+### Released charts past the limit
+
+At first such a chart was compacted up to the limit. That hid its later facts, changed replayed evaluations and made its old lists fail.
+
+| Option | Verdict |
+|---|---|
+| Load it whole | Over 1 GB of heap for a million facts |
+| Copy it into segments over many entries | Not built. Reads need the old row meanwhile, and a timeline still needs every record. |
+| An index of primitive arrays | Not built. It is a second implementation of the timeline's rules. |
+| **Keep the row, read it in 32 MiB pages, and resolve a window of records per pass** | Chosen. `Timeline` decides each window, and a property test compares that with the whole. |
+
+- A page far into the list took every earlier window: 17 to 60 s for a million facts, with C1 only and a load average over 40. A cursor now
+  names its window, and a page takes 2 to 7 s. Only an offset that 0.1.0 issued is still that slow.
+- The 490 MB chart twice exhausted a 1 GiB heap. Protocol Buffers copies a whole native buffer to decode it. After that was avoided it happened
+  again, probably through concurrent attempts on one replica, and not since they share a budget.
+- Rules need all relevant facts at once, and weights are relevant. A replay of 0.1.0's entries therefore loads them all, which fits 1 GiB for a
+  million. A limit there would change answers. Later evaluations apply the limits and flag the member.
+
+| Left by 0.1.0 with nodes down, 1 GiB heaps, a167f6db, one run each | Until all three serve | First page of facts |
+|---|---|---|
+| 35 resends, two nodes down | 20 s | 2 to 5 s |
+| A million readings, one node down | 46 s | 2 to 13 s, six at once |
+
 ## Where rows past a limit go
 
 The source's quarantine is in the catalog, but only the partition knows that a chart is full. Rows in flight would need a

@@ -23,6 +23,11 @@ Two clusters had the same `clusterId` by default, and accepted each other's disk
 An old disk then needs no special case. It repeats the procedure, finds that the others already have a log, and is an empty voter whose
 stores fail the check below. The cost is a restart. A machine whose disk *and* configuration are old cannot know it; it stops when a node of the successor calls.
 
+That first left a second or so of service at every start, and the stop lasted only until the next one. Now a sole voter listens for 1.5 s
+before it elects itself, records a call on disk, and `cireda node` compares its configuration with a `definition.json` beside it. What remains is a machine that was
+rolled back whole and that no other node reaches. Two more sources of evidence were not built: a new certificate authority protects only
+clients that get it, and a history header only clients that have met the successor.
+
 ## Options for the identity
 
 | Option | Result |

@@ -33,5 +33,13 @@ are compared only at equal commit indexes, so a missed or late snapshot gives no
 - A store without a reachable peer is not read. Finding a bad block there would only make the partition reopen for ever.
 - Two differing replicas with the third away both stop answering, as they do over digests.
 
-Not done: holding a store back until its first scrub. A restart would then take as long as reading every store. An edited store
-therefore answers until it is scrubbed, which is why the guarantees assume that nobody edits one.
+## Edited stores
+
+Holding every store back until its first scrub would make a restart as long as reading them all. Instead each batch stores the sequence
+number that RocksDB has after it. Another program's write raises the number but not the copy, and only such a store is held back. The mark
+survives restarts until a scrub agrees. A false alarm costs one scrub, whereas discarding the store at once could discard every replica.
+
+## What remains
+
+A replica that miscomputes while it runs answers for up to 0.4 s. Comparing each answer with a second replica would close that, at a round
+trip per sync and with no answers while only one replica is up. It was not built, and it would miss a bug that all replicas share.
