@@ -261,12 +261,23 @@ final class MemberEvaluation {
     return environment.engineVersion() == 1 ? facts : facts.subList(0, count);
   }
 
+  /** A finding that cites a fact from after the last evaluation differs from every version. */
+  private boolean hasNewFact(List<Fact> facts) {
+    for (Fact fact : facts) {
+      if (fact.getSystemTime() > previous.getEvaluation().getSystemTime()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void issueIfChanged(Rule rule, RuleOutcome.Fires fires) {
     List<Fact> supporting = limitEvidence(fires.supporting());
     List<Fact> contradicting = limitEvidence(fires.contradicting());
     int supportingOmittedCount = fires.supporting().size() - supporting.size();
     int contradictingOmittedCount = fires.contradicting().size() - contradicting.size();
-    RecommendationVersion standing = findStandingVersion(rule.id());
+    RecommendationVersion standing =
+        hasNewFact(supporting) || hasNewFact(contradicting) ? null : findStandingVersion(rule.id());
     if (standing != null
         && standing.getRuleVersion() == rule.version()
         && standing.getIdentityVersion() == member.getIdentityVersion()

@@ -117,7 +117,9 @@ class StandingRecommendationTest {
             state,
             Timeline.ofBlocks(List.of(block.build()), _ -> true),
             recommendation -> standing.get(recommendation.getRuleId()));
-    state = result.getState();
+    MemberState.Builder stamped = result.getState().toBuilder();
+    stamped.getEvaluationBuilder().setSystemTime(systemTime);
+    state = stamped.build();
     result.getVersionsList().forEach(version -> standing.put(version.getRuleId(), version));
     standing.keySet().removeIf(ruleId -> Recommendations.findStanding(state, ruleId) == null);
   }
