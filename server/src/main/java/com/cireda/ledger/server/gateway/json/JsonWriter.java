@@ -6,7 +6,10 @@ import java.io.IOException;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the fields of a JSON object in the API's value formats. */
+/**
+ * Writes the fields of a JSON object in the API's value formats. Jackson writes only the values
+ * that need escapes or formatting: a generator had to be flushed before each cached fragment.
+ */
 public final class JsonWriter {
   private static final double MAX_EXACT_INTEGER = 1L << 53;
 
@@ -20,13 +23,13 @@ public final class JsonWriter {
     void encode(JsonWriter json, T value) throws IOException;
   }
 
-  private final JsonGenerator generator;
   private final OutputBuffer output;
 
   /** If present, has the first {@code escapedThrough} bytes of the output as string content. */
   private final @Nullable OutputBuffer escapedOutput;
 
   private int escapedThrough;
+  private boolean needsComma;
   private final byte[] timeBuffer = new byte[ITU.MAX_FORMAT_LENGTH];
 
   // The verdicts of a sync share one time.
@@ -34,10 +37,8 @@ public final class JsonWriter {
   private int bufferedFractionDigits = -1;
   private int bufferedLength;
 
-  private JsonWriter(
-      JsonGenerator generator, OutputBuffer output, @Nullable OutputBuffer escapedOutput) {
+  private JsonWriter(OutputBuffer output, @Nullable OutputBuffer escapedOutput) {
     this.escapedOutput = escapedOutput;
-    this.generator = generator;
     this.output = output;
   }
 
@@ -47,18 +48,14 @@ public final class JsonWriter {
 
   private static void writeDocument(
       OutputBuffer output, @Nullable OutputBuffer escapedOutput, Fields fields) throws IOException {
-    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
-      generator.setCharacterEscapes(UnassignedCharacterEscapes.INSTANCE);
-      var json = new JsonWriter(generator, output, escapedOutput);
-      generator.writeStartObject();
-      fields.writeTo(json);
-      generator.writeEndObject();
-      json.flushOutputs();
-    }
+    var json = new JsonWriter(output, escapedOutput);
+    json.openContainer('{');
+    fields.writeTo(json);
+    json.closeContainer('}');
+    json.escapePendingBytes();
   }
 
-  private void flushOutputs() throws IOException {
-    generator.flush();
+  private void escapePendingBytes() {
     if (escapedOutput != null) {
       escapedOutput.writeEscaped(output.getArray(), escapedThrough, output.size() - escapedThrough);
     }
@@ -66,21 +63,28 @@ public final class JsonWriter {
 
   /** Appends rendered fields to the current object, which must already have a field. */
   public void putFragment(JsonFragment fragment) throws IOException {
-    flushOutputs();
+    escapePendingBytes();
     fragment.writeTo(output, escapedOutput);
     escapedThrough = output.size();
   }
 
   public void put(String name, @Nullable String value) throws IOException {
-    generator.writeStringField(name, value);
+    if (value == null) {
+      putNull(name);
+    } else {
+      writeName(name);
+      writeString(value);
+    }
   }
 
   public void put(String name, long value) throws IOException {
-    generator.writeNumberField(name, value);
+    writeName(name);
+    output.appendNumber(value);
   }
 
   public void put(String name, boolean value) throws IOException {
-    generator.writeBooleanField(name, value);
+    writeName(name);
+    output.appendAscii(Boolean.toString(value));
   }
 
   public void put(String name, Enum<?> value) throws IOException {
@@ -92,7 +96,7 @@ public final class JsonWriter {
     if (value == Math.rint(value) && Math.abs(value) < MAX_EXACT_INTEGER) {
       put(name, (long) value);
     } else {
-      generator.writeNumberField(name, value);
+      putValue(name, value);
     }
   }
 
@@ -107,23 +111,24 @@ public final class JsonWriter {
   }
 
   public void putNull(String name) throws IOException {
-    generator.writeNullField(name);
+    writeName(name);
+    output.appendAscii("null");
   }
 
   /** Writes an object of {@code fields} as a string, and leaves its text in {@code document}. */
   public void putDocumentText(String name, OutputBuffer document, Fields fields)
       throws IOException {
-    generator.writeFieldName(name);
-    generator.writeRawValue("\"");
-    generator.flush();
+    writeName(name);
+    output.appendAscii('"');
     document.reset();
     writeDocument(document, output, fields);
-    output.write('"');
+    output.appendAscii('"');
   }
 
   /** Writes any value by Jackson's data binding. */
   public void putValue(String name, Object value) throws IOException {
-    generator.writeObjectField(name, value);
+    writeName(name);
+    writeWithJackson(value);
   }
 
   public void putSystemTime(String name, long micros) throws IOException {
@@ -153,9 +158,10 @@ public final class JsonWriter {
   }
 
   public void putObject(String name, Fields fields) throws IOException {
-    generator.writeObjectFieldStart(name);
+    writeName(name);
+    openContainer('{');
     fields.writeTo(this);
-    generator.writeEndObject();
+    closeContainer('}');
   }
 
   public <T> void putObjectOrNull(String name, @Nullable T value, Encoder<T> encoder)
@@ -169,29 +175,35 @@ public final class JsonWriter {
 
   public <T> void putObjects(String name, Iterable<T> values, Encoder<T> encoder)
       throws IOException {
-    generator.writeArrayFieldStart(name);
+    writeName(name);
+    openContainer('[');
     for (T value : values) {
-      generator.writeStartObject();
+      writeComma();
+      openContainer('{');
       encoder.encode(this, value);
-      generator.writeEndObject();
+      closeContainer('}');
     }
-    generator.writeEndArray();
+    closeContainer(']');
   }
 
   public void putStrings(String name, Iterable<String> values) throws IOException {
-    generator.writeArrayFieldStart(name);
+    writeName(name);
+    openContainer('[');
     for (String value : values) {
-      generator.writeString(value);
+      writeComma();
+      writeString(value);
     }
-    generator.writeEndArray();
+    closeContainer(']');
   }
 
   public void putEnums(String name, Iterable<? extends Enum<?>> values) throws IOException {
-    generator.writeArrayFieldStart(name);
+    writeName(name);
+    openContainer('[');
     for (Enum<?> value : values) {
-      generator.writeString(EnumNames.format(value));
+      writeComma();
+      writeString(EnumNames.format(value));
     }
-    generator.writeEndArray();
+    closeContainer(']');
   }
 
   private void putTime(String name, long micros, int fractionDigits) throws IOException {
@@ -200,7 +212,46 @@ public final class JsonWriter {
       bufferedMicros = micros;
       bufferedFractionDigits = fractionDigits;
     }
-    generator.writeFieldName(name);
-    generator.writeRawUTF8String(timeBuffer, 0, bufferedLength);
+    writeName(name);
+    output.appendAscii('"');
+    output.appendBytes(timeBuffer, 0, bufferedLength);
+    output.appendAscii('"');
+  }
+
+  private void openContainer(char bracket) {
+    output.appendAscii(bracket);
+    needsComma = false;
+  }
+
+  private void closeContainer(char bracket) {
+    output.appendAscii(bracket);
+    needsComma = true;
+  }
+
+  /** Writes nothing before the first member of a container. */
+  private void writeComma() {
+    if (needsComma) {
+      output.appendAscii(',');
+    }
+    needsComma = true;
+  }
+
+  private void writeName(String name) throws IOException {
+    writeComma();
+    writeString(name);
+    output.appendAscii(':');
+  }
+
+  private void writeString(String value) throws IOException {
+    if (!output.tryAppendQuoted(value)) {
+      writeWithJackson(value);
+    }
+  }
+
+  private void writeWithJackson(Object value) throws IOException {
+    try (JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
+      generator.setCharacterEscapes(UnassignedCharacterEscapes.INSTANCE);
+      generator.writeObject(value);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.json;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 
 /** A growable buffer whose content can be signed or compressed without a copy. */
 public final class OutputBuffer extends ByteArrayOutputStream {
+  private static final int MAX_NUMBER_BYTES = 20;
   private static final VarHandle TWO_BYTES =
       MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -49,6 +51,44 @@ public final class OutputBuffer extends ByteArrayOutputStream {
     reserveBytes(length);
     System.arraycopy(source, offset, buf, count, length);
     count += length;
+  }
+
+  void appendAscii(char value) {
+    reserveBytes(1);
+    buf[count++] = (byte) value;
+  }
+
+  void appendAscii(String text) {
+    reserveBytes(text.length());
+    for (int index = 0; index < text.length(); index++) {
+      buf[count++] = (byte) text.charAt(index);
+    }
+  }
+
+  void appendNumber(long value) {
+    reserveBytes(MAX_NUMBER_BYTES);
+    count = NumberOutput.outputLong(value, buf, count);
+  }
+
+  /**
+   * Appends {@code text} in quotes if it is ASCII that needs no escape; otherwise returns false.
+   */
+  boolean tryAppendQuoted(String text) {
+    int length = text.length();
+    reserveBytes(length + 2);
+    byte[] target = buf;
+    int start = count + 1;
+    for (int index = 0; index < length; index++) {
+      char next = text.charAt(index);
+      if (next < ' ' || next > '~' || next == '"' || next == '\\') {
+        return false;
+      }
+      target[start + index] = (byte) next;
+    }
+    target[start - 1] = '"';
+    target[start + length] = '"';
+    count += length + 2;
+    return true;
   }
 
   private void reserveBytes(int length) {
