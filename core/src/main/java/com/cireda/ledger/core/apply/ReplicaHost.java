@@ -30,6 +30,9 @@ public interface ReplicaHost {
   /** Passes the rows of a decided sync, which may not be committed yet, to its gateway. */
   void publishSyncRows(SliceTask task, List<byte[]> rows);
 
+  /** Sends the rows that a worker has published. The adding thread sends its own once per round. */
+  default void flushSyncRows() {}
+
   /** Reads other partitions as of {@code index}, however long they take to reach it. */
   CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads);
 

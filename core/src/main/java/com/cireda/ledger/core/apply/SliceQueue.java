@@ -218,6 +218,7 @@ public final class SliceQueue {
             catalog, queued.task().position().systemTime(), slice, importedRows, writes);
     if (!syncRows.isEmpty()) {
       host.publishSyncRows(queued.task(), syncRows);
+host.flushSyncRows();
     }
     commitSlice(queued, writes);
   }

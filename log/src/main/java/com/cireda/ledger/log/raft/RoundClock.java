@@ -15,9 +15,13 @@ public final class RoundClock {
   private static final int BUSY_ENTRIES_PER_SECOND = 900;
 
   /** Each period divides the longer ones and a second. */
-  private static final long MIN_PERIOD_NANOS = 5_000_000;
+  private static final long MIN_PERIOD_NANOS = 10_000_000;
 
   private static final long MAX_PERIOD_NANOS = 20_000_000;
+  
+  /** Beyond this, as over a long link, a group does not wait for the previous one. */
+  private static final long IDLE_DELAY_NANOS = 4_000_000;
+
   private static final long SAMPLE_NANOS = 250_000_000;
 
   private long sampleStartNanos = System.nanoTime();
@@ -41,10 +45,10 @@ public final class RoundClock {
     return periodNanos > 0;
   }
 
-  /** Returns the time until the next round, or the shortest period if the log is not busy. */
+  /** Returns the time until the next round, or the longest wait for a group in flight if the log is not busy. */
   public long computeDelayNanos(Instant now) {
     return isBusy()
         ? periodNanos - now.getLong(ChronoField.NANO_OF_SECOND) % periodNanos
-        : MIN_PERIOD_NANOS;
+        : IDLE_DELAY_NANOS;
   }
 }

@@ -222,8 +222,10 @@ public final class PartitionReplica extends Replica {
     }
 
     @Override
-    public void reportProgress() {
-      context.rowSink().flushRows();
+    public void flushSyncRows() { context.rowSink().flushRows(); }
+
+@Override
+public void reportProgress() {
       synchronized (PartitionReplica.this) {
         waiters.releaseThrough(getUnappliedIndex() - 1);
         PartitionReplica.this.notifyAll();

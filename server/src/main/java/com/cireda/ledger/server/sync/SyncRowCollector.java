@@ -1,5 +1,8 @@
 package com.cireda.ledger.server.sync;
 
+import java.util.Queue;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
@@ -18,6 +21,7 @@ public final class SyncRowCollector {
   private static final long ORPHAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Map<Long, PendingSync> syncsByIndex = new ConcurrentHashMap<>();
+private final Queue<PendingSync> readySyncs = new ConcurrentLinkedQueue<>();
 
   /** Completes with the rows of {@code partitionCount} partitions, or fewer once it has expired. */
   CompletableFuture<SyncCommit> collectRows(Cluster.Commit commit, int partitionCount) {
@@ -32,8 +36,8 @@ public final class SyncRowCollector {
               pending.commit = commit;
               return pending;
             });
-    completeIfReady(sync, false);
-    return sync.result;
+    if (closeIfReady(sync, false)) { sync.completeResult(); }
+return sync.result;
   }
 
   void addRows(long index, int partition, List<byte[]> rows) {
@@ -43,7 +47,14 @@ public final class SyncRowCollector {
         sync.rowsByPartition.put(partition, rows);
       }
     }
-    completeIfReady(sync, false);
+    if (closeIfReady(sync, false)) { readySyncs.add(sync); }
+  }
+
+  /** Waking a gateway for each sync would let it preempt the thread that is adding the others. */
+  void completeReadySyncs() {
+    for (PendingSync sync; (sync = readySyncs.poll()) != null; ) {
+      sync.completeResult();
+    }
   }
 
   public void addBatch(SyncRowBatch batch) {
@@ -52,7 +63,8 @@ public final class SyncRowCollector {
           item.getIndex(),
           item.getPartition(),
           item.getRowsList().stream().map(ByteString::toByteArray).toList());
-    }
+}
+completeReadySyncs();
   }
 
   /** Ends the wait of the syncs that were committed more than {@code timeoutNanos} ago. */
@@ -60,7 +72,7 @@ public final class SyncRowCollector {
     long nowNanos = System.nanoTime();
     syncsByIndex.forEach((index, sync) -> {
       if (nowNanos - sync.startNanos > timeoutNanos) {
-        completeIfReady(sync, true);
+        if (closeIfReady(sync, true)) { sync.completeResult(); }
         syncsByIndex.computeIfPresent(
             index,
             (_, current) ->
@@ -71,17 +83,16 @@ public final class SyncRowCollector {
     });
   }
 
-  private void completeIfReady(PendingSync sync, boolean hasExpired) {
+  private boolean closeIfReady(PendingSync sync, boolean hasExpired) {
     Cluster.Commit commit;
     synchronized (sync) {
       commit = sync.commit;
-      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) {
-        return;
+      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) { return false;
       }
       sync.isClosed = true;
     }
     syncsByIndex.remove(commit.position().index());
-    sync.result.complete(new SyncCommit(commit, sync.rowsByPartition));
+    return true;
   }
 
   private static final class PendingSync {
@@ -91,5 +102,9 @@ public final class SyncRowCollector {
     volatile Cluster.@Nullable Commit commit;
     int partitionCount;
     boolean isClosed;
+
+    void completeResult() {
+      result.complete(new SyncCommit(Objects.requireNonNull(commit), rowsByPartition));
+    }
   }
 }

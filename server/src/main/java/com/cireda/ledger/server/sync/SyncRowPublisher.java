@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Hands rows to this node's gateway at once, and batches those of the others. Thread-safe. */
+/** Hands rows to this node's gateway and to the others, a batch at a time. Thread-safe. */
 public final class SyncRowPublisher implements SyncRowSink {
   private final String nodeId;
   private final SyncRowCollector collector;
@@ -41,6 +41,7 @@ public final class SyncRowPublisher implements SyncRowSink {
 
   @Override
   public void flushRows() {
+collector.completeReadySyncs();
     Map<String, SyncRowBatch.Builder> batches;
     synchronized (this) {
       if (batchesByGateway.isEmpty()) {
