@@ -68,13 +68,17 @@ public final class SliceQueue {
     });
   }
 
-  /** Adds to {@code prefetch} what {@link #addSlice} will look up for {@code task}. */
-  public void planPrefetch(SliceTask task, ByteCache.Prefetch prefetch) {
+  /** Speeds up {@link #addSlice} for {@code tasks}. */
+  public void prefetchHeads(List<SliceTask> tasks) {
     runGuarded(() -> {
-      SyncSlice sync = task.outline().findSync();
-      if (sync != null) {
-        partition.planPrefetch(sync, prefetch);
+      var prefetch = new ByteCache.Prefetch();
+      for (SliceTask task : tasks) {
+        SyncSlice sync = task.outline().findSync();
+        if (sync != null) {
+          partition.planPrefetch(sync, prefetch);
+        }
       }
+      prefetch.loadEntries();
     });
   }
 
@@ -218,7 +222,7 @@ public final class SliceQueue {
             catalog, queued.task().position().systemTime(), slice, importedRows, writes);
     if (!syncRows.isEmpty()) {
       host.publishSyncRows(queued.task(), syncRows);
-host.flushSyncRows();
+      host.flushSyncRows();
     }
     commitSlice(queued, writes);
   }

@@ -15,14 +15,15 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.SyncReply;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the reply to a committed sync from its events. For one thread at a time. */
 final class SyncAssembly {
@@ -30,7 +31,12 @@ final class SyncAssembly {
   private final String deviceId;
   private final Assignments assignments;
   private final String clinicianId;
-  private final ActionView[] results;
+  private final List<Action> actions;
+
+  /** Null for an action that is not notable. Most are not, and a compact reply omits them. */
+  private final @Nullable ActionView[] results;
+
+  private final List<ActionView> notableResults = new ArrayList<>();
   private final List<ActionView> outdatedResults = new ArrayList<>();
   private final Map<String, FlatEvent> events;
   private final List<VersionId> unreadVersionIds = new ArrayList<>();
@@ -53,10 +59,11 @@ final class SyncAssembly {
     clinicianId = assignments.getClinicianId(snapshot.asOf());
     noticeReader = new NoticeReader(snapshot, deviceId, request.noticesAfter());
     results = plan.getSavedResults().toArray(new ActionView[request.actions().size()]);
+    actions = request.actions();
     events = collectEvents(plan, snapshot, pushedRows);
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
       FlatEvent event = Objects.requireNonNull(events.get(member.memberId()));
-      addResults(member, event, request.actions());
+      addResults(member, event.listVerdicts());
       FlatState state = event.state();
       if (state != null) {
         noticeReader.addMember(member.memberId(), state);
@@ -69,6 +76,10 @@ final class SyncAssembly {
     }
     rendered.removeRendered(unreadVersionIds);
     for (ActionView result : results) {
+      if (result == null) {
+        continue;
+      }
+      notableResults.add(result);
       if (result.verdict().getReason() == Verdict.Reason.SUPERSEDED) {
         unreadVersionIds.add(SyncReply.getReplacementId(result));
       }
@@ -106,7 +117,8 @@ final class SyncAssembly {
         clinicianId,
         acknowledgedThrough,
         true,
-        Arrays.asList(results),
+        Lists.transform(actions, this::getResult),
+        notableResults,
         versions,
         outdatedResults.isEmpty()
             ? Map.of()
@@ -141,14 +153,28 @@ final class SyncAssembly {
     return events;
   }
 
-  private void addResults(SyncPlan.PlannedMember member, FlatEvent event, List<Action> uploaded) {
-    List<Verdict> verdicts = event.listVerdicts();
-    for (int index = 0; index < member.actions().size(); index++) {
-      Action action = member.actions().get(index);
+  private void addResults(SyncPlan.PlannedMember member, List<Verdict> verdicts) {
+    for (int index = 0; index < member.citationIndexes().length; index++) {
       Verdict verdict = verdicts.get(member.citationIndexes()[index]);
-      results[(int) (action.getSequence() - uploaded.getFirst().getSequence())] =
-          new ActionView(member.memberId(), deviceId, "", snapshot.asOf(), action, verdict);
+      if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE || member.hasExtraFields()) {
+        Action action = member.actions().get(index);
+        results[findIndex(action)] = createResult(action, verdict);
+      }
     }
+  }
+
+  private ActionView getResult(Action action) {
+    ActionView notable = results[findIndex(action)];
+    return notable != null ? notable : createResult(action, Verdict.getDefaultInstance());
+  }
+
+  private ActionView createResult(Action action, Verdict verdict) {
+    return new ActionView(
+        SyncPlan.getEventMemberId(action), deviceId, "", snapshot.asOf(), action, verdict);
+  }
+
+  private int findIndex(Action action) {
+    return (int) (action.getSequence() - actions.getFirst().getSequence());
   }
 
   private long findCursor(Map<Integer, List<byte[]>> pushedRows) {

@@ -23,7 +23,12 @@ final class SyncPlan {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record PlannedMember(
-      String memberId, int partition, int rowIndex, List<Action> actions, int[] citationIndexes) {}
+      String memberId,
+      int partition,
+      int rowIndex,
+      List<Action> actions,
+      int[] citationIndexes,
+      boolean hasExtraFields) {}
 
   private final Principal device;
   private final SyncService.Request request;

@@ -48,8 +48,12 @@ final class SyncSlices {
     slice.endField(actionsStart);
     slice.endField(packedStart);
     slice.endField(syncStart);
+    boolean hasExtraFields = false;
+    for (Action action : actions) {
+      hasExtraFields |= action.getExtraFieldsCount() > 0;
+    }
     return new SyncPlan.PlannedMember(
-        memberId, partition, memberCounts[partition]++, actions, citationIndexes);
+        memberId, partition, memberCounts[partition]++, actions, citationIndexes, hasExtraFields);
   }
 
   /** Adds the device's record, which follows the members, and passes the slices on. */

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  *
  * @param clinicianId the device's current clinician; empty unless {@code complete}
  * @param complete false when the actions are saved but their verdicts were not ready in time
+ * @param notableResults at least those that were not applied at {@code systemTime} without a detail
  * @param replacements the versions that the {@code SUPERSEDED} verdicts name
  * @param explanations by sequence, for the conflicts that a change of facts or identity caused
  * @param notices applied actions of this device that were undermined later
@@ -23,6 +24,7 @@ public record SyncReply(
     long acknowledgedThrough,
     boolean complete,
     List<ActionView> results,
+    List<ActionView> notableResults,
     Map<VersionId, RecommendationVersion> replacements,
     Map<Long, Explanation> explanations,
     List<PackageView> packages,
@@ -37,6 +39,7 @@ public record SyncReply(
         "",
         acknowledgedThrough,
         false,
+        List.of(),
         List.of(),
         Map.of(),
         Map.of(),

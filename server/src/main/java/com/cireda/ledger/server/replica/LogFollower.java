@@ -20,7 +20,7 @@ final class LogFollower implements AutoCloseable {
   private final ArrayDeque<CommittedEntry> received = new ArrayDeque<>();
   private long index;
 
-  /** {@code responderId} is as in {@link SliceRouter#routeEntry}. */
+  /** {@code responderId} is as in {@link SliceRouter#addEntry}. */
   LogFollower(
       ReplicatedLog log,
       Set<Integer> partitions,
@@ -56,10 +56,11 @@ final class LogFollower implements AutoCloseable {
         catalog.applyEntry(entry, control);
       }
       if (entry.index() > router.getPosition().index()) {
-        router.routeEntry(entry, control, responderId);
+        router.addEntry(entry, control, responderId);
       }
       index = entry.index();
     }
+    router.routeRound();
   }
 
   /** Returns false if the log delivers nothing for {@code timeout} before {@code lastIndex}. */

@@ -8,7 +8,6 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.partition.ChartCache;
 import com.cireda.ledger.core.partition.Partition;
 import com.cireda.ledger.core.service.LedgerException;
-import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -148,12 +147,15 @@ public final class PartitionReplica extends Replica {
     this.router = router;
   }
 
-  void planPrefetch(SliceTask task, ByteCache.Prefetch prefetch) {
-    queue.planPrefetch(task, prefetch);
+  void enqueueTasks(List<SliceTask> tasks) throws InterruptedException {
+    queue.prefetchHeads(tasks);
+    for (SliceTask task : tasks) {
+      enqueueTask(task);
+    }
   }
 
   /** Queues a slice, blocking while the queue is full and is being applied. */
-  void enqueueTask(SliceTask task) throws InterruptedException {
+  private void enqueueTask(SliceTask task) throws InterruptedException {
     if (isFull(task)) {
       awaitSpace(task);
     }
@@ -222,10 +224,12 @@ public final class PartitionReplica extends Replica {
     }
 
     @Override
-    public void flushSyncRows() { context.rowSink().flushRows(); }
+    public void flushSyncRows() {
+      context.rowSink().flushRows();
+    }
 
-@Override
-public void reportProgress() {
+    @Override
+    public void reportProgress() {
       synchronized (PartitionReplica.this) {
         waiters.releaseThrough(getUnappliedIndex() - 1);
         PartitionReplica.this.notifyAll();

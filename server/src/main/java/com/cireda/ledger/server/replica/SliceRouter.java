@@ -3,7 +3,6 @@ package com.cireda.ledger.server.replica;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.apply.SliceOutline;
 import com.cireda.ledger.core.apply.SliceTask;
-import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
@@ -19,6 +18,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the slices of consecutive entries to replicas and publishes how far it has got. */
@@ -29,12 +29,17 @@ final class SliceRouter {
   private final AtomicReferenceArray<@Nullable PartitionReplica> replicas;
   private final IndexWaiters waiters = new IndexWaiters();
   private final AtomicLong logOffset = new AtomicLong();
+  private final List<List<SliceTask>> roundByPartition;
+  private Position roundEnd;
   private volatile Position position;
   private volatile long lastEntryNanos = System.nanoTime();
 
   SliceRouter(int partitionCount, Position position) {
     replicas = new AtomicReferenceArray<>(partitionCount);
     this.position = position;
+    roundEnd = position;
+    roundByPartition =
+        Stream.<List<SliceTask>>generate(ArrayList::new).limit(partitionCount).toList();
   }
 
   /** Returns a router for {@code group} that starts at the earliest position among them. */
@@ -82,36 +87,39 @@ final class SliceRouter {
     }
   }
 
-  /** {@code responderId} is this node's id, or empty if it pushes no rows to gateways. */
-  void routeEntry(CommittedEntry entry, EntryControl control, String responderId)
-      throws InterruptedException {
+  /**
+   * Adds an entry to the round. {@code responderId} is this node's id, or empty if it pushes no
+   * rows to gateways.
+   */
+  void addEntry(CommittedEntry entry, EntryControl control, String responderId) {
     BitSet pushed =
         BitSet.valueOf(control.getRespondersOrDefault(responderId, ByteString.EMPTY).toByteArray());
-    var entryPosition = new Position(entry.index(), entry.systemTimeMicros());
+    roundEnd = new Position(entry.index(), entry.systemTimeMicros());
     long offset = logOffset.addAndGet(measureBytes(entry));
     long nowNanos = System.nanoTime();
     lastEntryNanos = nowNanos;
-    record Routed(PartitionReplica replica, SliceTask task) {}
-    var routed = new ArrayList<Routed>(entry.slices().size());
-    var prefetch = new ByteCache.Prefetch();
     for (Slice slice : entry.slices()) {
-      PartitionReplica replica = replicas.get(slice.partition());
-      if (replica != null) {
-        String gatewayId = pushed.get(slice.partition()) ? control.getGatewayId() : null;
-        var task =
-            new SliceTask(
-                entryPosition, new SliceOutline(slice.data()), offset, nowNanos, gatewayId);
-        replica.planPrefetch(task, prefetch);
-        routed.add(new Routed(replica, task));
-      }
+      String gatewayId = pushed.get(slice.partition()) ? control.getGatewayId() : null;
+      roundByPartition
+          .get(slice.partition())
+          .add(
+              new SliceTask(roundEnd, new SliceOutline(slice.data()), offset, nowNanos, gatewayId));
     }
-    prefetch.loadEntries();
-    for (Routed item : routed) {
-      item.replica().enqueueTask(item.task());
+  }
+
+  /** Routes one partition's slices after another's, while its state is in the CPU's cache. */
+  void routeRound() throws InterruptedException {
+    for (int partition = 0; partition < replicas.length(); partition++) {
+      List<SliceTask> tasks = roundByPartition.get(partition);
+      PartitionReplica replica = tasks.isEmpty() ? null : replicas.get(partition);
+      if (replica != null) {
+        replica.enqueueTasks(tasks);
+      }
+      tasks.clear();
     }
     synchronized (this) {
-      position = entryPosition;
-      waiters.releaseThrough(entry.index());
+      position = roundEnd;
+      waiters.releaseThrough(roundEnd.index());
     }
   }
 

@@ -1,8 +1,5 @@
 package com.cireda.ledger.server.sync;
 
-import java.util.Queue;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
@@ -10,8 +7,11 @@ import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ public final class SyncRowCollector {
   private static final long ORPHAN_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Map<Long, PendingSync> syncsByIndex = new ConcurrentHashMap<>();
-private final Queue<PendingSync> readySyncs = new ConcurrentLinkedQueue<>();
+  private final Queue<PendingSync> readySyncs = new ConcurrentLinkedQueue<>();
 
   /** Completes with the rows of {@code partitionCount} partitions, or fewer once it has expired. */
   CompletableFuture<SyncCommit> collectRows(Cluster.Commit commit, int partitionCount) {
@@ -36,8 +36,10 @@ private final Queue<PendingSync> readySyncs = new ConcurrentLinkedQueue<>();
               pending.commit = commit;
               return pending;
             });
-    if (closeIfReady(sync, false)) { sync.completeResult(); }
-return sync.result;
+    if (closeIfReady(sync, false)) {
+      sync.completeResult();
+    }
+    return sync.result;
   }
 
   void addRows(long index, int partition, List<byte[]> rows) {
@@ -47,7 +49,9 @@ return sync.result;
         sync.rowsByPartition.put(partition, rows);
       }
     }
-    if (closeIfReady(sync, false)) { readySyncs.add(sync); }
+    if (closeIfReady(sync, false)) {
+      readySyncs.add(sync);
+    }
   }
 
   /** Waking a gateway for each sync would let it preempt the thread that is adding the others. */
@@ -63,8 +67,8 @@ return sync.result;
           item.getIndex(),
           item.getPartition(),
           item.getRowsList().stream().map(ByteString::toByteArray).toList());
-}
-completeReadySyncs();
+    }
+    completeReadySyncs();
   }
 
   /** Ends the wait of the syncs that were committed more than {@code timeoutNanos} ago. */
@@ -72,7 +76,9 @@ completeReadySyncs();
     long nowNanos = System.nanoTime();
     syncsByIndex.forEach((index, sync) -> {
       if (nowNanos - sync.startNanos > timeoutNanos) {
-        if (closeIfReady(sync, true)) { sync.completeResult(); }
+        if (closeIfReady(sync, true)) {
+          sync.completeResult();
+        }
         syncsByIndex.computeIfPresent(
             index,
             (_, current) ->
@@ -87,7 +93,8 @@ completeReadySyncs();
     Cluster.Commit commit;
     synchronized (sync) {
       commit = sync.commit;
-      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) { return false;
+      if (commit == null || (!hasExpired && sync.rowsByPartition.size() < sync.partitionCount)) {
+        return false;
       }
       sync.isClosed = true;
     }

@@ -41,7 +41,7 @@ public final class SyncRowPublisher implements SyncRowSink {
 
   @Override
   public void flushRows() {
-collector.completeReadySyncs();
+    collector.completeReadySyncs();
     Map<String, SyncRowBatch.Builder> batches;
     synchronized (this) {
       if (batchesByGateway.isEmpty()) {

@@ -139,7 +139,8 @@ class ReplicaTest {
     var slice = new com.cireda.ledger.log.Slice(partition, ByteBuffer.wrap(data));
     var entry = new CommittedEntry(index, 1000 * index, true, List.of(slice), null, null);
     catalog.applyEntry(entry, EntryControl.getDefaultInstance());
-    router.routeEntry(entry, EntryControl.getDefaultInstance(), "");
+    router.addEntry(entry, EntryControl.getDefaultInstance(), "");
+    router.routeRound();
   }
 
   private static boolean awaitIndex(PartitionReplica replica, long index)

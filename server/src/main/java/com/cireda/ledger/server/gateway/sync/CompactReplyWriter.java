@@ -32,7 +32,7 @@ final class CompactReplyWriter {
     if (!reply.results().isEmpty()) {
       wire.setFirstSequence(reply.results().getFirst().action().getSequence());
     }
-    for (ActionView result : reply.results()) {
+    for (ActionView result : reply.notableResults()) {
       if (result.verdict().getReason() != Verdict.Reason.APPLIED
           || result.systemTime() != reply.systemTime()
           || !result.getDetail().isEmpty()) {

@@ -104,6 +104,7 @@ final class SampleReplies {
         39L + results.size(),
         true,
         results,
+        results,
         Map.of(VersionId.of(version), version),
         Map.of(44L, explanation),
         List.of(
