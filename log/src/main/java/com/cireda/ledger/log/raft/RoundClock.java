@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class RoundClock {
   /** Below this rate of the whole log, waiting would cost more latency than it saves. */
-  private static final int BUSY_ENTRIES_PER_SECOND = 900;
+  private static final int BUSY_ENTRIES_PER_SECOND = 1100;
 
   /** Each period divides the longer ones and a second. */
   private static final long MIN_PERIOD_NANOS = 10_000_000;
