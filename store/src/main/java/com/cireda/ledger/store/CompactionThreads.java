@@ -2,7 +2,7 @@ package com.cireda.ledger.store;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,12 +10,12 @@ import java.util.concurrent.Executors;
 /**
  * Runs the merges of all stores in idle time. One thread that cannot starve takes those that are
  * overdue, so a node without idle time merges more runs at once, which costs less, and never stops
- * its writes.
+ * its writes. That thread also builds the key filters.
  */
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
-  private final Set<Compactor> compactors = ConcurrentHashMap.newKeySet();
+  private final Map<Store, Compactor> compactors = new ConcurrentHashMap<>();
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
@@ -34,20 +34,23 @@ final class CompactionThreads implements AutoCloseable {
         });
   }
 
-  void addCompactor(Compactor compactor) {
-    compactors.add(compactor);
+  void addStore(Store store, Compactor compactor) {
+    compactors.put(store, compactor);
   }
 
   private void runMerges(boolean onlyOverdue) {
     try {
       while (!threads.isShutdown()) {
         boolean hasMerged = false;
-        for (Compactor compactor : List.copyOf(compactors)) {
+        for (Map.Entry<Store, Compactor> entry : List.copyOf(compactors.entrySet())) {
           try {
-            hasMerged |= compactor.runMerges(onlyOverdue);
+            if (onlyOverdue) {
+              entry.getKey().buildKeyFilterIfDue();
+            }
+            hasMerged |= entry.getValue().runMerges(onlyOverdue);
           } catch (StoreException _) {
             // The store is closed, or has recorded the failure and will be replaced.
-            compactors.remove(compactor);
+            compactors.remove(entry.getKey());
           }
         }
         if (!hasMerged) {

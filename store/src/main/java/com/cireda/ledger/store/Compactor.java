@@ -12,23 +12,23 @@ final class Compactor {
   /** Without flushes there is CPU time to spare, and reads gain from few runs. */
   private static final Duration QUIET_PERIOD = Duration.ofSeconds(30);
 
-  private static final double QUIET_WIDTH = MergePolicy.MIN_GROWTH;
-
   /** A merge is overdue at this multiple of its width, and the debt is 1 at twice that. */
   private static final double OVERDUE_FACTOR = 2.5;
 
   private final Database database;
-  private final List<Double> widthByFamily;
+  private final int width;
   private final AtomicReferenceArray<SortedRuns> runsByFamily;
   private final Lock mergeLock = new ReentrantLock();
 
-  /** {@code widthByFamily} is that of each column family's {@link MergePolicy} under load. */
-  Compactor(Database database, List<Double> widthByFamily) {
+  /** {@code width} is that of the {@link MergePolicy} under load. */
+  Compactor(Database database, int width) {
     this.database = database;
-    this.widthByFamily = widthByFamily;
+    this.width = width;
     runsByFamily =
         new AtomicReferenceArray<>(
-            widthByFamily.stream().map(_ -> SortedRuns.ofUnread()).toArray(SortedRuns[]::new));
+            IntStream.range(0, database.countFamilies())
+                .mapToObj(_ -> SortedRuns.ofUnread())
+                .toArray(SortedRuns[]::new));
   }
 
   /** Runs at most one merge per column family, and returns whether it ran any. */
@@ -38,12 +38,13 @@ final class Compactor {
     }
     try {
       boolean hasMerged = false;
-      for (int family = 0; family < widthByFamily.size(); family++) {
+      for (int family = 0; family < runsByFamily.length(); family++) {
         SortedRuns runs = readRuns(family);
         boolean isQuiet = System.nanoTime() - runs.flushedAtNanos() > QUIET_PERIOD.toNanos();
-        double width = widthByFamily.get(family);
+
         List<SortedRuns.Run> due =
-            runs.findDueRuns(onlyOverdue ? OVERDUE_FACTOR * width : isQuiet ? QUIET_WIDTH : width);
+            runs.findDueRuns(
+                onlyOverdue ? OVERDUE_FACTOR * width : isQuiet ? MergePolicy.MIN_GROWTH : width);
         if (!due.isEmpty()) {
           database.mergeRuns(family, due, due.getLast().equals(runs.runs().getLast()));
           hasMerged = true;
@@ -65,15 +66,13 @@ final class Compactor {
   }
 
   double computeDebt() {
-    return IntStream.range(0, widthByFamily.size()).mapToDouble(this::computeDebt).max().orElse(0);
+    return IntStream.range(0, runsByFamily.length()).mapToDouble(this::computeDebt).max().orElse(0);
   }
 
   private double computeDebt(int family) {
     SortedRuns runs = readRuns(family);
     double debt = 0;
-    while (debt < 1
-        && !runs.findDueRuns((1.25 + debt) * OVERDUE_FACTOR * widthByFamily.get(family))
-            .isEmpty()) {
+    while (debt < 1 && !runs.findDueRuns((1.25 + debt) * OVERDUE_FACTOR * width).isEmpty()) {
       debt += 0.25;
     }
     return debt;

@@ -172,6 +172,25 @@ final class Database implements AutoCloseable {
     });
   }
 
+  void visitKeys(Table table, Consumer<byte[]> visitor) {
+    runNativeCall(() -> {
+      byte[] firstKey = StoreKeys.encode(table, Keys.FIRST);
+      try (var upper = new Slice(new byte[] {(byte) (table.getId() + 1)});
+          var bounds = new ReadOptions();
+          RocksIterator iterator =
+              database.newIterator(
+                  families.selectHandle(firstKey),
+                  bounds.setIterateUpperBound(upper).setFillCache(false))) {
+        for (iterator.seek(firstKey); iterator.isValid(); iterator.next()) {
+          checkOpen();
+          visitor.accept(iterator.key());
+        }
+        iterator.status();
+        return null;
+      }
+    });
+  }
+
   Snapshot openSnapshot() {
     return runNativeCall(() -> {
       Snapshot snapshot = database.getSnapshot();

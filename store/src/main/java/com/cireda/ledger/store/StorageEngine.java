@@ -35,10 +35,10 @@ import org.rocksdb.WriteBufferManager;
 
 /** Opens stores that share one memory budget and one set of background threads. */
 public final class StorageEngine implements AutoCloseable {
-  /** For {@link MergePolicy}, by column family. A family that is read more often has fewer runs. */
-  private static final List<Double> PARTITION_WIDTHS = List.of(10.0, 6.0);
+  private static final int PARTITION_MERGE_WIDTH = 10;
 
-  private static final List<Double> CATALOG_WIDTHS = List.of(3.0, 3.0);
+  /** The catalog is mostly read. */
+  private static final int CATALOG_MERGE_WIDTH = 4;
 
   /**
    * Concatenation in linear time. The operator behind {@code StringAppendOperator} copies the whole
@@ -171,9 +171,10 @@ public final class StorageEngine implements AutoCloseable {
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
       var families = new ColumnFamilies(handles.get(0), handles.get(1));
       var opened = new Database(database, families, resources);
-      var compactor = new Compactor(opened, isCatalog ? CATALOG_WIDTHS : PARTITION_WIDTHS);
+      var compactor =
+          new Compactor(opened, isCatalog ? CATALOG_MERGE_WIDTH : PARTITION_MERGE_WIDTH);
       var store = new Store(opened, compactor, ringBytes, drainThreads, background);
-      compactionThreads.addCompactor(compactor);
+      compactionThreads.addStore(store, compactor);
       return store;
     } catch (RocksDBException e) {
       resources.forEach(AbstractNativeReference::close);

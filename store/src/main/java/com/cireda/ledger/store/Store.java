@@ -28,6 +28,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   private final Database database;
   private final Compactor compactor;
   private final WriteBuffer buffer;
+  private final RecordKeys recordKeys;
   private final long openedCommitIndex;
   private final AtomicLong flushedIndex = new AtomicLong();
   private final PriorityQueue<ContentScan> uncapturedScans =
@@ -47,6 +48,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
       byte[] stored = database.get(StoreKeys.STATE);
       StoreState state = stored == null ? StoreState.EMPTY : StoreState.decode(stored);
       buffer = new WriteBuffer(database, state, bufferBytes, drainExecutor, background);
+      recordKeys = new RecordKeys(database, buffer, this, bufferBytes);
       openedCommitIndex = state.commitIndex();
       flushedIndex.set(state.position().index());
     } catch (StoreException e) {
@@ -57,7 +59,10 @@ public final class Store implements KeyValueReader, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return buffer.get(StoreKeys.encode(table, key));
+    byte[] encodedKey = StoreKeys.encode(table, key);
+    return table == Table.RECORDS && !recordKeys.mayContain(encodedKey)
+        ? null
+        : buffer.get(encodedKey);
   }
 
   @Override
@@ -132,6 +137,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
     }
     long digest =
         (state.digest() + position.index()) * DIGEST_MULTIPLIER + writes.computeChecksum();
+    recordKeys.addKeys(writes.getWrites());
     buffer.commit(writes.getWrites(), new StoreState(position, position.index(), digest));
   }
 
@@ -195,6 +201,10 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Runs the merges that are due, which otherwise happens in the background. */
   void runDueMerges() {
     while (compactor.runMerges(false)) {}
+  }
+
+  void buildKeyFilterIfDue() {
+    recordKeys.buildFilterIfDue();
   }
 
   /** Flushes, then hard-links a consistent copy into {@code directory}, which must not exist. */

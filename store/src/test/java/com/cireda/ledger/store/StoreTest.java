@@ -255,6 +255,31 @@ class StoreTest {
   }
 
   @Test
+  void recordsStayVisibleWhileTheirFilterIsBuilt() {
+    assertThat(store.get(Table.RECORDS, KEY)).isNull();
+    int recordCount = 10_000;
+    var commits =
+        CompletableFuture.runAsync(
+            () -> {
+              for (int index = 1; index <= recordCount; index++) {
+                var writes = new WriteSet();
+                writes.put(Table.RECORDS, Keys.encode(index), KEY);
+                store.commit(new Position(index, index), writes);
+                assertThat(store.get(Table.RECORDS, Keys.encode(index))).isEqualTo(KEY);
+              }
+            },
+            task -> Thread.ofPlatform().start(task));
+    do {
+      store.buildKeyFilterIfDue();
+    } while (!commits.isDone());
+    commits.join();
+
+    for (int index = 1; index <= recordCount; index++) {
+      assertThat(store.get(Table.RECORDS, Keys.encode(index))).isEqualTo(KEY);
+    }
+  }
+
+  @Test
   void reopensAtLastFlushWithMatchingState() {
     commitAppend(store, 1, "a");
     store.advancePosition(new Position(5, 50));
