@@ -6,6 +6,7 @@ import com.cireda.ledger.server.transport.wire.NodeReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -26,10 +27,14 @@ public final class BackgroundBudget {
   /** The share that one batch in flight takes. Below it, batches start only in some intervals. */
   private static final double BATCH_SHARE = 1.0 / 8;
 
+  /** About a second. */
+  private static final int RECENT_UPDATE_COUNT = 10;
+
   private final SyncDelayLimit syncDelayLimit = new SyncDelayLimit();
   private double unusedShare;
   private volatile boolean isBulkPaused;
   private volatile double share = 1;
+  private volatile int updatesSinceSync;
   private volatile double applyLagMillis;
   private volatile double medianApplyLagMillis;
 
@@ -54,6 +59,11 @@ public final class BackgroundBudget {
   /** As {@link #scaleDuration(long)}, for a step that also burdens the node of {@code report}. */
   public long scaleDuration(long nanos, NodeReport report) {
     return (long) (nanos / Math.max(MIN_PACED_SHARE, Math.min(share, 1 - computeLag(report))));
+  }
+
+  /** Whether any node has served a sync in the last second. */
+  public boolean hasRecentSync() {
+    return updatesSinceSync < RECENT_UPDATE_COUNT;
   }
 
   /** Whether a node is so far behind most others that its work is better done elsewhere. */
@@ -82,14 +92,18 @@ public final class BackgroundBudget {
     medianApplyLagMillis =
         selectNth(servingById.values(), servingById.size() / 2 + 1, NodeReport::getApplyLagMillis);
     applyLagMillis = maxApplyLagMillis;
-    share =
-        (1 - maxLag)
-            * syncDelayLimit.updateLimit(
-                topology.members().stream()
-                    .map(Topology.Member::id)
-                    .filter(reports::isReachable)
-                    .map(reports::getLast)
-                    .toList());
+    List<NodeReport> reachable =
+        topology.members().stream()
+            .map(Topology.Member::id)
+            .filter(reports::isReachable)
+            .map(reports::getLast)
+            .toList();
+    share = (1 - maxLag) * syncDelayLimit.updateLimit(reachable);
+    int previousCount = updatesSinceSync;
+    updatesSinceSync =
+        reachable.stream().anyMatch(report -> report.getSyncCount() > 0)
+            ? 0
+            : Math.min(previousCount + 1, RECENT_UPDATE_COUNT);
     unusedShare += share;
     isBulkPaused = unusedShare < BATCH_SHARE;
     unusedShare %= BATCH_SHARE;

@@ -35,6 +35,11 @@ public final class RecomputeDriver {
   /** A result is discarded if its member changes before the step is applied. */
   private static final Duration STEP_DURATION = Duration.ofMillis(20);
 
+  /**
+   * Such a step ends a drain, so the soonest visits proceed at about a twentieth of the full rate.
+   */
+  private static final int YIELDING_STEP_MEMBER_COUNT = 20;
+
   private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
 
   /** The evaluations of one entry. After a full step, more members may be ready. */
@@ -52,6 +57,7 @@ public final class RecomputeDriver {
   private final Reports reports;
   private final BackgroundBudget budget;
   private final RecomputeQueue queue = new RecomputeQueue();
+  private final BulkLoadDetector bulkLoad = new BulkLoadDetector(System.nanoTime());
 
   /**
    * The budget delays only sweeps: a visited member that waits costs three evaluations in its next
@@ -168,10 +174,16 @@ public final class RecomputeDriver {
     var targets = new HashSet<PartitionReplica>();
     var step = new HashMap<String, RecomputeQueue.Candidate>();
     long deadlineNanos = System.nanoTime() + STEP_DURATION.toNanos();
+    // Without syncs, no one pays for a pending member, and the load may mark it again.
+    boolean yieldsToLoad =
+        bulkLoad.detectLoad(queue.getMarkCount(), System.nanoTime()) && !budget.hasRecentSync();
+    int maxMemberCount = yieldsToLoad ? YIELDING_STEP_MEMBER_COUNT : Integer.MAX_VALUE;
     int byteCount = 0;
     boolean isFull = false;
     RecomputeQueue.Candidate candidate;
-    while (!isFull && (candidate = queue.pollCandidate(maySweep)) != null) {
+    while (!isFull
+        && step.size() < maxMemberCount
+        && (candidate = queue.pollCandidate(maySweep)) != null) {
       // A visited member is also part of its partition's sweep.
       if (previous.candidates().containsKey(candidate.memberId())
           || step.putIfAbsent(candidate.memberId(), candidate) != null) {

@@ -82,6 +82,7 @@ final class RecomputeQueue {
   private int sweepCursor;
   private int scanCursor;
   private long pollCount;
+  private long markCount;
   private long nextScanNanos = System.nanoTime();
 
   /** Collects the members of {@code driven} that became out of date since the last call. */
@@ -97,6 +98,7 @@ final class RecomputeQueue {
     for (Backlog backlog : rotation) {
       List<String> markedIds = backlog.pending.drainAddedIds();
       if (!markedIds.isEmpty()) {
+        markCount += markedIds.size();
         backlog.markedNanos = System.nanoTime();
         prioritizeMembers(backlog, markedIds, catalog);
       }
@@ -121,6 +123,11 @@ final class RecomputeQueue {
     if (backlog != null) {
       backlog.due.remove(candidate.memberId());
     }
+  }
+
+  /** Returns how many times a member has become pending. */
+  long getMarkCount() {
+    return markCount;
   }
 
   boolean hasVisitedMembers() {
