@@ -18,7 +18,7 @@ public final class RoundClock {
   private static final long MIN_PERIOD_NANOS = 10_000_000;
 
   private static final long MAX_PERIOD_NANOS = 20_000_000;
-  
+
   /** Beyond this, as over a long link, a group does not wait for the previous one. */
   private static final long IDLE_DELAY_NANOS = 4_000_000;
 
@@ -45,7 +45,10 @@ public final class RoundClock {
     return periodNanos > 0;
   }
 
-  /** Returns the time until the next round, or the longest wait for a group in flight if the log is not busy. */
+  /**
+   * Returns the time until the next round, or the longest wait for a group in flight if the log is
+   * not busy.
+   */
   public long computeDelayNanos(Instant now) {
     return isBusy()
         ? periodNanos - now.getLong(ChronoField.NANO_OF_SECOND) % periodNanos

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.server.scheduling.PreemptibleThreads;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -41,6 +42,7 @@ public final class VersionLoader implements AutoCloseable {
   }
 
   private void runSweeps() {
+    PreemptibleThreads.lengthenTimeSlice();
     try {
       for (int stepCount = 0;
           waitUnlessClosed(
