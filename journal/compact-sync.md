@@ -60,6 +60,21 @@ it is sent. Its gain in CPU was not measured alone; its purpose is that every ga
 load balancer needs. Half of the remaining rendering is SHA-512 inside Ed25519, which hashes each payload twice. Only a signer of
 our own could change that. A byte scanner instead of Jackson would save at most 170 µs, and was not built.
 
+A later profile of real nodes gave the plain client twice the compact one's time on the event loops: 23% of it signing, 15% rendering,
+8% parsing and 7% zstd. Variants took turns on 100 recorded replies and generated requests; medians in µs, of two runs where there are two figures.
+
+| Change | Before | After | Decision |
+|---|---|---|---|
+| **Rendering punctuation and plain ASCII without Jackson's generator** | 191; 232 | 168; 205 | Kept; a property test compares the bytes |
+| Separators in one array | 205 | 198 | Dropped |
+| A shared fragment for applied verdicts | 205 | 202 | Dropped |
+| Copying short pieces as three words | 168 | 175 | Dropped |
+| Parsing with predicted field names | 168 | 164 | Dropped |
+| Parsing without detecting duplicate fields, as a bound for a cheaper detector | 164 | 133 | Not built |
+| zstd level −1 | 154 | 136, for 23% more bytes | Dropped |
+
+[Signing](package-signing.md#faster-hashing) stays the largest part.
+
 ## Loading the cache
 
 A sync whose versions are not cached reads them from the stores. `VersionLoader` walks the caseloads while the node is quiet.

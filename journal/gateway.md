@@ -42,6 +42,41 @@ Two later runs of the last row gave 955 and, at a load average of 12, 831.
 On this CPU OpenSSL needs 22 µs for the signature and 37 for an X25519 exchange in a hot loop, and the earlier prototype measured 220 for
 ML-KEM. A vectorized ML-KEM in the TLS library is therefore the next gain; the project's own code has under 0.1 ms left to give.
 
+## A second pass: the goal of 0.7 ms is missed
+
+In a real node the connection took 1.2 ms, with the reply's compression. The method is as above, with 100 recorded replies of 52 KB that
+the stub compresses, 1,400 connections/s, turns of 500 connections, and the event loops' CPU only. The load average was 24 to 62 and rounds varied
+by half, so a gain is the median difference between adjacent turns of 21 to 51 rounds. Differences under 20 µs are noise.
+
+| Step | Own gain, µs | Decision |
+|---|---|---|
+| Start: 916 (694 to 1,128) | | |
+| **The certificate as a BoringSSL credential**, and an empty certificate callback | 23; the profile had 38 | Kept. It needs one protected field of Netty's; the public `context()` is another pointer, and crashed the JVM. |
+| **A cloned HMAC for tokens; routing without a map per candidate** | 39; the profile had 20 | Kept: 836 (591 to 1,008) |
+| A zstd context per event loop | 5 | Dropped |
+| `glibc.malloc.tcache_count=128` | 0 | Dropped |
+| io_uring | −20 | Dropped |
+| The client sends its last ACK with the ClientHello, and `close_notify` with FIN | 8 | Kept, for the packets |
+| The client sends `Connection: close`, which saves a wake-up | 44 | CLOSE |
+| With that, the reply, `close_notify` and FIN corked together | −13 | Dropped |
+| Resumed sessions, still with the hybrid key exchange | 60 | A change of method, so off: `syncs.resumesTls` |
+
+| Also tried | Result |
+|---|---|
+| tcnative 2.0.86 | Not timed: it has the BoringSSL revision of 2.0.85 |
+| Conscrypt 2.9.0 | A handshake in memory takes 206 µs against 190 (5th percentiles); without ML-KEM, 155 against 112 |
+| One session ticket instead of two | `setNumTickets` has no effect. Both cost 17 µs, and already travel with the reply. |
+| `malloc` in real nodes, one setting per node, two runs | Relative to the rest of TLS: 9 and 14% by default (on the leader), 8 and 10% with the larger tcache, 7 and 8% with 128 arenas. At most 30 µs, for memory that four arenas had saved. |
+| zstd tables of 2^11, 2^12 and 2^14 entries, in a hot loop | 86, 83 and 83 µs against 85 |
+| zstd with matches of at least 7 bytes | 81 µs, for 0.6% more bytes; JSON replies shrink by 1.6%. Kept. |
+
+One connection makes 18 system calls, and wakes its loop up to four times: for the ClientHello, the request, the commit and the close.
+Omitting our `close_notify` had gained nothing, probably because it and the peer's reset only take the place of a FIN and its ACK.
+
+Of 1,010 µs before these steps, ML-KEM took 113, X25519 83, the signature 39, the rest of native TLS about 130, system calls 190, zstd 150 and
+Java most of the rest, with no hot spot. So the earlier figure of 220 for ML-KEM was too high. A larger gain needs
+a TLS library with vectorized primitives, such as AWS-LC, of which we found no build for a Java server, or our own code in place of Netty's TLS and HTTP handlers.
+
 ## Details that mattered
 
 - With `SO_REUSEPORT` a second node could share the port unnoticed, so the server first binds without it.

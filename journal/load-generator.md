@@ -99,3 +99,22 @@ No figure was measured under both methods.
 - A check reported 4M violations, because the simulator was rebuilt after the run with a schema that had lost a field. The same scenario on one build had none.
 - The varied population had 3.0 recommendations a package instead of 3.26, and no violation: a display text made inpatient stays lose their discharge time.
 - Its lab codes are not from a LOINC release, which we do not have: they are numbers 9000 to 11999 with correct check digits. The drugs are real RxNorm products.
+
+## The client's transport
+
+The goal was 1.1 ms a sync instead of 2.1, and it is missed: the event loops alone take about 1 ms on a busy machine. In the
+profile, 42% of them was the handshake inside BoringSSL, 8% the certificate's validation and about 15% system calls.
+Variants took turns against the stub server of [the gateway](gateway.md); a gain is the median difference of 31 rounds.
+
+| Step | Own gain, µs | Decision |
+|---|---|---|
+| Vert.x on NIO: 1,231 (907 to 1,585) | | |
+| **Plain Netty on epoll**, with engines without finalizers or delegated tasks | 127 | Kept. It can also close a hedge's loser during its handshake. |
+| **Coalescing packets** with `TCP_QUICKACK` and `TCP_CORK` | 18 | Kept |
+| Resumed sessions | 108 | Off: `syncs.resumesTls` |
+| Writing the history every 10 ms instead of waking a thread per sync | Not measured in turns; that thread took 61 and 85 µs before, 21 and 26 after | Kept |
+| Pooled zstd contexts (commit 48d371f) | −54; −81 | Reverted |
+
+I had assumed that pooling must gain, and only the next profile showed zstd's share doubled. Four threads compressing three bodies
+of 3 to 8 KB took 146 and 153 µs with new contexts, 156 and 175 with one per thread, and 200 and 234 with a shared pool. A likely cause is
+that a pooled context's tables are in another core's cache. At 52 KB the three are within 7 µs.

@@ -25,6 +25,13 @@ a whole sync, would save that, but a package would no longer be a standard JWS t
 
 JCA cannot compute the public key of a given seed, so BouncyCastle does that once per key.
 
+## Faster hashing
+
+On a later EPYC (family 26), a signature over 8,300 bytes took 27.9 µs, and one over 32 bytes 6.3 (2nd percentiles, taking turns).
+One SHA-512 pass took 11.0 µs in Corretto and 9.4 with the JDK's intrinsic, so a signer built on the JDK's would save a ninth.
+Corretto's AVX code, which it selects only on Intel, took 19.3. Hashing several packages in the lanes of one vector, or
+deriving the nonce with a faster hash, could save more. Both need an Ed25519 of our own, and were not built.
+
 ## Keys
 
 Each key derives from the cluster secret and a logged generation. Storing keys in the log would put them
