@@ -57,7 +57,7 @@ by half, so a gain is the median difference between adjacent turns of 21 to 51 r
 | `glibc.malloc.tcache_count=128` | 0 | Dropped |
 | io_uring | −20 | Dropped |
 | The client sends its last ACK with the ClientHello, and `close_notify` with FIN | 8 | Kept, for the packets |
-| The client sends `Connection: close`, which saves a wake-up | 44 | CLOSE |
+| **A client that will not reuse its connection sends `Connection: close`**, which saves a wake-up | 44 Kept. **A change of method that favours the ledger**, for every simulated client: 954 (605 to 1,207) without the header, 867 (574 to 1,078) with it. |
 | With that, the reply, `close_notify` and FIN corked together | −13 | Dropped |
 | Resumed sessions, still with the hybrid key exchange | 60 | A change of method, so off: `syncs.resumesTls` |
 

@@ -86,10 +86,12 @@ class TransportTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void sendsTheTokenAndDecodesZstd(boolean connectionReuse) {
+    var announcesClose = new AtomicBoolean();
     Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
     URI gateway =
         stubs.startGateway((request, body) -> {
           clientPorts.add(request.remoteAddress().port());
+          announcesClose.set("close".equals(request.getHeader("Connection")));
           String echo = request.getHeader("Authorization") + new String(body, UTF_8);
           request
               .response()
@@ -104,6 +106,7 @@ class TransportTest {
             .isEqualTo("Bearer secret{\"row\":1}");
       }
     }
+    assertThat(announcesClose.get()).isNotEqualTo(connectionReuse);
     assertThat(clientPorts).hasSize(connectionReuse ? 1 : 5);
     assertThat(attempts).hasSize(5).allMatch(Attempt::sent);
   }
@@ -131,7 +134,7 @@ class TransportTest {
   }
 
   @Test
-  void stalledHandshakeIsBypassedLongBeforeTheHedgeDelay() throws Exception {
+  void stalledHandshakeIsBypassedAndClosedLongBeforeTheHedgeDelay() throws Exception {
     try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
         var transport =
             new Transport(
@@ -143,6 +146,10 @@ class TransportTest {
       // Each gateway is the first choice of one request.
       assertThat(transport.execute(WRITE).status()).isEqualTo(200);
       assertThat(transport.execute(WRITE).status()).isEqualTo(200);
+      try (Socket socket = paused.accept()) {
+        socket.setSoTimeout(30_000);
+        assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();
+      }
     }
   }
 
@@ -209,26 +216,6 @@ class TransportTest {
         .filteredOn(attempt -> attempt.gateway().equals(stalled))
         .isNotEmpty()
         .noneMatch(Attempt::sent);
-  }
-
-  @Test
-  void attemptThatLostIsClosedDuringItsHandshake() throws Exception {
-    try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-        var transport =
-            new Transport(
-                createOptions(
-                        URI.create("https://127.0.0.1:" + paused.getLocalPort()),
-                        startHealthyGateway())
-                    .withFailover(Duration.ofSeconds(2), Duration.ZERO)
-                    .withTimeouts(Duration.ofHours(1), Duration.ofMinutes(1)))) {
-      // Each gateway is the first choice of one request.
-      transport.execute(WRITE);
-      transport.execute(WRITE);
-      try (Socket socket = paused.accept()) {
-        socket.setSoTimeout(30_000);
-        assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();
-      }
-    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package com.cireda.ledger.client.transport;
 
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslContext;
 import java.net.URI;
 import java.time.Duration;
@@ -121,6 +122,8 @@ final class Connector {
                   "the request ended before this attempt could send it");
             }
             FullHttpRequest message = HttpMessages.toHttpRequest(request, gateway, headers);
+            // The gateway then closes with its reply, and need not wake again for our close_notify.
+            HttpUtil.setKeepAlive(message, pool != null);
             established.getProgress().reset();
             isSent = true;
             return established.sendRequest(message);
