@@ -5,12 +5,11 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -86,14 +85,16 @@ final class Database implements AutoCloseable {
   }
 
   /** Returns the value, empty if absent. A large one is allocated in {@code arena}. */
-  ByteString getLargeValue(byte[] key, Arena arena) {
+  ByteBuffer getLargeValue(byte[] key, Arena arena) {
     return runNativeCall(() -> {
       ColumnFamilyHandle family = families.selectHandle(key);
       byte[] buffer =
           Objects.requireNonNullElseGet(READ_BUFFERS.poll(), () -> new byte[READ_BUFFER_BYTES]);
       int length = database.get(family, key, buffer);
-      ByteString value =
-          length > buffer.length ? null : ByteString.copyFrom(buffer, 0, Math.max(0, length));
+      ByteBuffer value =
+          length > buffer.length
+              ? null
+              : ByteBuffer.wrap(Arrays.copyOf(buffer, Math.max(0, length)));
       var _ = READ_BUFFERS.offer(buffer);
       while (value == null) {
         ByteBuffer target = arena.allocate(length).asByteBuffer();
@@ -106,10 +107,7 @@ final class Database implements AutoCloseable {
                   target);
         }
         // An append between two reads makes the buffer too small.
-        value =
-            length > target.capacity()
-                ? null
-                : UnsafeByteOperations.unsafeWrap(target.slice(0, Math.max(0, length)));
+        value = length > target.capacity() ? null : target.slice(0, Math.max(0, length));
       }
       return value;
     });

@@ -6,7 +6,7 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
-import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -66,7 +66,7 @@ public final class Store implements KeyValueReader, AutoCloseable {
   }
 
   @Override
-  public <T> T decodeValue(Table table, byte[] key, Function<ByteString, T> decoder) {
+  public <T> T decodeValue(Table table, byte[] key, Function<ByteBuffer, T> decoder) {
     return buffer.decodeValue(StoreKeys.encode(table, key), decoder);
   }
 

@@ -4,10 +4,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.store.Write.Operation;
 import com.cireda.ledger.store.WriteRing.Range;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.lang.foreign.Arena;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -164,21 +163,24 @@ final class WriteBuffer {
   }
 
   /** As {@link Store#decodeValue}. */
-  <T> T decodeValue(byte[] key, Function<ByteString, T> decoder) {
+  <T> T decodeValue(byte[] key, Function<ByteBuffer, T> decoder) {
     while (true) {
       try (Arena arena = Arena.ofConfined()) {
         long sequence = database.getSequence();
         List<Write> writes = ring.findWrites(key, findUndrainedRange(sequence));
-        ByteString stored =
+        ByteBuffer stored =
             writes.isEmpty() || writes.getLast().operation() == Operation.APPEND
                 ? database.getLargeValue(key, arena)
-                : ByteString.EMPTY;
+                : ByteBuffer.allocate(0);
         VarHandle.acquireFence();
         if (database.getSequence() == sequence) {
-          return decoder.apply(
-              writes.isEmpty()
-                  ? stored
-                  : stored.concat(UnsafeByteOperations.unsafeWrap(Write.combine(writes).value())));
+          if (writes.isEmpty()) {
+            return decoder.apply(stored);
+          }
+          byte[] suffix = Write.combine(writes).value();
+          ByteBuffer joined =
+              arena.allocate((long) stored.remaining() + suffix.length).asByteBuffer();
+          return decoder.apply(joined.put(stored).put(suffix).flip());
         }
       }
     }

@@ -11,7 +11,6 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.store.StoreException.Reason;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
@@ -139,6 +139,19 @@ class StoreTest {
     assertThat(isCancelled).as("RocksDB has cancelled a compaction").isTrue();
   }
 
+  @Test
+  void largeValueIsDecodedOffTheHeapWithItsUndrainedAppends() {
+    commitLargeValue(1);
+    Function<ByteBuffer, String> describeValue =
+        value -> value.isDirect() + " " + value.remaining();
+    assertThat(store.decodeValue(Table.EVENTS, KEY, describeValue)).isEqualTo("true 140000");
+
+    var writes = new WriteSet();
+    writes.append(Table.EVENTS, KEY, new byte[1]);
+    store.commit(new Position(2, 2), writes);
+    assertThat(store.decodeValue(Table.EVENTS, KEY, describeValue)).isEqualTo("true 140001");
+  }
+
   private static Set<String> listTableFiles(Path path) {
     return Set.of(path.toFile().list((_, name) -> name.endsWith(".sst")));
   }
@@ -223,7 +236,7 @@ class StoreTest {
                       .limit(byteLimit.isReachedBy(rows) ? rows.size() : range.size())
                       .toList());
       assertThat(byteLimit.isReachedBy(rows.subList(0, Math.max(0, rows.size() - 1)))).isFalse();
-      assertThat(store.decodeValue(table, key, ByteString::toStringUtf8))
+      assertThat(store.decodeValue(table, key, UTF_8::decode).toString())
           .isEqualTo(expected.getOrDefault(key, ""));
     }
   }

@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.storage;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +13,9 @@ public interface KeyValueReader {
    * Passes a value that may not fit the heap, empty if absent, to {@code decoder}. The value is
    * valid only during that call.
    */
-  default <T> T decodeValue(Table table, byte[] key, Function<ByteString, T> decoder) {
+  default <T> T decodeValue(Table table, byte[] key, Function<ByteBuffer, T> decoder) {
     byte[] value = get(table, key);
-    return decoder.apply(value == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(value));
+    return decoder.apply(ByteBuffer.wrap(value == null ? new byte[0] : value));
   }
 
   /** Returns the rows with {@code from <= key < to} up to {@code limit}, last first if reversed. */

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Messages;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,15 +49,16 @@ final class ChartCompactor {
   }
 
   /** Starts with the facts of a legacy chart, or after them if they exceed the limits. */
-  static ChartCompactor ofLegacyChart(ByteString legacy) {
+  static ChartCompactor ofLegacyChart(ByteBuffer legacy) {
     var compactor = new ChartCompactor();
     var refused = new ArrayList<Fact>();
-    for (int number = 0; number < LegacyPageRead.countPages(legacy.size()); number++) {
+    for (int number = 0; number < LegacyPageRead.countPages(legacy.remaining()); number++) {
       for (byte[] segment : LegacyPageRead.copySegments(legacy, number)) {
         compactor.addStoredBlocks(segment, refused::add);
         if (!refused.isEmpty()) {
           return new ChartCompactor(
-              ChartIndex.newBuilder().setStreamedLegacyBytes(legacy.size()).build(), new FactSet());
+              ChartIndex.newBuilder().setStreamedLegacyBytes(legacy.remaining()).build(),
+              new FactSet());
         }
       }
     }

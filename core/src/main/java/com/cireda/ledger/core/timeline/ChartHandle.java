@@ -54,9 +54,14 @@ public record ChartHandle(
         Table.LEGACY_CHARTS,
         key,
         legacy ->
-            legacy.isEmpty() || legacy.size() > MAX_COPIED_LEGACY_BYTES
-                ? new ChartHandle(reader, holder, index, legacy.size(), List.of(tail))
-                : new ChartHandle(reader, holder, index, 0, List.of(legacy.toByteArray(), tail)));
+            !legacy.hasRemaining() || legacy.remaining() > MAX_COPIED_LEGACY_BYTES
+                ? new ChartHandle(reader, holder, index, legacy.remaining(), List.of(tail))
+                : new ChartHandle(
+                    reader,
+                    holder,
+                    index,
+                    0,
+                    List.of(ByteString.copyFrom(legacy).toByteArray(), tail)));
   }
 
   /**

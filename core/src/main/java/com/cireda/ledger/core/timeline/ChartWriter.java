@@ -11,6 +11,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -66,7 +67,7 @@ public final class ChartWriter {
     if (tail.length + suffix.length < COMPACTED_TAIL_BYTES
         && !nearlyFullHolders.contains(holder)
         && (ChartHandle.parseTail(tail).hasIndex()
-            || reader.decodeValue(Table.LEGACY_CHARTS, key, ByteString::size)
+            || reader.decodeValue(Table.LEGACY_CHARTS, key, ByteBuffer::remaining)
                 < COMPACTED_TAIL_BYTES)) {
       writer.append(Table.CHARTS, key, suffix);
       return List.of();

@@ -7,10 +7,11 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -40,19 +41,19 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
 
   /** Runs {@code decoder}, which holds a page and what it keeps of it, once that memory is free. */
   static <T> T decodeLegacyChart(
-      KeyValueReader reader, String holder, Function<ByteString, T> decoder) {
+      KeyValueReader reader, String holder, Function<ByteBuffer, T> decoder) {
     return ChartMemory.LEGACY_COPIES.runTask(
         2L * PAGE_BYTES,
         () -> reader.decodeValue(Table.LEGACY_CHARTS, Keys.encode(holder), decoder));
   }
 
-  static List<byte[]> copySegments(ByteString legacy, int pageNumber) {
+  static List<byte[]> copySegments(ByteBuffer legacy, int pageNumber) {
     long start = (long) pageNumber * PAGE_BYTES;
     var segments = new ArrayList<byte[]>();
     visitBlocks(
         legacy,
         (offset, block) -> {
-          if (offset < start + PAGE_BYTES && offset + block.size() > start) {
+          if (offset < start + PAGE_BYTES && offset + block.remaining() > start) {
             addSegments(block, start - offset, segments);
           }
         });
@@ -60,27 +61,26 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
   }
 
   /** Returns the system time of the last block of {@code legacy}, or zero. */
-  static long findLastBlockTime(ByteString legacy) {
+  static long findLastBlockTime(ByteBuffer legacy) {
     long[] lastTime = {0};
     visitBlocks(legacy, (_, block) -> lastTime[0] = readBlockTime(openStream(block)));
     return lastTime[0];
   }
 
   private interface BlockVisitor {
-    void visitBlock(int offset, ByteString block) throws IOException;
+    void visitBlock(int offset, ByteBuffer block) throws IOException;
   }
 
-  private static void visitBlocks(ByteString legacy, BlockVisitor visitor) {
+  private static void visitBlocks(ByteBuffer legacy, BlockVisitor visitor) {
     try {
-      for (int offset = 0; offset < legacy.size(); ) {
+      for (int offset = 0; offset < legacy.remaining(); ) {
         CodedInputStream header =
             openStream(
-                legacy.substring(
-                    offset, offset + Math.min(MAX_HEADER_BYTES, legacy.size() - offset)));
+                legacy.slice(offset, Math.min(MAX_HEADER_BYTES, legacy.remaining() - offset)));
         var _ = header.readTag();
         int length = header.readRawVarint32();
         offset += header.getTotalBytesRead();
-        visitor.visitBlock(offset, legacy.substring(offset, offset + length));
+        visitor.visitBlock(offset, legacy.slice(offset, length));
         offset += length;
       }
     } catch (IOException e) {
@@ -88,9 +88,24 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
     }
   }
 
-  /** {@link ByteString#newCodedInput} would copy all of a native buffer to the heap. */
-  private static CodedInputStream openStream(ByteString bytes) {
-    return CodedInputStream.newInstance(bytes.newInput(), Math.clamp(bytes.size(), 16, 64 << 10));
+  /** Given a native buffer itself, Protocol Buffers would copy all of it to the heap. */
+  private static CodedInputStream openStream(ByteBuffer bytes) {
+    ByteBuffer unread = bytes.duplicate();
+    var stream =
+        new InputStream() {
+          @Override
+          public int read() {
+            return unread.hasRemaining() ? Byte.toUnsignedInt(unread.get()) : -1;
+          }
+
+          @Override
+          public int read(byte[] target, int offset, int length) {
+            int count = Math.min(length, unread.remaining());
+            unread.get(target, offset, count);
+            return count == 0 && length > 0 ? -1 : count;
+          }
+        };
+    return CodedInputStream.newInstance(stream, Math.clamp(bytes.remaining(), 16, 64 << 10));
   }
 
   private static long readBlockTime(CodedInputStream block) throws IOException {
@@ -104,7 +119,7 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
    * Adds the part of {@code block} that is in the page at offset {@code start} from it. A merge
    * stored a whole chart as one block, so a block is never parsed whole.
    */
-  private static void addSegments(ByteString block, long start, List<byte[]> segments)
+  private static void addSegments(ByteBuffer block, long start, List<byte[]> segments)
       throws IOException {
     CodedInputStream input = openStream(block);
     var facts = ChartOutline.Block.newBuilder().setSystemTime(readBlockTime(input));
