@@ -38,33 +38,44 @@ export async function sumEffects(
   return { counts, changes };
 }
 
-export function RulePreview({ counts, changes }: RuleEffects) {
-  return changes.length === 0 ? (
-    <p>No recommendation changes, and no “cannot assess” flag.</p>
+function RecommendationEffects({ counts }: Pick<RuleEffects, "counts">) {
+  return counts.issued + counts.withdrawn + counts.reissued === 0 ? (
+    <p>No recommendation changes.</p>
   ) : (
+    <p>
+      Activation issues {formatCount(counts.issued, "recommendation")}, withdraws{" "}
+      {counts.withdrawn.toLocaleString()} and reissues {counts.reissued.toLocaleString()}. That
+      reopens {formatCount(counts.dismissed, "dismissal")},{" "}
+      {formatCount(counts.deferred, "deferral")} and {formatCount(counts.accepted, "acceptance")}.
+      Unsynced decisions on a withdrawn or reissued recommendation will conflict.
+    </p>
+  );
+}
+
+export function RulePreview({ counts, changes }: RuleEffects) {
+  return (
     <>
+      <RecommendationEffects counts={counts} />
       <p>
-        Activation issues {formatCount(counts.issued, "recommendation")}, withdraws{" "}
-        {counts.withdrawn.toLocaleString()} and reissues {counts.reissued.toLocaleString()}. That
-        reopens {formatCount(counts.dismissed, "dismissal")},{" "}
-        {formatCount(counts.deferred, "deferral")} and {formatCount(counts.accepted, "acceptance")}.
-        Unsynced decisions on a withdrawn or reissued recommendation will conflict. It adds{" "}
-        {formatCount(counts.added, "“cannot assess” flag")} and removes{" "}
+        Activation adds {formatCount(counts.added, "“cannot assess” flag")} and removes{" "}
         {counts.removed.toLocaleString()}.
-        {changes.length === MAX_LISTED_COUNT && ` The first ${MAX_LISTED_COUNT} are listed.`}
+        {changes.length === MAX_LISTED_COUNT &&
+          ` The first ${MAX_LISTED_COUNT} changes are listed.`}
       </p>
-      <Table
-        rows={changes}
-        columns={{
-          Member: (change) => <MemberLink memberId={change.memberId} />,
-          Rule: (change) => change.ruleId,
-          Effect: ({ effect, reopens }) =>
-            formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
-          "Cannot assess": ({ cannotAssess }) => formatLabel(cannotAssess ?? "unchanged"),
-          Before: (change) => <FindingText finding={change.before} />,
-          After: (change) => <FindingText finding={change.after} />,
-        }}
-      />
+      {changes.length > 0 && (
+        <Table
+          rows={changes}
+          columns={{
+            Member: (change) => <MemberLink memberId={change.memberId} />,
+            Rule: (change) => change.ruleId,
+            Effect: ({ effect, reopens }) =>
+              formatLabel(effect) + (reopens ? `, no longer ${reopens}` : ""),
+            "Cannot assess": ({ cannotAssess }) => formatLabel(cannotAssess ?? "unchanged"),
+            Before: (change) => <FindingText finding={change.before} />,
+            After: (change) => <FindingText finding={change.after} />,
+          }}
+        />
+      )}
     </>
   );
 }
