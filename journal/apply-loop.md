@@ -10,7 +10,7 @@ handling had reached 1.9 ms. The goal was 2.2 ms. We reached 6.2 with the feed.
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| What is a head? | The latest event's own bytes, revalidated in serialized form. Stored rows and digests stay as released, which `RecordedLogTest` checks. | A fixed record off the heap: a second format to keep equal, and the collector does not trace large byte arrays anyway. Not built. |
+| What is a head? | The latest event's own bytes: first the released message, later a [flat form](flat-events.md). | A fixed record off the heap: a second format to keep equal, and the collector does not trace large byte arrays anyway. Not built. |
 | How does a sync pass a backfill, if commits are ordered? | It is decided and published at once; its writes wait in the queue. | Commits out of order, which break the digest and the flushed position. |
 | Who pushes rows? | The replicas that the entry names. Missing rows are read, so a push may be lost. | All three: triple the messages. |
 | Memos in syncs | Removed: they would evaluate on an event loop. | The price is that three replicas evaluate a pending member. That took 1.3 cores until read sets and prompt recomputation. |
@@ -49,11 +49,31 @@ That the prototype's costs would carry over. Under the feed every step costs abo
 Java code, and no Java method has more than 2%. A head lookup takes over 1 µs and zstd runs at about 100 MB/s, which suggests cold caches;
 no hardware counters were read to confirm that.
 
+## Scheduling and collection
+
+All on half of the standard population at 1,400 to 1,700 syncs/s beside the feed, while builds saturated the machine's other CPUs. JVM options
+differed between the nodes of one run; scheduler settings changed every few seconds within one run. Differences under 10% are noise.
+
+| Tried | Result | Decision |
+|---|---|---|
+| Two event loops instead of four | 699 against 760 µs per node | Not kept: JSON needs more than two cores |
+| The parallel collector | Apply 202 against 215 µs per node | Not kept: its old collections stop the node |
+| Allocation prefetch at 512 bytes; off | Apply 197; 199, against 223 on the leader | No effect |
+| Slices of 0.1 ms for the log's threads | A fifth more context switches, 10% more CPU in those threads | Not kept |
+| `SCHED_BATCH` for loops and log | Within noise | Not kept |
+| Event loops on two cores, the rest on the other two | Apply 405 to 460 against 500 to 550 µs, but cores idled under overload | Not kept |
+
+| Young generation | Pauses at 1,400/s | In a storm |
+|---|---|---|
+| Sized by the 10 ms target | About 10 ms every 0.5 s | 7 to 26 ms every 0.7 s |
+| The same, promoting at once | 10 ms every 0.6 s | 7 ms every second |
+| 40% of the heap | 23 to 43 ms every 4 s | 19 to 40 ms every 5 s |
+| **Both** (kept, with a third of the heap) | 8 to 12 ms every 4 s | 9 to 13 ms every 5 s |
+
 ## Not tried
 
-- Touching all heads and versions of a round first: about 3% of the profile.
-- [One record per sync](history-layout.md): about 0.35 ms.
-- Smaller events. A sync writes 15.6 KB, mostly repeated ids and unchanged state.
-- Rendering from the pushed bytes, without parsing them into messages, and pushing new versions with the rows.
-- Longer commit rounds under load, so that each stage runs warm.
-- A seeded simulation of digest disputes and of the supervisor. It covers crashes, copies and slow workers.
+- A head with a fixed layout, changed in place without creating objects. A deciding thread still allocates several KB per member.
+- [One record per sync](history-layout.md) in the node.
+- Packing a compact request without creating its 200 `Action` messages, and pushing new versions with the rows. A quarter of the syncs
+  beside the feed read a version or an explanation on a virtual thread.
+- One review row per conflicting citation instead of per action.

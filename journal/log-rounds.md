@@ -35,3 +35,19 @@ Submissions stay separate Raft entries. Packing a group into one entry would sav
 indexes would no longer be Raft's, which snapshots and truncation rely on. It was not built.
 
 Entries now reuse their zstd contexts. A profile of whole nodes had put the one-shot calls at 110 to 200 µs per sync; the gain was not measured separately.
+
+## Shared rounds
+
+Spacing per node left three nodes with 750 rounds a second, and on 24 nodes none was busy enough to group. Nodes now send at multiples of a
+period of the wall clock, chosen from the whole log's rate, so that spacing is gone. Whole nodes, 1,400 syncs/s beside the feed, half of the
+standard population, on a busy machine. The period changed every 5 s within one run. CPU of the log's threads, µs per sync:
+
+| Period | Raft's threads + connections, two samples | p50 of a sync, ms |
+|---|---|---|
+| 10 ms | 556, 580 | 20 to 46 |
+| 20 ms | 411, 420 | 25 to 45 |
+| 40 ms | 268, 353 | 42 to 59 |
+
+Ticks alone were not enough: the leader replicated the first entries of a round while the rest arrived, with about 120 wake-ups per round.
+It now holds the first entry for 2 ms, and readers wake once per commit. At 10 ms the same threads took 825 to 880 µs before these two changes,
+in a separate run at 1,300/s. Longer periods would use up the 100 ms limit. The threshold was 900 entries/s at first, which a storm's backfill reached.
