@@ -48,6 +48,13 @@ final class Database implements AutoCloseable {
   }
 
   private static final int READ_BUFFER_BYTES = 128 << 10;
+
+  /**
+   * RocksDB buffers this much, uncompressed, to train the dictionary of a file. It never splits one
+   * of level 0.
+   */
+  private static final long MAX_FILE_BYTES = 64 << 20;
+
   private static final Queue<byte[]> READ_BUFFERS = new ArrayBlockingQueue<>(32);
 
   private final RocksDB database;
@@ -316,10 +323,12 @@ final class Database implements AutoCloseable {
       ColumnFamilyHandle family = families.listHandles().get(familyIndex);
       try (var mergeOptions = new CompactionOptions()) {
         return database.compactFiles(
-            mergeOptions.setCompression(
-                includesOldest
-                    ? CompressionType.DISABLE_COMPRESSION_OPTION
-                    : CompressionType.LZ4_COMPRESSION),
+            mergeOptions
+                .setOutputFileSizeLimit(MAX_FILE_BYTES)
+                .setCompression(
+                    includesOldest
+                        ? CompressionType.DISABLE_COMPRESSION_OPTION
+                        : CompressionType.LZ4_COMPRESSION),
             family,
             runs.stream().flatMap(run -> run.fileNames().stream()).toList(),
             includesOldest ? database.numberLevels(family) - 1 : runs.getLast().level(),
