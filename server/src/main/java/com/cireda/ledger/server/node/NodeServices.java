@@ -6,7 +6,6 @@ import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.log.Health;
-import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.backup.LostIntervalMarker;
@@ -202,8 +201,13 @@ final class NodeServices implements NodeRuntime {
     return health.isReady() && syncWaitSource.get().compareTo(MAX_UNLOADED_SYNC_WAIT) < 0;
   }
 
+  /** The last ready member does it, since the first ones are the voters, and the busiest. */
   private void indexReviews(ReviewIndexer indexer) {
-    if (health.isReady() && log.getStatus().role() == LogStatus.Role.LEADER) {
+    if (replicas.getTopology().members().reversed().stream()
+        .map(Topology.Member::id)
+        .filter(id -> reports.isReachable(id) && reports.getLast(id).getReady())
+        .limit(1)
+        .anyMatch(config.node().id()::equals)) {
       indexer.indexNewItems();
     }
   }
