@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,12 +141,13 @@ class TransportTest {
             new Transport(
                 createOptions(
                         URI.create("https://127.0.0.1:" + paused.getLocalPort()),
+                        URI.create("https://localhost:" + paused.getLocalPort()),
                         startHealthyGateway())
                     .withFailover(Duration.ofSeconds(10), Duration.ZERO)
                     .withTimeouts(Duration.ofHours(1), Duration.ofSeconds(9)))) {
-      // Each gateway is the first choice of one request.
-      assertThat(transport.execute(WRITE).status()).isEqualTo(200);
-      assertThat(transport.execute(WRITE).status()).isEqualTo(200);
+      // In a third of the requests, both stalled gateways precede the healthy one.
+      var replies = Stream.generate(() -> transport.send(WRITE)).limit(30).toList();
+      assertThat(replies).allMatch(reply -> reply.join().status() == 200);
       try (Socket socket = paused.accept()) {
         socket.setSoTimeout(30_000);
         assertThatCode(socket.getInputStream()::readAllBytes).doesNotThrowAnyException();

@@ -176,10 +176,12 @@ final class Call {
   private long getSendDueMillis(Target connected) {
     long uploadMillis =
         connected.handshakeMillis * (1 + request.getWireBody().length / HANDSHAKE_BYTES);
+    // Not lengthened by a 429, or the retry of a refused hedge would wait for a silent gateway.
+    long idleMillis = options.failover().hedgeDelay().toMillis();
     return targets.stream()
         .filter(Target::hasSent)
         .mapToLong(other ->
-            Math.max(other.sentAtMillis + uploadMillis, getLastProgressMillis() + hedgeDelayMillis))
+            Math.max(other.sentAtMillis + uploadMillis, getLastProgressMillis() + idleMillis))
         .max()
         .orElse(0);
   }
