@@ -24,3 +24,18 @@ Idle priority stays for bulk batches, drains and compaction. It acts within a sc
 [lowered the storm's p99](sync-path.md#priorities) from 51 to 36 ms.
 
 The removals were not measured one by one.
+
+## Slow syncs as a second signal
+
+On 24 machines the lag came too late. At 1,800 syncs/s on a quarter of the national population the share was 0 for long stretches, yet syncs went on evaluating
+the members that the backfill had marked. Any share above 0 also allowed one batch on each of 24 gateways. Consecutive periods of one run, as the medians of each second's waits:
+
+| Backfill | p50 / p99, ms |
+|---|---|
+| Paced by lag alone, six periods | 133 to 176 / 370 to 661 |
+| One batch per gateway in every second interval of 100 ms | 75 / 133 |
+| In every eighth, two periods | 61 / 110, 59 / 108 |
+| Stopped | 58 / 107 |
+
+`SyncDelayLimit` now scales the share so that 2% of all syncs take over 50 ms from submission to rows, and a share below an eighth becomes a duty cycle. Its floor is the third row.
+The cost is a slower backfill wherever syncs are slow for another reason, such as distant voters. Pacing by the number of pending members with a visit was not built.

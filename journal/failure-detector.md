@@ -57,3 +57,16 @@ went through the simulator's proxy. 17M verdicts, no violation.
 Thread times in B show a lack of CPU, not a fault of the log. Each node applies every entry, so a lost node frees nothing, and its gateway work moves to the other two: a survivor went from
 1.8 to 2.3 cores at once, and to 2.7 with compaction, of about 2.9 that it could get. Past that point retries multiply the work. With one gateway left, its event loops took 1.1 cores instead
 of 0.5, while its apply loop got less than before, and the run averaged 3.7 attempts per sync. The restarted node was still not serving after 48 s, so the shortage outlasted the fault.
+
+## Second round: why a degraded node kept the p99 high
+
+The detector's verdicts were mostly right. The waits came from the clients that still reached the node. Three VMs at 270 to 360 syncs/s; these diagnostic runs added one change after another.
+
+| Symptom | Cause | Change | After it |
+|---|---|---|---|
+| 20% loss: a p99 of 250 to 500 ms throughout, with maxima near 450 and 870 | The 503 was itself retransmitted; the steps are TCP's timeouts. | The node delays handshakes, so the client's connection race goes elsewhere. | A follower is slow for 3 to 4 s |
+| 10 Mbit/s: 1% of the syncs took 930 ms throughout | Replication backs off, polls then pass, and the node takes itself for healthy. Its refusals are lost in the next burst. | A node that has stopped being ready delays handshakes too. | Slow for 3 to 5 s |
+| The leader at 10 Mbit/s: the log stood for 2.3 s | Two followers stood 38 ms apart. | Candidates against a slow leader are 300 ms apart, not 100. | 1.6 to 1.9 s |
+
+The second row took three attempts. Racing the handshake of every attempt, not only the first, was a real gap but not the cause; nor was it enough to delay only while the node
+believed that it was behind its peers, because it loses their reports. A marker in the ClientHello, to refuse before the key exchange, was not built: a reset is lost as often as a 503.

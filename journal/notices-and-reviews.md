@@ -15,7 +15,7 @@ device's syncs no longer touch that member.
 | The tablet lists the members that it decided on | About 200 members for 30 days, against 25 in a sync |
 | A notices endpoint that scans the review table | 64 scans after every sync |
 | A time in the member's state | Immediate and free, but covers only the caseload |
-| The log's leader indexes new review items by device in the catalog, each second | Covers every member, but a sync just after the correction misses it |
+| One node indexes new review items by device in the catalog, each second | Covers every member, but a sync just after the correction misses it |
 
 The last two are combined, so a notice can arrive twice and tablets deduplicate. The tablet sends its
 cursor, `noticesAfter`, so a lost reply loses nothing. A correction that keeps the recommendation (24 to

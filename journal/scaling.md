@@ -243,6 +243,42 @@ In the third row's ramp, the largest consumer was the apply workers, at 0.4 to 1
 compaction took up to 0.6. The memory for heads was divided by the cluster's 64 partitions, so a node of 24 used a sixth of it: 9.6 MB for a partition's 28,000
 visited members. `a8c15be` corrects that. It is in the last row, with other changes, and was not run on 24 nodes.
 
+## Fourth round: tails, and the slowest node
+
+Temporary timers split a sync's time on its gateway, and settings that nodes reread from a file were alternated every 10 s within a run. These diagnostic runs were not checked.
+
+### Why three machines hold so little
+
+At 500 syncs/s on 850be8c, in cores per machine: network tunnels 0.65 to 0.7 (about 80 µs a packet), gateway loops 0.5, compaction and flushes 0.4 to 0.6, the log 0.35 to 0.45, recomputation and
+bulk apply 0.3, virtual threads 0.2 and the apply loop 0.2. The tunnels, which local nodes lack, and the feed take about half. The limit is the p99, not throughput:
+after this round's work on the sync path, probes at 500, 600, 700, 800, 900 and 1,000 syncs/s had 79, 101, 103, 152, 195 and 169 ms, with a median of at most 45.
+
+### The serial step
+
+At 3,200 syncs/s, 24 nodes collapsed after 109 s, to a p99 of 14 s. Commits still took 15 ms, but tails were up to a second behind. A batch was limited to 1 MiB of *whole* entries, although a node
+gets a sixth of each, and a tail had one batch per round trip. Tails that drifted apart also missed the cache of decompressed entries, and the followers' collections rose from 15 to between 50 and 110 ms.
+
+Batches now count the bytes that are sent, a tail requests the next one before it applies the last, the cache has 1,024 entries, and readers wake once per commit. With only these
+and ingestion's new merge policy, the same rate held for 150 s with a p99 of 190 ms. The four were not separated.
+
+### What gained nothing
+
+Each cell lists the periods of one run, as the median of each second's p99 in ms. An *outlier* is a node whose mean round trip is 1.5 times the median's (`6cb4db69`); reads avoid it, and it refuses first attempts.
+
+| Syncs/s | Change | With | Without |
+|---|---|---|---|
+| 1,800 | The leader replicates only every 4 ms | 113 | 110, 108 |
+| 3,200 | The leader closes clients' connections before the handshake | 139, 173, 125 | 122, 90, 151 |
+| 3,200 | That, with slow nodes closing too and reads avoiding them | 94, 99, 92 | The same |
+| 3,000 | Outliers, refusing with 503 | 170, 140, 89, 98 | 113, 94, 100, 96 |
+| 3,000 | Outliers, closing before the handshake | 102, 183, 75, 103 | The same |
+| 3,000 | Reads avoid outliers, and late rows are read after 30 ms (`75c73cfb`) | 146, 112, 91, 93 | The same |
+| 3,600 | Outliers and 30 ms; in the second half, two machines ran eight busy loops each | 112, 94, 85, 114, 107, 98 | 112, 77, 125, 90, 100 |
+| 3,600 | All gateways submit on ticks of the wall clock | 110, 83, 107, 89, 107 | 96, 94, 90, 99, 103 |
+
+The third row led us to build outlier ejection, and did not repeat. The shorter timeout halved the p99 of the wait for rows, but a gateway must also wait for its own tail, and a refusal
+cost 4 to 6% of the syncs another handshake. `ad7aa6ae` removed both.
+
 ## The single log's ceiling
 
 | Setting | Rate |
