@@ -59,7 +59,7 @@ by half, so a gain is the median difference between adjacent turns of 21 to 51 r
 | The client sends its last ACK with the ClientHello, and `close_notify` with FIN | 8 | Kept, for the packets |
 | **A client that will not reuse its connection sends `Connection: close`**, which saves a wake-up | 44 Kept. **A change of method that favours the ledger**, for every simulated client: 954 (605 to 1,207) without the header, 867 (574 to 1,078) with it. |
 | With that, the reply, `close_notify` and FIN corked together | −13 | Dropped |
-| Resumed sessions, still with the hybrid key exchange | 60 | A change of method, so off: `syncs.resumesTls` |
+| Resumed sessions, still with the hybrid key exchange | 60 (80 against io_uring) | A change of method, so off: `syncs.resumesTls` |
 
 | Also tried | Result |
 |---|---|
@@ -70,7 +70,8 @@ by half, so a gain is the median difference between adjacent turns of 21 to 51 r
 | zstd tables of 2^11, 2^12 and 2^14 entries, in a hot loop | 86, 83 and 83 µs against 85 |
 | zstd with matches of at least 7 bytes | 81 µs, for 0.6% more bytes; JSON replies shrink by 1.6%. Kept. |
 
-One connection makes 18 system calls, and wakes its loop up to four times: for the ClientHello, the request, the commit and the close.
+Without that header a connection makes 17 system calls besides its waits, and wakes its loop up to four times: for the ClientHello, the request, the
+commit and the close. With it, `TIME_WAIT` is on the node. That did not slow 90,000 loopback connections over 28,000 ports; a real network was not tried.
 Omitting our `close_notify` had gained nothing, probably because it and the peer's reset only take the place of a FIN and its ACK.
 
 Of 1,010 µs before these steps, ML-KEM took 113, X25519 83, the signature 39, the rest of native TLS about 130, system calls 190, zstd 150 and
