@@ -2,8 +2,6 @@ package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.cireda.ledger.core.model.ActionBatch;
-import com.cireda.ledger.core.model.ActionColumns;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -21,6 +19,7 @@ import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -36,6 +35,7 @@ import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.model.Withdrawal;
+import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -100,6 +100,19 @@ final class FixtureCoverage {
           "cireda.CatalogChange.restored_backup_time",
           "cireda.ReviewItem.Cause.RESTORE");
 
+  /** Only release 0.1.0 wrote these, so its fixture covers them. */
+  private static final Set<String> FORMAT_1_NAMES =
+      Set.of(
+          "LEGACY_CHARTS",
+          "cireda.ActionBatch.citations",
+          "cireda.ActionBatch.columns",
+          "cireda.MemberSync.actions",
+          "cireda.MemberSync.requested_package");
+
+  /** Only a cluster that was upgraded from 0.1.0 stores these. */
+  private static final Set<String> UPGRADE_ONLY_FIELDS =
+      Set.of("cireda.ChartIndex.streamed_legacy_bytes", "cireda.Fact.former_reading");
+
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();
 
@@ -107,12 +120,7 @@ final class FixtureCoverage {
     return expected.stream()
         .filter(name -> !found.contains(name) && !UNSTORED_FIELDS.contains(name))
         .filter(name -> !RESTORE_ONLY_NAMES.contains(name) && !FULL_CHART_TABLES.contains(name))
-        // Only engine version 1 wrote this table, so the fixture of 0.1.0 covers it.
-        .filter(name -> !name.equals(Table.LEGACY_CHARTS.name()))
-        // Only a chart that 0.1.0 stored past the limits has this field; see ReleasedChartTest.
-        .filter(name -> !name.equals("cireda.ChartIndex.streamed_legacy_bytes"))
-        // Only a cluster that 0.1.0 created stores this field.
-        .filter(name -> !name.equals("cireda.Fact.former_reading"))
+        .filter(name -> !FORMAT_1_NAMES.contains(name) && !UPGRADE_ONLY_FIELDS.contains(name))
         .toList();
   }
 
@@ -249,8 +257,8 @@ final class FixtureCoverage {
             }
           }
         });
-    if (message instanceof ActionBatch batch) {
-      scanMessage(Messages.parse(ActionColumns.parser(), batch.getColumns()));
+    if (message instanceof MemberEvent event) {
+      ActionBatches.unpackActions("member", event).forEach(this::scanMessage);
     } else if (message instanceof HolderFacts facts) {
       scanMessage(Messages.parse(ChartBlock.parser(), facts.getBlock()));
     }
