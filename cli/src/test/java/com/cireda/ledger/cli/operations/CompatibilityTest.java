@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -26,6 +27,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Order(SharedCluster.BEFORE_START)
 class CompatibilityTest {
   private static final String FIXTURES = "com.cireda.ledger.cli.operations.Fixture#listAll";
+
+  /** The reads of stored history, which gain no field. */
+  private static final Pattern EXACT_PATH = Pattern.compile("/(actions|facts|trace)\\?.*asOf=");
 
   @TempDir Path directory;
   private EmbeddedCluster cluster;
@@ -86,7 +90,9 @@ class CompatibilityTest {
         assertThat(answers).isNotEmpty();
         for (FixtureAnswer answer : answers) {
           JsonNode actual = answer.fetchActual(http, clusterFile);
-          removeAddedFields(actual, answer.expected());
+          if (!EXACT_PATH.matcher(answer.path()).find()) {
+            removeAddedFields(actual, answer.expected());
+          }
           assertThat(actual).as(answer.path()).isEqualTo(answer.expected());
         }
       }

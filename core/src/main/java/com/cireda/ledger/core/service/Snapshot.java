@@ -82,10 +82,13 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     return catalog.getCredentials().getAssignments(deviceId, asOf);
   }
 
-  /** Lists the actions of {@code event} with their clinicians. */
+  /**
+   * Lists the actions of {@code event}, with their clinicians unless release 0.1.0 gave this
+   * answer.
+   */
   public List<ActionView> listActions(String memberId, MemberEvent event) {
-    if (!event.hasActions()) {
-      return List.of();
+    if (!event.hasActions() || getEnvironment().engineVersion() == 1) {
+      return ActionView.listAll(memberId, event);
     }
     Assignments assignments = getAssignments(event.getDeviceId());
     return ActionView.listAll(memberId, event).stream()
