@@ -141,7 +141,8 @@ record ClusterDirectory(Path root) {
     List<String> publicNames = definition.listPublicNames();
     if (Files.notExists(certificateFile)
         || Files.notExists(keyFile)
-        || !CertificateAuthority.coversHosts(certificateFile, publicNames)) {
+        || (!publicNames.isEmpty()
+            && !CertificateAuthority.coversHosts(certificateFile, publicNames))) {
       List<String> hosts = Stream.concat(Stream.of(node.host()), publicNames.stream()).toList();
       getAuthority().issueCertificate(node.id(), hosts, certificateFile, keyFile);
     }

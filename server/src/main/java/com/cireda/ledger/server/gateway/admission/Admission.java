@@ -33,6 +33,9 @@ public final class Admission {
   /** A client whose handshake is held for longer has no other gateway to connect to. */
   private static final Duration CONNECT_HEDGE_DELAY = Duration.ofMillis(150);
 
+  /** A smaller difference between two nodes' waits is not worth another handshake. */
+  private static final Duration MAX_WAIT_IMBALANCE = Duration.ofSeconds(2);
+
   static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
   /** An upload that takes longer must reserve its whole body, and is then never refused memory. */
@@ -223,10 +226,14 @@ public final class Admission {
             .map(ticket -> now - ticket.arrivalNanos)
             .orElse(0L);
     long heldNanos = slowStart.getDelayNanos(now) - CONNECT_HEDGE_DELAY.toNanos();
-    syncWait = Duration.ofNanos(Math.max(medianNanos, heldNanos));
+    long turnNanos = getLevel(Priority.SYNC).queue.estimateDelayNanos(new Object(), now);
+    long refusedNanos = turnNanos > MAX_QUEUE_DELAY.toNanos() ? turnNanos : 0;
+    syncWait = Duration.ofNanos(Math.max(medianNanos, Math.max(heldNanos, refusedNanos)));
   }
 
-  /** Returns for how long most of this node's unanswered syncs have waited. */
+  /**
+   * Returns for how long most of this node's unanswered syncs have waited, or a refused one would.
+   */
   public Duration getSyncWait() {
     return syncWait;
   }
@@ -305,9 +312,17 @@ public final class Admission {
     if (isBehindPeers()) {
       return Problem.OVERLOADED.toException(detail + ", and the node is behind the cluster");
     }
+    TurnQueue queue = getLevel(ticket.priority).queue;
+    Duration peerWait = ticket.priority == Priority.SYNC ? backpressure.findPeerSyncWait() : null;
+    // Otherwise the clients of an overload accumulate at the slowest node, which drains them alone.
+    if (peerWait != null
+        && queue.estimateDelayNanos(ticket.client, now)
+            > peerWait.plus(MAX_WAIT_IMBALANCE).toNanos()) {
+      return Problem.OVERLOADED.toException(detail + ", and other nodes have shorter queues");
+    }
     return Problem.QUEUE_FULL
         .toException(detail)
-        .withRetryAfter(getLevel(ticket.priority).queue.deferClient(ticket.client, now));
+        .withRetryAfter(queue.deferClient(ticket.client, now));
   }
 
   private void revokeTicket(Ticket ticket, ProblemException problem) {

@@ -300,6 +300,18 @@ class AdmissionTest {
     assertThat(admission.isBehindPeers()).as("with one slow sync").isFalse();
   }
 
+  @Test
+  void nodeWithALongerBacklogThanBusyPeersSendsNewcomersElsewhere() {
+    sendRequests(Priority.SYNC, 100);
+    advanceClock(Duration.ofSeconds(4));
+
+    peerSyncWait = Duration.ofSeconds(3);
+    assertThat(sendRequest(Priority.SYNC, "a").problem.getStatus()).isEqualTo(429);
+
+    peerSyncWait = Duration.ofSeconds(1);
+    assertThat(sendRequest(Priority.SYNC, "b").problem.getStatus()).isEqualTo(503);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void randomTrafficEndsEachRequestOnceAndReleasesEverything(long seed) {
