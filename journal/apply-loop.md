@@ -60,6 +60,7 @@ differed between the nodes of one run; scheduler settings changed every few seco
 | The parallel collector | Apply 202 against 215 µs per node | Not kept: its old collections stop the node |
 | Allocation prefetch at 512 bytes; off | Apply 197; 199, against 223 on the leader | No effect |
 | Slices of 0.1 ms for the log's threads | A fifth more context switches, 10% more CPU in those threads | Not kept |
+| The same with the event loops at nice 5 | Under overload, half as many evaluations inside syncs | Not kept: the backlog would wait where admission cannot see it |
 | `SCHED_BATCH` for loops and log | Within noise | Not kept |
 | Event loops on two cores, the rest on the other two | Apply 405 to 460 against 500 to 550 µs, but cores idled under overload | Not kept |
 
