@@ -320,7 +320,7 @@ All runs are of f295ba0, and each ran once. The one product fix, 8e027fc, came a
 |---|---|---|---|
 | Reading | A committed sync could get 503, which promises that nothing was applied | The asynchronous handler commits outside any `CommitScope`, and then reads a catalog whose store may have failed | Now 504. `HttpsServerTest` failed before the fix |
 | `SimulationTest`, 9 of 600 seeds, such as 70055 | `pendingRecompute` was false | The model compared the facts with its own last evaluation, which the ledger may skip since it has read sets | The model uses the stored evaluation's time. The same seeds pass, and reads that ignore new facts fail 2 of 10 seeds |
-| `SimulationTest`, seed 70631 of 70000 to 70699 | An action applied where the model expects `superseded` | See below | **Open** |
+| `SimulationTest`, seed 70631 of 70000 to 70699 | An action applied where the model expects `superseded` | See below | [Fixed](unknown-records.md#evidence-while-a-rule-is-unknown) in 3fc1e57 |
 | `WorkloadsUnderFaultsTest` on ee59c73 | 19 rounds of `ReissueWorkload` | The workload predated the decision to quarantine a report that repeats a retracted one | Workload changed in f075ec4; 75 rounds pass |
 
 In seed 70631 a recommendation's fill had run out, and it stood only because its rule was indeterminate. A contradicting result arrived, and

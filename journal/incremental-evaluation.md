@@ -77,6 +77,44 @@ and a later fallback from idle priority, a second run took 17.9 and 23.8 s, and 
 | Replicas copy a record's directory entry without parsing it | The parsing was 0.4% of a node. |
 | A conflict's explanation parses only the records that it concerns | Not measured |
 
+## Narrower marks and fewer reads
+
+The rules take 13 µs for a visited member, and parsing its chart 40 (105 with varied rows), in a warm loop. Store reads were about 40% of the driver's
+profile. So these changes remove evaluations and reads, and leave the rules alone.
+
+| Change | Its own gain |
+|---|---|
+| An allergy reads hashes of its code and ingredients instead of all drugs | Routine fills that mark a visited member: 27% became 3.4% (3,000 generated members) |
+| A second record filter of 192 bits, once the first is a quarter full | Unrelated corrections that mark one: 30% became 3.9% |
+| A version is read only if its rule's sets changed and the finding has no new fact | Those reads were 6% of the driver. Not measured after. |
+| Up to 1,000 visited members are queued without reading their visits | Scheduling fell from 7% of the driver to 2%, in one profile each, of different loads |
+| Further local codings do not bypass the classification cache | Loading a varied chart: 124 µs became 105 |
+| Timers are kept in memory for an hour | Not measured. The scans were capped at 2% of a thread per node. |
+
+Together, on a quiet 32-core machine: `profile` for 10 s (600 syncs/s, 20,000 rows/s, a tenth of the population), three alternating runs without a
+violation. The builds are 75ea1f3d with and without these changes. The host was busy during the first pair.
+
+| | Without | With |
+|---|---|---|
+| Cores of the drivers | 0.30, 0.25, 0.24 | 0.19, 0.18, 0.19 |
+| Cores of the workers that syncs wait for | 0.27, 0.23, 0.22 | 0.04, 0.04, 0.04 |
+| Cores of the background workers, which apply facts and memos | 0.36, 0.31, 0.29 | 0.30, 0.27, 0.29 |
+| Worst wait until a sampled row is reflected, s | 1.25, 1.24, 1.20 | 0.16, 0.10, 0.10 |
+| Sync p99, ms | 60, 18, 18 | 30, 17, 17 |
+
+The full varied population ran once, on c8e07987, which lacks the second filter and the test for a new fact. It had no violation.
+
+| Scenario | Result |
+|---|---|
+| `capacity-varied` at 1,000 syncs/s for 25 s | p99 59 ms; drivers 0.41 cores, and workers that syncs wait for 0.05 |
+| `storm-varied` | p99 82 ms, 2% refused; backfill saved in 21 s and reflected in 32 |
+| Three splits in that storm | Corrected in 28, 21 and 19 ms; also traced in 116, 101 and 98 |
+
+A node's first trace takes about 25 ms of CPU, much of it interpreted. It also waits for its audit record, and for each tablet's partition behind the backfill.
+
+Not built: direct calls instead of CEL's interpreter, and parsing only relevant facts, each estimated at under 10% of the driver; and a second driver
+thread, which would shorten the 11 s after a backfill but take a core from syncs after each rule activation.
+
 ## Compaction of charts
 
 It took 28% of a node during a backfill of 7M rows onto a tenth of the population. A store-level test appended a million rows to each of four

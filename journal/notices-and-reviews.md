@@ -19,7 +19,8 @@ device's syncs no longer touch that member.
 
 The last two are combined, so a notice can arrive twice and tablets deduplicate. The tablet sends its
 cursor, `noticesAfter`, so a lost reply loses nothing. A correction that keeps the recommendation (24 to
-19) gives no notice: the new version is open and shows the previous decision.
+19) at first gave no notice, so a clinician who had decided on a wrong value was not told. A changed value now raises a review
+and a notice. Raising one for every correction would queue each fixed display text, and a notice derived on the tablet would miss members who have left its caseload.
 
 The same index counts open items, since a total by scanning would read every resolution ever made.
 Resolving an item that is not indexed yet voids a batch in flight, which would count it as open.
@@ -47,7 +48,8 @@ action applies, and the verdict names them.
 The preview compared two fresh evaluations by finding. It showed 2 rows where activation reissued 163
 recommendations, because a new rule version reissues an equal finding. It now runs apply's own
 evaluation against the standing state. On the demo, moving the metformin threshold from 45 to 44 previews
-126 reissues that reopen 98 decisions.
+126 reissues that reopen 98 decisions. It also lists changes to `cannotAssess`: a rule that needs a kind without a source flags everybody, and
+had previewed as no change.
 
 Requiring `replaces` on every activation would break existing scripts. Rule versions cannot fall, so an
 outdated bundle can undo a change to a rule only by lacking that rule. Without `replaces`, only a removal

@@ -141,8 +141,9 @@ class UnknownRecordTest {
 
   @Test
   void lateSourceHidesNoCorrectionFromAnother() {
-    ledger.sendFacts("pharmacy", facts.createFill("855332", 80, 90));
+    // The fill alone fires the rule, so it comes last and there is one version.
     ledger.sendFacts("lab", createOldInr(1, 2.2));
+    ledger.sendFacts("pharmacy", facts.createFill("855332", 80, 90));
     Action dismissal = tablet.downloadPackages().createAction(memberId, "dismiss");
     ledger.advanceClock(Duration.ofHours(36), "pharmacy");
 

@@ -68,7 +68,6 @@ record Classifier(
       }
       return new Classification(Status.CLASSIFIED, sets, NO_SETS, List.of(), fact.getUnit());
     }
-
     LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
     if (fact.getQualifiersCount() > 0 || hasEffectiveOtherCoding(fact, localCodes != null)) {
       return resolveCodings(fact, fact.getOtherCodingsCount());
