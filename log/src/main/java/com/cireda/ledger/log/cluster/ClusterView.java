@@ -211,6 +211,10 @@ public final class ClusterView implements NodeMonitor {
         .toList();
   }
 
+  public int getMemberCount() {
+    return members.size();
+  }
+
   public long getCommittedIndex() {
     return committedIndex.get();
   }

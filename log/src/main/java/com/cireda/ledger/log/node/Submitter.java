@@ -150,7 +150,7 @@ final class Submitter {
 
   private void retryPending() {
     long nowNanos = System.nanoTime();
-    rounds.recordProgress(view.getCommittedIndex(), nowNanos);
+    rounds.recordProgress(view.getCommittedIndex(), view.getMemberCount(), nowNanos);
     abandonWhile(
         submission -> submission.isExpired(nowNanos),
         "no commit within " + config.submitTimeout().toMillis() + " ms");

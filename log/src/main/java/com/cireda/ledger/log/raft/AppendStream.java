@@ -147,7 +147,7 @@ final class AppendStream {
   }
 
   private void sendHeartbeatIfIdle() throws IOException {
-    rounds.recordProgress(log.getLastCommittedIndex(), System.nanoTime());
+    rounds.recordProgress(log.getLastCommittedIndex(), /* nodeCount= */ 1, System.nanoTime());
     if (!probing
         && !sentSinceHeartbeatCheck
         && unacknowledgedHeartbeatCount < MAX_UNACKNOWLEDGED_BATCHES) {

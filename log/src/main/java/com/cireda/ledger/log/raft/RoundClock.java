@@ -14,6 +14,9 @@ public final class RoundClock {
   /** Below this rate of the whole log, waiting would cost more latency than it saves. */
   private static final int BUSY_ENTRIES_PER_SECOND = 1100;
 
+  /** With more gateways, a round holds too few of each one's syncs to pay for its wait. */
+  private static final int MAX_NODE_COUNT = 6;
+
   /** Each period divides the longer ones and a second. */
   private static final long MIN_PERIOD_NANOS = 10_000_000;
 
@@ -28,14 +31,17 @@ public final class RoundClock {
   private long sampleStartIndex = Long.MAX_VALUE;
   private long periodNanos;
 
-  public void recordProgress(long committedIndex, long nowNanos) {
+  /** {@code nodeCount} is the number of nodes among which the entries to be sent are divided. */
+  public void recordProgress(long committedIndex, int nodeCount, long nowNanos) {
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS) {
       long entryCount = Math.max(0, committedIndex - sampleStartIndex);
       long rate = TimeUnit.SECONDS.toNanos(entryCount) / (nowNanos - sampleStartNanos);
       periodNanos =
-          Math.min(
-              MIN_PERIOD_NANOS * Long.highestOneBit(rate / BUSY_ENTRIES_PER_SECOND),
-              MAX_PERIOD_NANOS);
+          nodeCount > MAX_NODE_COUNT
+              ? 0
+              : Math.min(
+                  MIN_PERIOD_NANOS * Long.highestOneBit(rate / BUSY_ENTRIES_PER_SECOND),
+                  MAX_PERIOD_NANOS);
       sampleStartNanos = nowNanos;
       sampleStartIndex = committedIndex;
     }
