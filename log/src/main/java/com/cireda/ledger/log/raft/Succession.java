@@ -6,6 +6,7 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.NodeStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -22,11 +23,18 @@ import org.slf4j.LoggerFactory;
 final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
 
+  /**
+   * A successor is slow while it compiles a leader's code and takes the backlog, as any would be.
+   */
+  private static final Duration SUCCESSOR_GRACE = Duration.ofSeconds(10);
+
   private final RaftServer.Division division;
   private final RaftInbox inbox;
   private final ClusterView view;
   private final String selfId;
   private final long electionTimeoutNanos;
+  private String lastLeaderId = "";
+  private long graceEndNanos = System.nanoTime();
   private long leaderAcceptedNanos = System.nanoTime();
   private long nextAttemptNanos = System.nanoTime();
 
@@ -50,7 +58,12 @@ final class Succession {
         && rankCandidates("", false).contains(selfId)) {
       inbox.standForElection(true, isSameTerm);
     }
-    if (!division.getInfo().isFollower() || !(isSilent || view.isPersistentlySlow(leaderId))) {
+    if (leader != null && !leaderId.equals(lastLeaderId)) {
+      graceEndNanos = nowNanos + (lastLeaderId.isEmpty() ? 0 : SUCCESSOR_GRACE.toNanos());
+      lastLeaderId = leaderId;
+    }
+    boolean isSlow = nowNanos - graceEndNanos > 0 && view.isPersistentlySlow(leaderId);
+    if (!division.getInfo().isFollower() || !(isSilent || isSlow)) {
       leaderAcceptedNanos = nowNanos;
       return;
     }
