@@ -13,6 +13,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -99,9 +100,10 @@ final class FactWriter {
     for (String memberId : MEMBER_IDS) {
       assertThat(readRecordIds(cluster, nodeId, memberId, asOf))
           .as("facts of %s on %s", memberId, nodeId)
-          .containsExactlyInAnyOrderElementsOf(
+          .isEqualTo(
               recordIdsByTime.headMap(asOf, true).values().stream()
                   .map(recordId -> memberId + recordId)
+                  .sorted()
                   .toList());
     }
   }
@@ -110,8 +112,14 @@ final class FactWriter {
       EmbeddedCluster cluster, String nodeId, String memberId, Instant asOf)
       throws IOException, InterruptedException {
     String path = "/v1/members/" + memberId + "/facts?limit=10000&asOf=" + asOf;
-    JsonNode reply = cluster.waitForReply(nodeId, path, _ -> true);
-    return reply.required("facts").findValuesAsText("recordId");
+    var recordIds = new ArrayList<String>();
+    while (path != null) {
+      JsonNode page = cluster.waitForReply(nodeId, path, _ -> true);
+      recordIds.addAll(page.required("facts").findValuesAsText("recordId"));
+      path = page.path("next").textValue();
+    }
+    // An order-insensitive assertion would take quadratic time.
+    return recordIds.stream().sorted().toList();
   }
 
   private static ObservationBatch createBatch(String recordId) {

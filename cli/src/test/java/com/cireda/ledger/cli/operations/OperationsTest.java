@@ -80,16 +80,12 @@ class OperationsTest {
   @Test
   void nodeThatTheLogHasLeftBehindIsRebuilt() throws Exception {
     cluster.stopNode("n3");
-    Path identityFile = getStorePath("n3", "partition-0").resolve("IDENTITY");
-    String oldIdentity = Files.readString(identityFile);
+    Path markerFile = Files.createFile(getStorePath("n3", "partition-0").resolve("marker"));
     writer.writePadding(40);
 
     restartAndAssertFacts("n3");
 
-    assertThat(identityFile)
-        .content()
-        .as("a copy has its source's identity")
-        .isNotEqualTo(oldIdentity);
+    assertThat(markerFile).as("a file of the replaced store").doesNotExist();
   }
 
   @Test
@@ -129,7 +125,7 @@ class OperationsTest {
     // The node's first answers, which it gives as soon as it is ready, must not come from that
     // store.
     writer.assertFacts(cluster, "n1", asOf);
-    assertThat(quarantined).exists();
+    EmbeddedCluster.POLLING.waitUntil("the store is set aside", () -> Files.exists(quarantined));
     // Another gateway learns of it with the node's report, and drops its cached versions.
     cluster.waitForStatus("n2", status -> status.at("/nodes/0/ready").asBoolean());
     assertThat(cluster.readGauge("n2", "cireda_divergences")).isPositive();
