@@ -54,7 +54,7 @@ At first such a chart was compacted up to the limit. That hid its later facts, c
 | **Keep the row, read it in 32 MiB pages, and resolve a window of records per pass** | Chosen. `Timeline` decides each window, and a property test compares that with the whole. |
 
 - A page far into the list took every earlier window: 17 to 60 s for a million facts, with C1 only and a load average over 40. A cursor now
-  names its window, and a page takes 2 to 7 s. Only an offset that 0.1.0 issued is still that slow.
+  names its window, and a page takes 2 to 7 s. An offset that 0.1.0 issued is still that slow, and so, in one of three runs, were its old recommendations.
 - A chart of 630 MB exhausted a 1 GiB heap. Two guesses were wrong: the decoder's copy and concurrent attempts. An allocation profile showed that
   Protocol Buffers 4.36 copies a native buffer even in `unsafeWrap`, so no released chart had ever stayed off the heap. The store now passes a `ByteBuffer`.
 - Rules need all relevant facts at once, and weights are relevant. A replay of 0.1.0's entries therefore loads them all, which fits 1 GiB for a

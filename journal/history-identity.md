@@ -59,6 +59,9 @@ A marker on the disk proves nothing, because a copy has it too. The proof must b
 node polled it before the current one. The first design let either peer confirm. That is unsafe: the node can run once through peer C while cut
 off from B, be rolled back, and then be confirmed by B. So the stop names one witness. A run that was vouched for while cut off from the witness remains unseen.
 
+The witness was first chosen among the current reports, but closing the transport fails the polls in flight. So 8 of 132 graceful stops of a leader went
+unrecorded, and beside a dead voter such a node waited for an operator. With the sender of the latest report as the witness, 0 of 137 did.
+
 ## Random changes
 
 `RandomNodeChangesTest` grows real processes from one node, then changes among three to seven. A kill of one or all, a pause, an old disk or an empty
@@ -68,5 +71,6 @@ disk interrupts each change under writes.
 |---|---|---|---|
 | 1 | 12 | 78080cb | Every fact on every node, and a leader, after each |
 | 2, 3, 4 | 15 each | 3050ac7, 00a8b82, 56c9921 | The same |
+| 5 | 15 | 3fb129e | The same |
 
 The new cases of `ReturningVoterTest` (former sole voter, four kinds of damage) and `RaftInboxTest` (stale requests, closing) were also run on 0.1.0, where all seven fail.

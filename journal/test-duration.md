@@ -62,6 +62,9 @@ demonstrated**: `smoke` needs about a fifth less CPU, but the load of the other 
 and no run had an idle machine. About half of the remaining time is the start of three nodes. On a quiet machine the release later took 58, 64 and 61 s.
 The whole test command took 9:14 on 14 CPUs with an empty Maven cache, and an earlier commit passed on 2 CPUs in 22:45 at a load average near 100.
 
+c920fe7 took 25:24 on 2 CPUs that other work shared (load average 50 to 110), and 35 minutes of CPU. Two cases of `OperationsTest` failed,
+both through mistakes in the test, which were then corrected.
+
 ## Tried and not kept
 
 - **A class data archive** cut a node's start from 14.5 to 10.3 s of CPU. It needs a training run and a 7 s dump in every

@@ -204,6 +204,13 @@ public final class ClusterView implements NodeMonitor {
         .toList();
   }
 
+  /** Returns each node's last report, however old. */
+  public List<StatusReport> listLastReports() {
+    return contacts.values().stream()
+        .flatMap(contact -> Stream.ofNullable(contact.report))
+        .toList();
+  }
+
   /** Returns why the latest poll failed, for each voter where it did. */
   public List<String> listFailures() {
     return Protos.listMembers(knownVoters.getVoterSet()).stream()

@@ -261,12 +261,13 @@ public final class Voter implements AutoCloseable {
   /** Stops for good, after the transport has closed, and records that for the next process. */
   public void closeGracefully() {
     RaftSession current = session;
+    // No report need be current, because closing the transport fails the polls in flight.
     Optional<NodeStatus> witness =
-        view.listReports().stream()
-            .map(StatusReport::status)
-            .filter(status ->
-                status.getRecovered() && !status.getNodeId().equals(config.self().nodeId()))
-            .max(Comparator.comparing(NodeStatus::getLeader));
+        view.listLastReports().stream()
+            .filter(report -> !report.status().getNodeId().equals(config.self().nodeId()))
+            .filter(report -> report.status().getRecovered())
+            .max(Comparator.comparingLong(StatusReport::receivedNanos))
+            .map(StatusReport::status);
     if (current != null && getStatus().getRecovered() && witness.isPresent()) {
       try {
         directory.writeCleanStop(

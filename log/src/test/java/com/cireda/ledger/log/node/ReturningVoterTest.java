@@ -112,6 +112,21 @@ class ReturningVoterTest {
     }
   }
 
+  @Test
+  void gracefulStopIsRecordedAlthoughTheLastPollsFailed() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 3;
+      cluster.getLog(follower).submitBarrier().join();
+      cluster.crashNodes(leader, (leader + 2) % 3);
+      cluster.waitUntilWaitingFor(follower, "unreachable voters");
+
+      cluster.stopNode(follower);
+
+      assertThat(cluster.getDirectory(follower).resolve("clean-stop")).exists();
+    }
+  }
+
   /** Stock Ratis never catches these up, because the leader's match index only rises. */
   @Test
   void sittingLeaderCatchesUpAnOldAnEmptyAndACorruptDisk() throws Exception {
