@@ -70,3 +70,31 @@ The detector's verdicts were mostly right. The waits came from the clients that 
 
 The second row took three attempts. Racing the handshake of every attempt, not only the first, was a real gap but not the cause; nor was it enough to delay only while the node
 believed that it was behind its peers, because it loses their reports. A marker in the ClientHello, to refuse before the key exchange, was not built: a reset is lost as often as a 503.
+
+### Final trials
+
+Two clusters of three VMs, one per client. The Java client ran at 360 syncs/s, 60% of about 600; the plain one at 270, whose capacity was assumed, not searched. Each run began with a backfill of 3M rows.
+Run A (`ad7aa6ae`) had the unmarked trials, and run B (shortly after `c920fe7d`) those marked B. Faults lasted 12 or 16 s. A cell is the worst wait, then the time until the p99 was under 250 ms, in seconds;
+in A the latter includes up to 2 s by which faults were late. L hit the leader and F a follower, where that was recorded.
+
+| Fault | Java client | Plain client |
+|---|---|---|
+| Pause | L 1.59; 9. L 1.16; 2. L 1.06; 2 | L 2.23; 2. L 2.21; 2. L 2.22; 2 |
+| Cut off | L 0.94; 2. F 0.93; 0. L 0.95; 2 | L 2.19; 3. L 2.23; 3. L 2.20; 3 |
+| Power loss, B | 1.52; 3. 2.37; 37. 2.12; 10 | F 2.44; 11. L 2.53; 14. F 4.38; 25 |
+| Kill, B | 1.68; 8 | L 3.26; 9 |
+| 200 ms of delay | L 1.89; 7. L 1.15; 4. L 0.97; 4 | F 1.45; 3. F 1.61; 4. F 1.45; 4 |
+| 20% loss | F 0.89; 2. F 0.94; 3. F 0.95; 4 | F 2.38; 4. L 2.90; 5. L 3.56; 7 |
+| 10 Mbit/s | F 0.95; 0. L 1.41; 4. B 2.83; 16 | F 5.08; 4. L 4.77; 4. B, L 6.91; 8 |
+| 20 disk operations/s | L 1.52; 4. L 0.95; 4. B no slow second | L 0.96; 5. L 4.22; 6. B, L 2.95; 4 |
+| All lose power, B | Two, 105 s apart, without recovery between them: 100; over 200 | 70; 96. 81; 97 |
+
+The checks covered 108M and 70M verdicts and found no wrong answer. The Java client's run B has two violations all the same: two members without a visit were pending at every poll for 610 s.
+Such a member gets a row every 4 s in this population and is swept every minute or two, so the polls may have missed it; starved sweeps were not ruled out.
+
+Not solved:
+
+- A resumed node causes waits of about a second once more.
+- The plain client reaches a degraded node for about 2 s, until its `/ready` has failed and expired, and a reply that trickles in never times out. That is the probable cause of its misses.
+- In B, recomputation after the backfill lasted over four minutes, and each fault followed the previous node's return by under a minute. Lack of CPU time is the probable cause; no profile was taken.
+- The detector is no shorter. Only the tails' rebalancing timer was removed, and the other heuristics were not measured one by one.

@@ -279,6 +279,25 @@ Each cell lists the periods of one run, as the median of each second's p99 in ms
 The third row led us to build outlier ejection, and did not repeat. The shorter timeout halved the p99 of the wait for rows, but a gateway must also wait for its own tail, and a refusal
 cost 4 to 6% of the syncs another handshake. `ad7aa6ae` removed both.
 
+### Final runs
+
+| Nodes | Build | Syncs/s | p50 / p99, ms | Check |
+|---|---|---|---|---|
+| 24 | Shortly after `c920fe7d`: rounds of 20 ms | 3,000 | 59 / 153 on the worst load machine | None |
+| 24 | The same | 3,900 | 55 / 161, likewise | None |
+| 24 | The same machines, a build 13 minutes later, without timed rounds | 3,000 | 31 / 82 | No violation in 77M verdicts |
+| 3 | As the first row | 600 | 25 / 105 | None |
+
+Timed rounds pay on three nodes, where a round holds many of each gateway's syncs. They are now off above six nodes; 6 to 12 nodes were not measured either way.
+
+`national` ran at full size on the first row's build, with no violation in 22.4M verdicts on either 24 or 12 nodes. That replaces the third round's failed check on 12, whose own history was not checked again.
+[Sizing](../docs/sizing.md#national) has the figures. The logs show why the failure cost 13 s and more: each successor was judged slow while it took the backlog, and was deposed, three times on 24 nodes and twice on 12.
+A successor now has a grace period of 10 s. **Its effect was not measured**: a second run on the same cluster exceeds the busiest member's limit of 10,000 visits.
+The cause of the p99 outside the failure was not isolated. The warm-up, without a backfill, had 256 ms on 24 nodes, so the backfill is not the main one.
+
+While that population was loaded, the kernel killed nodes at 16 GB, and 5 of 36 were down. One `malloc_trim` freed 8.7 GB, so we first added periodic trimming, and then removed it:
+the memory came from merges of the catalog that buffered a whole output file, which `e49777fd` bounds. That fix has not run at this size.
+
 ## The single log's ceiling
 
 | Setting | Rate |
