@@ -75,7 +75,7 @@ also stops expiring, so once `inr-overdue` has lost its order, it gains contradi
 The checker's copy first failed 11 of 30 random histories: it read the next timer before it had evaluated the evidence. Then all 40 passed.
 
 The reference model no longer reads the ledger's evaluation time. An answer without `pendingRecompute` must equal a new evaluation, including
-`cannotAssess`, and one with it needs a changed fact, rule or source, or a `reassessAt` that has passed. 530 seeds passed, among them 70055 and 70631.
+`cannotAssess`, and one with it needs a changed fact, rule or source, or a `reassessAt` that has passed. 830 seeds passed, among them 70055 and 70631.
 
 ## What the checker found
 

@@ -300,6 +300,35 @@ class RareInterleavingTest {
     assertThat(uploadAcceptance(device, 2, older)).isEqualTo(Reason.ALREADY_DECIDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "100, true"})
+  void reportsATimerUntilItsMemberIsEvaluated(long delayMinutes, boolean isSetAfterScan) {
+    var replica =
+        cluster.pickNode().getReplica(Keys.getPartition("a", SimulatedNode.PARTITION_COUNT));
+    downloadPackage(device);
+    if (isSetAfterScan) {
+      assertThat(listOutdatedMembers(replica)).isEmpty();
+    }
+    long delayMicros = TimeUnit.MINUTES.toMicros(delayMinutes);
+    ingestFacts(
+        OptionalLong.empty(),
+        ORDER.toBuilder().setRevision(2).setValidTo(START_TIME + delayMicros).build());
+    downloadPackage(device);
+    assertThat(listOutdatedMembers(replica)).isEmpty();
+
+    ledger.getSetup().advanceClock(ROOT, delayMicros);
+
+    assertThat(listOutdatedMembers(replica)).containsExactly("a");
+    assertThat(listOutdatedMembers(replica)).containsExactly("a");
+    downloadPackage(device);
+    assertThat(listOutdatedMembers(replica)).isEmpty();
+  }
+
+  private List<String> listOutdatedMembers(SimulatedReplica replica) {
+    replica.advanceTo(cluster.getLastPosition().index());
+    return List.copyOf(replica.findOutdatedMembers());
+  }
+
   @Test
   void anIdleScannerNoticesASourcesRecovery() {
     downloadPackage(device);
