@@ -267,6 +267,26 @@ class StoreTest {
     }
   }
 
+  /** A merge can hold one output file in memory. */
+  @Test
+  void mergeSplitsItsOutputIntoBoundedFiles() throws IOException {
+    var random = new Random(1);
+    byte[] value = new byte[1 << 20];
+    random.nextBytes(value);
+    for (int index = 1; index <= 11; index++) {
+      var writes = new WriteSet();
+      random.longs(8).forEach(key -> writes.put(Table.EVENTS, Keys.encode(key), value));
+      store.commit(new Position(index, index), writes);
+      store.flush();
+    }
+    store.runDueMerges();
+
+    try (var files = Files.list(directory.resolve("store"))) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).max().orElseThrow())
+          .isLessThan(70 << 20);
+    }
+  }
+
   @Test
   void recordsStayVisibleWhileTheirFilterIsBuilt() {
     assertThat(store.get(Table.RECORDS, KEY)).isNull();
