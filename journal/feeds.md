@@ -146,3 +146,10 @@ escape it would abort every slow request, so the transport hedges after 400 ms a
 With 50 empty syncs a second, each on a new connection, the worst wait was 79 ms without a fault, 422 ms with a
 follower paused, and 561 and 593 ms with the leader paused. The delay has since risen to 900 ms; see
 [the sync path](sync-path.md#overload-fed-itself).
+
+## The speed of an HL7 import
+
+The patient check had made it slower than in 0.1.0. The reading thread was the limit, and HAPI's parser alone took a third of its translation.
+Splitting components only when they are read brought 100,000 ORU messages level with 0.1.0 (7.8 and 7.7 s against 7.6 twice; a third pair met
+other load). HAPI still unescapes, and a test compares both on random segments. With messages also translated in parallel, on a quiet machine,
+alternating: 6.3, 6.5 and 6.8 s against 7.7, 7.9 and 7.8. The importer uses about 40% more CPU time than 0.1.0's.

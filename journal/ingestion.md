@@ -194,3 +194,36 @@ The backfill beside syncs is about 13% slower. A prototype on three quiet nodes 
 A gateway parsed partial dates with the zone in its local catalog, which may lag, and the entry did not
 depend on that zone. The entry is now void if the source was registered again, and the body is decoded
 again in the new zone. A body refused in the old zone is checked against the latest one.
+
+## The live feed and the backfill
+
+The aim was 0.6 core for 20,000 rows/s, and 490,000 backfill rows/s. **Both are missed.** One thread on a node's real stores, with warm caches, in µs a row:
+
+| | JSON | Directory lookup | Planning | Apply, per replica | Sum for three replicas |
+|---|---|---|---|---|---|
+| Claims, 1,000 a batch | 1.2 | 0 | 1.3 | 1.3 | 6.4 |
+| Live, 200 a batch | 1.2 | 3.1 | 2.0 | 2.0 | 12.3 |
+
+That is 0.25 core for the feed before the log and storage. On a busy machine a cluster's gateways took 0.31, its bulk apply 0.37, and drains and
+flushes 0.25, without merges. A live batch has three rows per partition, and the profile is spread over first touches of each partition's memory.
+
+| Change | Its own gain |
+|---|---|
+| A Bloom filter of the record directory in the heap, built by a scan | Lookups of new records: 5.5 and 5.4 µs a row became 0.5 and 0.6. Each replica pays about 0.35 to insert. In a cluster, where corrections still read the store, lookups went from 5.9% of a node to 3.2%, plus 0.8% for inserts (one profile each). |
+| [Merging by size](compaction.md) | Half of the merges' CPU time |
+| Recomputation yields to a bulk load while no tablet syncs | Its threads took 2.3 of 10.5 cores in a backfill, and afterwards 0.04 of 6.2 on a busier machine. No gain in rows/s was shown. |
+| Reading the ring's buckets ahead | None: 1.11 to 1.20 µs against 1.10 to 1.20. Reverted. |
+
+Against `886f9c5` on a quiet machine: 30% of the population, the same generator, each build's own sync representation, and 10 s of storm followed
+by a backfill of 1.5M rows. Nodes were restarted before each of the alternating runs. The check of all runs found no violation.
+
+| | `886f9c5` | New |
+|---|---|---|
+| `storm` p99, ms | 53, 42, 47 | 38, 41 (11 refusals), 50 |
+| Its backfill saved, s | 9.7, 8.9, 9.2 | 4.7, 4.7, 5.0 |
+| `backfill`, rows/s until readable | 366,000, 387,000, 335,000 | **388,000, 302,000, 246,000** |
+| Reflected after, s | 13.2, 14.9, 16.5 | 9.0, 11.2, 11.4 |
+
+The new backfill slowed from run to run, and the cause was not isolated. Candidates are merges, which share idle time with the gateway's
+decoding, and compilation after the restart. On the standard population and warm nodes, before recomputation yielded, one unchecked run
+gave 369,000 rows/s, and two storms saved their backfill in 10.1 and 9.6 s at a p99 of 31 and 29 ms. A fact took 37.5 bytes at a tenth of the population.

@@ -50,7 +50,7 @@ every 50,000 (212 MB in all), default level sizes, one run each.
 Universal is chosen: half the CPU on the cores that serve syncs, for 17% more space until the next
 full compaction. Its usual drawback, needing twice the space during one, applies to 1/64 of the data at a
 time. RocksDB's estimate of pending compaction bytes is meant for leveled compaction, so admission uses
-the count of level-0 files instead.
+the count of level-0 files instead. The runs to merge are now chosen by [our own policy](compaction.md).
 
 ## Block size
 

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The fields of one segment, whose components are split only when they are read. Building HAPI's
- * object for every component took half of an import (journal/feeds.md).
+ * object for every component took a third of the translation (journal/feeds.md).
  */
 record SegmentFields(List<List<String>> fields, int firstFieldNumber, EncodingCharacters encoding) {
   private static final Escaping ESCAPING = new DefaultEscaping();
