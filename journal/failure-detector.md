@@ -98,3 +98,4 @@ Not solved:
 - The plain client reaches a degraded node for about 2 s, until its `/ready` has failed and expired, and a reply that trickles in never times out. That is the probable cause of its misses.
 - In B, recomputation after the backfill lasted over four minutes, and each fault followed the previous node's return by under a minute. Lack of CPU time is the probable cause; no profile was taken.
 - The detector is no shorter. Only the tails' rebalancing timer was removed, and the other heuristics were not measured one by one.
+- A trial on one machine was abandoned at a load average of 185, so this round has no local figures.
