@@ -20,6 +20,9 @@ public final class VersionCache {
   /** At least two generations of one heap region each. */
   private static final long STRIPE_BYTES = 8 << 20;
 
+  /** For the caches of fixed size, connections and the collector's reserve. */
+  private static final long RESERVED_HEAP_BYTES = 768 << 20;
+
   /** A representation that no client uses takes almost no memory. */
   private record Generation(long divergenceCount, JsonVersions json, CompactVersions compact) {
     Generation(long divergenceCount) {
@@ -27,7 +30,7 @@ public final class VersionCache {
     }
 
     static ByteCache createCache(int heapDivisor) {
-      long maxBytes = Runtime.getRuntime().maxMemory() / heapDivisor;
+      long maxBytes = computeSharedBytes(Runtime.getRuntime().maxMemory()) / heapDivisor;
       return new ByteCache(maxBytes, Math.clamp(maxBytes / STRIPE_BYTES, 1, 32));
     }
   }
@@ -38,6 +41,13 @@ public final class VersionCache {
 
   public VersionCache(LongSupplier divergenceCount) {
     this.divergenceCount = divergenceCount;
+  }
+
+  /**
+   * Returns the part of {@code heapBytes} that the caches' shares apply to: all of it from 6 GiB.
+   */
+  static long computeSharedBytes(long heapBytes) {
+    return Math.clamp((heapBytes - RESERVED_HEAP_BYTES) / 7 * 8, heapBytes / 8, heapBytes);
   }
 
   /** Call it before the reply's rows are read, so that they cannot enter a later generation. */

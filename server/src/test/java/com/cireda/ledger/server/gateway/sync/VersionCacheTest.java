@@ -29,6 +29,13 @@ class VersionCacheTest {
   private final VersionCache cache = new VersionCache(() -> divergenceCount);
 
   @Test
+  void cachesTakeASmallerShareOfASmallHeap() {
+    assertThat(VersionCache.computeSharedBytes(256L << 20)).isEqualTo(32L << 20);
+    assertThat(VersionCache.computeSharedBytes(1L << 30)).isLessThan(300L << 20);
+    assertThat(VersionCache.computeSharedBytes(6L << 30)).isEqualTo(6L << 30);
+  }
+
+  @Test
   void contentFromBeforeADivergenceIsReadAgain() throws IOException {
     AdviceWriter slowWriter = cache.createWriter();
     renderVersion(cache.createWriter(), "diverged");
