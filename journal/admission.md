@@ -226,3 +226,37 @@ Both miss the goal of 3 s, which allows 6 ms a sync. The cold nodes were over 90
 the event loops 22%, the workers that apply syncs of uncached members 19%, and loading caches 12%. A read that needs a new connection waits behind the tablets' handshakes,
 before its priority is known. Warming the compiler on a scratch cluster inside each node was considered and not built: it would open further ports, and
 cost an estimated 20 s of CPU at every start.
+
+### The length of `Retry-After`
+
+The limit of 4 s had needed a weaker unit test, with 7.25 refusals per sync allowed instead of 3. With the old bound restored, in that test's model:
+
+| Estimate | Refusals per sync at 100, 400 and 1,000 syncs/s | 2,700 clients are served within 5 s of a slow period |
+|---|---|---|
+| From the latest turn served, at most the backlog divided by the peak rate | 3.2; under 1.2; under 1.2 | No |
+| The same, scaled instead of cut | 3.1; under 1.2; under 1.2 | No |
+| **From the earliest queued turn, scaled** | 1.6; 0.9; 0.6 | Yes |
+
+`overload` also lasts 120 s again, beside the backfill. One run each, with the Java client:
+
+| Build, machine | Served/s | Median; worst wait, s | Backlog gone, s |
+|---|---|---|---|
+| `1171fd93`, idle, standard population, capacity taken as 2,200; not checked | 2,167 | 2.1; 27.9 | **11.2** |
+| `64d7bab6`, load average 140, 240,000 members, capacity taken as 1,500; no violation | 1,612 | 4.0; 19.3 | 4.0 |
+
+From the first run's spread we inferred that refused clients, which return to the node that keeps their turn, accumulate at the slowest node.
+In the second, a node sends a sync elsewhere if it would wait 2 s longer there than at the peers. The machines differ, and the second run's
+generator was up to 6 s late, so the gain is not isolated.
+
+### Slow links with full syncs
+
+The runs [above](#slow-links) had small replies, and so empty caches. We repeated them with the simulator: 6,000 tablets at 50 kbit/s,
+each with 600 actions with notes in JSON, beside 20 compact syncs a second on fast links. Three nodes with 1 GiB heaps shared 15 cores with the generators, at load averages of 140 to 290.
+
+| Build | Live heap | Result |
+|---|---|---|
+| `64d7bab6` | 816 MB after the load had ended | **Two nodes exited with `OutOfMemoryError`.** With both representations in use, the version caches alone could take 45% of the heap. |
+| `8d4a94e7`, where they take 13% of such a heap | 678 MB under load | No node exited, but each had about ten full collections. **The tablets had not finished after 4 minutes.** |
+
+In the second run the nodes answered about 15,000 slow syncs for 6,000 tablets, so most were duplicates. Whether the starved generators or the client's hedging
+caused them was not determined. Neither history could be checked, and the fast tablets waited for up to 138 s while the machine ran out of memory.

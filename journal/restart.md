@@ -3,7 +3,8 @@
 ## Problem
 
 The goal is a node that is ready 10 s after a crash, at 60% of the cluster's capacity. Release 0.1.0 took 22 to 81 s. **The goal is
-still missed: 41 to 133 s on separate machines.** Most of it is replay.
+still missed.** The sections up to [Causes](#causes) describe a first attempt, which took 41 to 133 s on separate machines, and
+[The cold process](#the-cold-process) the present design.
 
 ## Changes
 
@@ -61,3 +62,88 @@ flushes even add runs. The next step is a checkpoint of the heads that is read s
 
 Every loss of all nodes followed a slow replay, for which the voters had kept the log. They read all of it before they elect a leader, which
 probably explains the 13 to 23 s until the catalog opened. A loss of all nodes from a steady state was not measured.
+
+## The cold process
+
+The guess above was that heads dominate. A profile of the whole process, from `kill -9` of all nodes at 700 syncs/s until ready, showed
+that they are one cost among several. Both columns are one run on a busy machine, with 240,000 members, of whom 180,000 are visited.
+
+| CPU-s of one node | `850be8c` | `8017f9e7`, at 900 syncs/s | Change |
+|---|---|---|---|
+| Event loops, mostly refusing clients at a TLS handshake each | 34 | 2.9 | New connections are held (`2462c9aa`) |
+| JIT compilers | 31 | 28 | See [below](#the-compiler) |
+| Reading heads | 9.3 | 1.4, and 2.6 of preloading | Preloading (`0c2813e6`) |
+| Loading caches and the link index | 6.0 | 0.6 | Only when ready and without waiting syncs (`82af2b41`) |
+| Ratis's checksum loop, in four passes over the log | Not seen apart | 5 | A thread decodes eight segments first, before the compiler has a queue. Its gain was not measured. |
+| All | 125 | 62 | |
+
+### Heads
+
+| Option | Verdict |
+|---|---|
+| Write the cache to a file at each flush | About 25 MB/s per node beside the log's fsync, and RocksDB also flushes by itself, so the file could be stale. Not built. |
+| A table of latest events | Doubles a sync's writes. Not built. |
+| One merged iterator over sorted members | Still reads a block of every run per member: an estimated 6 CPU-s. Not built. |
+| **Read the newest runs one after another** | Runs hold contiguous commits, so a member's first row is its head. It costs no write, and ends when new members become rare. |
+
+Preloading misses packages that are more than three events old. It first gave up after 512 rows without a sync, and a burst then
+still read heads for 2 CPU-s. We suspect a sweep of recomputations at the end of the newest run, and raised the limit to 4,096.
+
+### Slow start
+
+A node that is not ready performs 20 handshakes a second, for probes, and holds the other connections. Once ready, it releases them
+into a window that grows from 8 syncs to twice its slots. Each phase lasts at most 30 s.
+
+| Rejected | Why |
+|---|---|
+| Closing the connections, or not listening | A plain client returns after 100 ms, and the Java client backs off for up to 10 s. Not built. |
+| Holding in every overload | A load balancer's probes would wait in the same queue. Not built. |
+| Oldest first only (`2462c9aa`) | In a burst, reads waited behind every sync. Every other release is now the newest. |
+
+### The compiler
+
+Three nodes of one run, each with its own options, at 900 syncs/s. The first was the leader, which has more code to compile.
+
+| `FreqInlineSize`, `MaxInlineLevel` | C2, CPU-s in all | Event loops, us per sync when warm | Apply loop |
+|---|---|---|---|
+| 325, 15 (the JDK's) | 46 | 731 | 228 |
+| **100, 9** | 26 | 724 | 222 |
+| 50, 6, and `InlineSmallCode=600` | 18 | 784 | 249 |
+
+| Also tried | Result |
+|---|---|
+| No C2 for packages that run only at the start | Kept. They took 5 of its 13 s in the first 9 s, CEL's checker 3.4. Not measured apart. |
+| An ahead-of-time cache with profiles of real traffic (114 MB) | C2 took 24 CPU-s through a burst instead of 27 to 28, and the other threads the same. |
+| Also `SkipTier2IfPossible`, all classes initialized, and 35 idle seconds | We hoped for optimized code without traffic. C2 still took 10 CPU-s in the burst instead of 16, and the event loops no less. |
+| One C2 thread | The burst took 19 s instead of 13, on a busy machine. |
+| C1 alone, as a bound | 13 s as well: what the compiler saves, the slower code spends. |
+| An archive with lambda proxies instead of linked classes | 2,400 fewer classes were generated, and the start was no faster. |
+| Opening partitions before the catalog has caught up | Dropped. It showed no gain on a busy machine, and one of its runs failed a test. |
+
+A simulation that began before the class archive existed never used it, because the choice was made once. It is now made at each launch.
+
+### Results
+
+Times run from `kill -9` until `cluster start` returns. Three nodes of 4 cores, beside 20,000 rows/s.
+
+| Machine, population, build | Syncs/s | One node: ready, s | Worst wait, s | All nodes: ready, s | Worst wait, s |
+|---|---|---|---|---|---|
+| Idle, standard, `1171fd93`; not checked | 1,320 | 19.7, 20.1 | 0.58, 0.44 | 14.7, 12.7 | 59, 41 |
+| Load average over 100, 240,000 members, `64d7bab6`; no violation | 900 | 19.5, 24.3, 25.6 | 3.9, 3.2, 39 | 14.6, 16.5 | 64, 42 |
+| Busy, both populations; above that machine's capacity, not checked | 1,320 | 33, 36, 36, 41, 35 | | | |
+
+In the first two rows, the second loss of all nodes came before the backlog of the first had drained, as did the second row's last single loss. In the
+last two, devices skipped syncs that fell due while they waited. The last row's two runs ended early, because a fault began before the previous one had ended.
+
+A single node on the idle machine listened after 3.9 s, opened its catalog at 5.3 s, began replay at 8.0 s and ended it at 18.5 s. It
+replayed 38,000 entries, three quarters of them written after its crash, at 2.5 times the log's rate. A profile on a busy machine shows no dominant thread: the compilers
+take a third of the CPU and the apply workers a fifth. So replay is not bounded by time, and a shorter flush interval could save at most a
+quarter of it. After a loss of all nodes, the backlog drains only at the cold nodes' spare capacity.
+
+| `burst`, 1 s after all nodes are ready; not checked | All done, s | As-of reads: p50; p99, s |
+|---|---|---|
+| Idle machine, standard population, `1171fd93` | 7.6 | 0.11; 6.7 |
+| Busy machine, `708c668d` | 17.2 | 4.1; 14.7 |
+
+The first took 29 ms of CPU per sync, where the goal allows 6; the compilers took 10 of them. With C1 alone, a third of the CPU loaded
+versions, heads and caseloads. Saving those caches at a clean stop is the next step, but cannot reach 3 s without compiled code.
