@@ -367,3 +367,69 @@ These shared 12 CPUs with each other, at a load average of 60 to 130. Recovery w
 | `AdmissionTest` | Its new limit on refusals per sync **rose** from 3 to 7.25 at 100 syncs/s, as the 4 s limit on `Retry-After` requires |
 
 Not run: five voters under load, `overload`, and an upgrade after a crash under load.
+
+## Final check of 0.2.0
+
+Flat sync events, rounds, preloaded heads, the merge policy, key filters, streamed charts and the Netty client came after the check above. A model that had written
+none of them read them, and then ran 236c5d3 and 8d4a94e, which adds only smaller version caches for small heaps. **No history of either had a violation, in 396 million verdicts.** Each run ran once.
+
+### Failures
+
+| Found by | Failure | Result |
+|---|---|---|
+| 0.1.0 killed under load and restarted as 0.2.0 | 151 `AS_OF_CHANGED`. A field-by-field comparison of all 9,360 repeated reads showed one difference: actions had gained `clinicianId`. | b6c7568 omits it as of times before the upgrade. `CompatibilityTest` had ignored added fields, and now compares facts, actions and traces exactly. |
+| Listing what that test ignores | Such answers also gain a `title` in `cannotAssess`, a package's signature, and five fields of a review. | Kept. The checker would report the title; this workload did not produce it. |
+| `git apply --check` | Three planted bugs no longer applied. No test notices that. | 4995c0e |
+| `FixtureGenerator` | It demanded fields that only 0.1.0 writes, and did not look inside packed actions. | 0eb21e0 |
+
+Reading found no defect. These suspicions were wrong:
+
+| Suspicion | Why not |
+|---|---|
+| A round blocks on a full queue whose import waits for that round's position | The queue spans 64 MiB of log, far more than a round |
+| `CompactFiles` reorders appends, or puts a newer event below an older one | By RocksDB's source it takes a contiguous range of level 0, and every older file there if the output is deeper |
+| A binding that one rule cached hides its reads from the next | Bindings belong to one clause |
+| The scan for undermined actions skips those of replaced versions | Both engine versions carry the previous decision forward |
+| A resumed import skips messages that were queued for translation | Its checkpoint counts saved records |
+
+Of the libraries, only RocksDB's source was read again. Every changed test is at least as strict as before, with one reservation: the reference model now calls
+the product's `evaluateStanding`, so only the history checker and the rule cases test that function independently.
+
+### Separate machines
+
+Each cluster had 4-core VMs, an 8-core load VM, the population and client faults of `chaos`, 10,000 rows/s, a merge and split each second, and splits timed for the faults.
+In 6 s probes, compact clusters served 1,200 syncs/s with a p99 of 57 to 94 ms; no higher rate was probed. Plain JSON had 75 ms at 600/s and 152 ms at 900/s.
+
+On 236c5d3, for 440 s with 6 GiB heaps: power loss of all; two full partitions, a one-way and a partial one; the leader paused, then killed; 40 IOPS, then power loss of that minority;
+a lossy link; a clock step of an hour; a full disk; an old disk while another voter was paused; an empty disk, and power loss of all 25 s later.
+On 8d4a94e, for 260 s with heaps of 1 GiB (2 GiB for five voters): a pause, two partitions, a slow disk, power loss of a minority, an old and an empty disk, and power loss of all.
+
+| Commit | Cluster | Syncs/s offered, served | Verdicts | Unknown outcomes | Worst wait |
+|---|---|---|---|---|---|
+| 236c5d3 | Three voters | 900, 527 | 53.1M | 13,703 | 44 s |
+| | Five voters; most faults hit two | 900, 599 | 59.2M | 27,153 | 41 s |
+| | Plain JSON | 500, 419 | 43.1M | 6,066 | 40 s |
+| | Three, five, then three nodes; a removal spans the empty disk and the power loss | 900, 593 | 60.0M | 13,392 | 58 s |
+| | Overload for the first 210 s; the backlog drained in 2 s | 6,000, 654 | 40.4M | 6,854 | 33 s |
+| | 0.1.0 until the first power loss; JSON | 450, 373 | 38.0M | 7,055 | 45 s |
+| 8d4a94e | Three voters | 750, 514 | 27.0M | 7,393 | 47 s |
+| | Five voters | 750, 654 | 34.1M | 7,423 | 37 s |
+| | Plain JSON | 500, 433 | 22.8M | 3,061 | 46 s |
+
+No node exited, and no log reported a diverged or edited store. The waits are no measurement: the runs had periods without a quorum, and on 236c5d3 the compact generators were up to 4 s late.
+The overload had only 2,000 devices, which bounds its backlog.
+
+### One machine
+
+| Commit | Run | Faults | Checked | Failures |
+|---|---|---|---|---|
+| 8d4a94e | `chaos` at half scale and 150 syncs/s, C1 only; compact with seed 214, plain with 215 | 17 and 18, of all eight kinds | 16.3M verdicts | 0 |
+| 236c5d3 | `chaos`, seed 201 | 1 | 1.8M verdicts | 0 |
+| | `LongFaultTest`, seed 212; its restore | 3; 5 | 2,093 rounds; 5,593 resent actions | 0 |
+| | `RandomNodeChangesTest`, `LopsidedInputTest`, seed 212 | 5 changes | 10 cases | 0 |
+| | `SimulationTest`, seeds 820000 to 820399; 1,200 others on b6c7568 | | | 0 |
+| | `planted-bugs/run` | | 8 bugs | All 8 caught |
+
+The runs of 236c5d3 shared a machine that ran out of memory, at a load average of up to 300, so few faults fitted. `LongFaultTest` is therefore weak evidence.
+
+Not run: a destroyed machine, more than five nodes, the standard population, `ReleasedChartTest`, and `rules upgrade` under faults.
