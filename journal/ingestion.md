@@ -227,3 +227,38 @@ by a backfill of 1.5M rows. Nodes were restarted before each of the alternating 
 The new backfill slowed from run to run, and the cause was not isolated. Candidates are merges, which share idle time with the gateway's
 decoding, and compilation after the restart. On the standard population and warm nodes, before recomputation yielded, one unchecked run
 gave 369,000 rows/s, and two storms saved their backfill in 10.1 and 9.6 s at a p99 of 31 and 29 ms. A fact took 37.5 bytes at a tenth of the population.
+
+### The standard backfill, cold and warm
+
+`886f9c5` against `56d30ae6` on a quiet 32-core AMD EPYC machine: the standard population, three nodes of 4 cores, 3M rows a backfill, and the same
+generator. Each of three alternating runs started the nodes and ran one backfill at once, then a second one. The third run omitted the second on
+both sides, for lack of time. The check of each side's five backfills found no violation.
+
+| | `886f9c5` | New |
+|---|---|---|
+| Just after a start, rows/s until readable | 273,000, 291,000, 271,000 | **236,000, 238,000, 271,000** |
+| Rows saved in its first 3 s | 729,000, 826,000, 627,000 | 98,000, 97,000, 114,000 |
+| Refusals | 0, 0, 0 | 1, 1, 1 |
+| Reflected after, s | 32.7, 36.1, 35.5 | 25.8, 27.2, 24.9 |
+| Warm, rows/s until readable | 400,000, 390,000 | 511,000, 449,000 |
+| Reflected after, s | 30.6, 31.6 | 18.4, 19.0 |
+
+The new build is 13% slower at the median after a start, and 15 to 28% faster when warm. It loses the time in the first 3 to 4 s. Cores that the
+cluster used in the first 6 s:
+
+| Threads | `886f9c5`, cold | New, cold | `886f9c5`, warm | New, warm |
+|---|---|---|---|---|
+| Optimizing compiler | 4.7, 4.5, 4.5 | 3.2, 3.2, 3.5 | 0.9, 1.0 | 0.5, 0.4 |
+| `cache-loader` | | 1.2, 1.3, 1.2 | | At most 0.3 |
+| Apply of the rows | 0.8, 0.9, 0.8 | 1.7, 1.9, 1.8 | 1.3, 1.2 | 1.8, 1.8 |
+| `gateway-idle` | 0.9, 0.9, 0.7 | 0.5, 0.6, 0.7 | 1.7, 1.4 | 2.0, 2.0 |
+| Merges | 0.5, 0.4, 1.3 | 1.8, at most 0.1, 0.2 | 1.5, 2.2 | At most 0.2, 1.4 |
+| All | 10.7, 11.0, 11.3 | 11.2, 9.8, 10.4 | 10.9, 10.9 | 9.5, 10.5 |
+
+No experiment isolated the cause. Two observations point to cold caches:
+
+- `CacheLoader` is still running. Since `82af2b41` it reads the links only after readiness, in steps between caseloads.
+- Cold apply takes twice the CPU time for at most two thirds of the rows, and apply lag lowers the bulk budget.
+
+Merges do not explain the slow start, since the second run had almost none; they may explain the slower warm run. The compiler takes less CPU time
+than before, although that leaves open whether apply is compiled later. `SlowStart` holds only new connections, and was not measured.
