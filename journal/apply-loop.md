@@ -4,7 +4,7 @@
 
 At `886f9c5` a sync cost 8 to 9 ms of CPU, and about 11.6 with its share of a 20,000 rows/s feed. Each of its 25 slices was a task for a
 thread pool, was parsed into messages and serialized again, and was read back by the gateway. A prototype without facts, rules or failure
-handling had reached 1.9 ms. The goal was 2.2 ms. We reached 6.2 with the feed.
+handling had reached 1.9 ms. The goal was 2.2 ms. The first build reached 6.2 with the feed, and the [last](#capacity-against-the-peer) 3.2.
 
 ## Design choices
 
@@ -70,6 +70,25 @@ differed between the nodes of one run; scheduler settings changed every few seco
 | The same, promoting at once | 10 ms every 0.6 s | 7 ms every second |
 | 40% of the heap | 23 to 43 ms every 4 s | 19 to 40 ms every 5 s |
 | **Both** (kept, with a third of the heap) | 8 to 12 ms every 4 s | 9 to 13 ms every 5 s |
+
+## Capacity against the peer
+
+`236c5d31`, the standard population, 30 s holds, alternating on an otherwise idle machine, no violation. The last column is how long
+its CPUs waited for the host's during the whole run.
+
+| Run | Syncs/s | Probes and holds: rate (p99, ms) | CPU, ms | Waited, s |
+|---|---|---|---|---|
+| Peer | 608 | | | 147 |
+| Ledger | 3,131 | 1,900 (403, 42), 2,090 (43), 2,508 (59), 3,511 (132, 242), 3,010 (68), 3,260 (172, 136), 3,135 (70, 95) | 3.17 | 76 |
+| Peer | 903 | | | 70 |
+| Ledger | 1,654 | 1,900 (9,704, 294, 190), 1,727 (135, 100), 1,439 (61), 1,583 (56), 1,655 (37, 31) | 4.02 | 1,067 |
+| Peer | 1,643 | | | 0 |
+| Ledger | 2,975 | 1,900 (1,749, 45), 2,090 (47), 2,508 (63), 3,511 (134, 277), 3,010 (86), 3,260 (129, 106), 3,135 (89, 134), 2,978 (80) | 3.16 | 3 |
+
+The medians' ratio is 3.3, but only because the host slowed two of the peer's runs; the undisturbed pair gives 1.8. Each first probe ran on nodes that were
+probably still compiling. No later rate held only at its second try. Tablets now send `Connection: close`, which saves [about 44 µs](gateway.md); capacity was not measured without it.
+
+The busy machine had shown 5.5 ms for nearly the same code, and almost no gain over `850be8c`. It was useless for anything but shares of a profile.
 
 ## Not tried
 
