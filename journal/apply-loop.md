@@ -88,7 +88,10 @@ its CPUs waited for the host's during the whole run.
 The medians' ratio is 3.3, but only because the host slowed two of the peer's runs; the undisturbed pair gives 1.8. Each first probe ran on nodes that were
 probably still compiling. No later rate held only at its second try. Tablets now send `Connection: close`, which saves [about 44 µs](gateway.md); capacity was not measured without it.
 
-The busy machine had shown 5.5 ms for nearly the same code, and almost no gain over `850be8c`. It was useless for anything but shares of a profile.
+On the development machine, otherwise idle, `8d4a94e7` kept up with 2,400/s for 6 minutes at 4.66 ms of CPU, a p50 of 65 ms and a p99 of 384.
+An earlier series there is void: the machine ran out of memory, and the kernel killed a node.
+
+That machine, when busy, had shown 5.5 ms for nearly the same code, and almost no gain over `850be8c`. It was useless for anything but shares of a profile.
 
 ## Not tried
 
