@@ -20,8 +20,8 @@ handling had reached 1.9 ms. The goal was 2.2 ms. The first build reached 6.2 wi
 ## Measurements
 
 The loop, flat revalidation, pushed rows and the catalog's caches went in together (`1635fd1`), and the machine was too busy to separate
-them, directly serialized slices (`05ce781`) or replacing heads in place (`7cda9d9`). **Their own gains are unknown.** By thread group, in the
-alternating runs of [Performance](../docs/performance.md#cpu-per-sync), which have different rates, in µs per sync:
+them, directly serialized slices (`05ce781`) or replacing heads in place (`7cda9d9`). **Their own gains are unknown.** By thread group, in
+alternating runs at scale 0.15 and different rates, in µs per sync:
 
 | | `886f9c5`, 900/s | `4ff4d1e`, 1,500/s |
 |---|---|---|
