@@ -24,7 +24,7 @@ Full size, on an otherwise idle 32-CPU AMD EPYC VM with one disk, commit `dd2ff8
 | Backfill alone, 8 writers, rows/s | **201,000**, 215,000, 176,000 | **258,000**, 261,000, 254,000 |
 | Bytes per fact per copy | 136 | 127 |
 
-A later series alternated with the ledger on a slower machine; [Performance](../docs/performance.md#postgresql) has it. The peer did 23 to 32% less there, so only
+A later series alternated with the ledger on a slower machine. The peer did 23 to 32% less there, so only
 ratios within one series mean anything. The ledger's backfill ratio rose from 1.7 to 2.2 mostly for that reason: its own rate did not rise.
 
 ## Options
