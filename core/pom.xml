@@ -6,7 +6,7 @@
   <parent>
     <groupId>com.cireda.ledger</groupId>
     <artifactId>cireda-ledger</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>cireda-core</artifactId>
@@ -36,6 +36,12 @@
       <groupId>org.yaml</groupId>
       <artifactId>snakeyaml</artifactId>
       <version>${snakeyaml.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 

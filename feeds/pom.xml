@@ -6,7 +6,7 @@
   <parent>
     <groupId>com.cireda.ledger</groupId>
     <artifactId>cireda-ledger</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>cireda-feeds</artifactId>
@@ -53,6 +53,12 @@
       <groupId>com.fasterxml.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>
       <version>${jackson.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

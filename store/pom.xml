@@ -6,7 +6,7 @@
   <parent>
     <groupId>com.cireda.ledger</groupId>
     <artifactId>cireda-ledger</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>cireda-store</artifactId>
@@ -22,6 +22,12 @@
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>${rocksdb.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.cireda.ledger</groupId>
+      <artifactId>cireda-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>
