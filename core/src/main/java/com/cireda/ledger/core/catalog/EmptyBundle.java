@@ -55,6 +55,11 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   }
 
   @Override
+  public RuleBundle withEngineVersion(int engineVersion) {
+    return this;
+  }
+
+  @Override
   public void checkIngredients() {}
 
   @Override

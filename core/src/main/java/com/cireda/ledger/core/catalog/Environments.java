@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.CatalogChange;
-import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -69,11 +68,7 @@ public final class Environments {
     this.quarantine = quarantine;
     this.compiler = compiler;
     codeTables = new CodeTables(reader, compiler);
-    bundles =
-        Caffeine.newBuilder()
-            .maximumSize(8)
-            .executor(Runnable::run)
-            .build(time -> loadRules(getBundleText(time), codeTables.getTableSet(time)));
+    bundles = Caffeine.newBuilder().maximumSize(8).executor(Runnable::run).build(this::loadRules);
     latest = new Period(loadPeriod(systemTime).environment(), systemTime, Long.MAX_VALUE);
     recent.put(systemTime, latest.environment());
     invalidatedAt = systemTime;
@@ -204,7 +199,11 @@ public final class Environments {
     if (change.hasStagedRules()) {
       codeTables.applyStaging(change.getStagedRules(), writer);
     }
-    if (!change.getRuleBundle().isEmpty() || change.hasCodeTables()) {
+    // Caches, memos and evaluations are keyed by the activation time, so this invalidates them all.
+    boolean changesEvaluation =
+        after.engineVersion() > Math.max(2, before.engineVersion())
+            && after.rulesActivatedAt() != 0;
+    if (!change.getRuleBundle().isEmpty() || change.hasCodeTables() || changesEvaluation) {
       after = activateRules(after, change, systemTime, writer);
     }
     if (!after.equals(before)) {
@@ -238,7 +237,7 @@ public final class Environments {
     }
     return new Environment(
         environment.sources(),
-        rules.withVocabulary(vocabulary),
+        rules.withVocabulary(vocabulary).withEngineVersion(environment.engineVersion()),
         systemTime,
         environment.engineVersion());
   }
@@ -252,11 +251,36 @@ public final class Environments {
         : OptionalLong.of(time);
   }
 
-  private RuleBundle loadRules(String text, CodeTableSet tables) {
-    Vocabulary vocabulary = codeTables.loadVocabulary(tables);
+  /**
+   * Returns the system time of the first entry that {@code engineVersion} or a later one decided,
+   * or {@link Long#MAX_VALUE} if the store has none. Requires a version of at least 2.
+   */
+  public long findEngineStartTime(int engineVersion) {
+    return listEngineVersions(Keys.LAST).stream()
+        .filter(row -> Keys.decodeNumber(row.value()) >= engineVersion)
+        .mapToLong(Environments::decodeTime)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private List<Row> listEngineVersions(byte[] endKey) {
+    return reader.scan(Table.ENGINE_VERSIONS, Keys.FIRST, endKey, Integer.MAX_VALUE, false);
+  }
+
+  private int findEngineVersion(long asOf) {
+    List<Row> rows = listEngineVersions(Keys.encode(asOf + 1));
+    return rows.isEmpty() ? 1 : (int) Keys.decodeNumber(rows.getLast().value());
+  }
+
+  private RuleBundle loadRules(long activatedAt) {
+    String text = getBundleText(activatedAt);
+    Vocabulary vocabulary = codeTables.loadVocabulary(codeTables.getTableSet(activatedAt));
     return text.isEmpty()
         ? new EmptyBundle(vocabulary)
-        : compiler.apply(text).withVocabulary(vocabulary);
+        : compiler
+            .apply(text)
+            .withVocabulary(vocabulary)
+            .withEngineVersion(findEngineVersion(activatedAt));
   }
 
   private static Source applyConfiguration(Environment environment, Source configuration) {
@@ -310,10 +334,9 @@ public final class Environments {
     long endTime = findFirstTime(Table.RULE_BUNDLES, Keys.encode(asOf + 1), Keys.LAST);
     endTime =
         Math.min(endTime, findFirstTime(Table.ENGINE_VERSIONS, Keys.encode(asOf + 1), Keys.LAST));
-    int engineVersion = 1;
-    for (Row row : reader.scan(Table.ENGINE_VERSIONS, Keys.FIRST, Keys.encode(asOf + 1), 1, true)) {
-      engineVersion = (int) Keys.decodeNumber(row.value());
-      startTime = Math.max(startTime, decodeTime(row));
+    int engineVersion = findEngineVersion(asOf);
+    if (engineVersion > 1) {
+      startTime = Math.max(startTime, findEngineStartTime(engineVersion));
     }
     var sources = new TreeMap<String, Source>();
     for (Row row : reader.scan(Table.SOURCE_IDS, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {

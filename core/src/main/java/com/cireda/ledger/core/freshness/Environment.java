@@ -14,8 +14,7 @@ import java.util.TreeMap;
  */
 public record Environment(
     SortedMap<String, Source> sources, RuleBundle rules, long rulesActivatedAt, int engineVersion) {
-  /** Raise it with any change to how an entry is decided (docs/upgrades.md). */
-  public static final int ENGINE_VERSION = 2;
+  public static final int ENGINE_VERSION = RuleBundle.LATEST_ENGINE_VERSION;
 
   public boolean hasLinkedSource() {
     return sources.values().stream().anyMatch(source -> source.getScope() == Source.Scope.LINKED);

@@ -19,6 +19,7 @@ import java.util.List;
  *
  * @param unrelatedIndex the codes that the bundle declares irrelevant to every rule
  * @param distinctiveSets the value sets with a unit that other tests rarely have
+ * @param engineVersion that of the bundle's activation; versions 1 and 2 evaluate alike
  */
 record Classifier(
     BundleFormat format,
@@ -27,6 +28,7 @@ record Classifier(
     List<ValueSet> distinctiveSets,
     CodeNames codeNames,
     Vocabulary vocabulary,
+    int engineVersion,
     ClassificationCache cache) {
   /** Set by a source on an allergy to a food or to something in the environment. */
   private static final String NON_DRUG_QUALIFIER = "nonDrug";
@@ -45,10 +47,19 @@ record Classifier(
             .toList(),
         codeNames,
         Vocabulary.EMPTY,
+        RuleBundle.LATEST_ENGINE_VERSION,
         new ClassificationCache());
   }
 
   Classifier withVocabulary(Vocabulary newVocabulary) {
+    return createCopy(newVocabulary, engineVersion);
+  }
+
+  Classifier withEngineVersion(int newEngineVersion) {
+    return createCopy(vocabulary, newEngineVersion);
+  }
+
+  private Classifier createCopy(Vocabulary newVocabulary, int newEngineVersion) {
     return new Classifier(
         format,
         codeIndex,
@@ -56,6 +67,7 @@ record Classifier(
         distinctiveSets,
         codeNames,
         newVocabulary,
+        newEngineVersion,
         new ClassificationCache());
   }
 

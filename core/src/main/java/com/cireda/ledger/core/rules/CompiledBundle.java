@@ -95,8 +95,16 @@ final class CompiledBundle implements RuleBundle {
 
   @Override
   public RuleBundle withVocabulary(Vocabulary vocabulary) {
-    return new CompiledBundle(
-        compiledRules, usedSets, ingredients, classifier.withVocabulary(vocabulary), bindingCount);
+    return withClassifier(classifier.withVocabulary(vocabulary));
+  }
+
+  @Override
+  public RuleBundle withEngineVersion(int engineVersion) {
+    return withClassifier(classifier.withEngineVersion(engineVersion));
+  }
+
+  private RuleBundle withClassifier(Classifier newClassifier) {
+    return new CompiledBundle(compiledRules, usedSets, ingredients, newClassifier, bindingCount);
   }
 
   @Override

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** A compiled set of rules. Immutable, thread-safe and deterministic. */
 public interface RuleBundle {
+  /** Raise it with any change to how an entry is decided (docs/upgrades.md). */
+  int LATEST_ENGINE_VERSION = 3;
+
   List<Rule> getRules();
 
   /** Returns whether any rule can read the active {@code fact}. Called for every ingested row. */
@@ -35,6 +38,12 @@ public interface RuleBundle {
 
   /** Returns these rules with other code tables. A compiled bundle starts without any. */
   RuleBundle withVocabulary(Vocabulary vocabulary);
+
+  /**
+   * Returns these rules as evaluated by {@code engineVersion}, that of their activation. A compiled
+   * bundle starts with the latest version.
+   */
+  RuleBundle withEngineVersion(int engineVersion);
 
   /**
    * Checks the bundle's {@code ingredients} against its terminology.
