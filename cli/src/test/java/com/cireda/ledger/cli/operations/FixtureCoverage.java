@@ -20,6 +20,8 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.InheritedActions;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.PatientPair;
+import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -200,6 +202,8 @@ final class FixtureCoverage {
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
       case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS -> List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
+      case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);
+      case PATIENT_REPLIES -> parseMessage(PatientReply.parser(), value);
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);
       case EVENTS -> List.of(FlatEvent.parseMessage(value.toByteArray()));

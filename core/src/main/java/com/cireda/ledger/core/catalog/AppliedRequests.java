@@ -1,9 +1,11 @@
 package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import java.util.OptionalLong;
 
@@ -23,10 +25,24 @@ public final class AppliedRequests {
         : OptionalLong.of(Keys.decodeNumber(value));
   }
 
+  /** Returns the default instance if the request stored no reply. */
+  public PatientReply getPatientReply(String requestId) {
+    byte[] value = reader.get(Table.PATIENT_REPLIES, Keys.encode(requestId));
+    return value == null
+        ? PatientReply.getDefaultInstance()
+        : Messages.parse(PatientReply.parser(), value);
+  }
+
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     if (!change.getRequestId().isEmpty()) {
       writer.put(
           Table.APPLIED_REQUESTS, Keys.encode(change.getRequestId()), Keys.encode(systemTime));
+      if (change.getPatientReply().getSerializedSize() > 0) {
+        writer.put(
+            Table.PATIENT_REPLIES,
+            Keys.encode(change.getRequestId()),
+            change.getPatientReply().toByteArray());
+      }
     }
   }
 }

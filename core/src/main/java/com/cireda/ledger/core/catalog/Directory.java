@@ -8,15 +8,20 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Members, the identifiers linked to them, and the changes to those links. */
@@ -24,11 +29,15 @@ public final class Directory {
   /** Holds three days of visited members. */
   private static final int MEMBER_CACHE_BYTES = 128 << 20;
 
+  /** A member as it was from {@code systemTime} until its next change. */
+  public record MemberVersion(long systemTime, Member member) {}
+
   private final VersionedTable<Member> members;
   private final HistoryCache<Member> memberCache;
   private final Links links;
   private final SourcePatients sourcePatients;
   private final VersionedTable<IdentityChange> changes;
+  private final VersionedTable<PatientPair> patientPairs;
   private volatile long linksChangedAt;
   private volatile long identityChangedAt;
 
@@ -38,10 +47,27 @@ public final class Directory {
     links = new Links(reader);
     sourcePatients = new SourcePatients(reader);
     changes = VersionedTable.of(reader, Table.IDENTITY_CHANGES, IdentityChange.parser());
+    patientPairs = VersionedTable.of(reader, Table.PATIENT_PAIRS, PatientPair.parser());
   }
 
   public @Nullable Member getMember(String memberId, long asOf) {
     return memberCache.get(Keys.encode(memberId), asOf);
+  }
+
+  /** Streams the member's versions up to {@code asOf}, newest first. */
+  public Stream<MemberVersion> streamVersions(String memberId, long asOf) {
+    return members
+        .streamVersions(Keys.encode(memberId), asOf)
+        .map(version ->
+            new MemberVersion(version.systemTime(), Objects.requireNonNull(version.value())));
+  }
+
+  /** Iterates over {@code root} and all members merged into it, each before its own merged ones. */
+  public Iterable<Member> iterateMergeTree(Member root, long asOf) {
+    return Traverser.<Member>forTree(parent ->
+            Lists.transform(
+                parent.getMergedFromList(), id -> Objects.requireNonNull(getMember(id, asOf))))
+        .depthFirstPreOrder(root);
   }
 
   /** Speeds up the next {@link #getMember} of each id. */
@@ -124,6 +150,10 @@ public final class Directory {
     return changes.listByPrefix(prefix, afterId, asOf, limit);
   }
 
+  public @Nullable PatientPair getPatientPair(String pairId, long asOf) {
+    return patientPairs.get(Keys.encode(pairId), asOf);
+  }
+
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     for (Member member : change.getMembersList()) {
       members.put(writer, Keys.encode(member.getMemberId()), systemTime, member.toByteString());
@@ -139,6 +169,10 @@ public final class Directory {
           systemTime,
           id -> getHolder(id.getSourceId(), id.getPatientId(), systemTime - 1),
           writer);
+    }
+    if (change.hasPatientPair()) {
+      PatientPair pair = change.getPatientPair();
+      patientPairs.put(writer, Keys.encode(pair.getPairId()), systemTime, pair.toByteString());
     }
     if (change.hasIdentityChange()) {
       identityChangedAt = systemTime;

@@ -128,12 +128,9 @@ public final class Schedule {
 
   /** Lists the member's current and future visits, with those of members merged into it. */
   public List<Visit> listMemberVisits(Member member, long asOf) {
-    var visits = new ArrayList<>(listOwnVisits(member.getMemberId(), asOf, Integer.MAX_VALUE));
-    for (String mergedId : member.getMergedFromList()) {
-      Member merged = directory.getMember(mergedId, asOf);
-      if (merged != null) {
-        visits.addAll(listMemberVisits(merged, asOf));
-      }
+    var visits = new ArrayList<Visit>();
+    for (Member owner : directory.iterateMergeTree(member, asOf)) {
+      visits.addAll(listOwnVisits(owner.getMemberId(), asOf, Integer.MAX_VALUE));
     }
     visits.sort(Comparator.comparingLong(Visit::getStart));
     return visits;
@@ -145,19 +142,15 @@ public final class Schedule {
    * #MAX_MEMBER_ROW_COUNT}.
    */
   public int countMemberRows(Member member, long asOf) {
-    String memberId = member.getMemberId();
     int rowCount = 0;
-    if (mayHaveVisit(memberId, asOf)) {
-      Iterable<Row> rows =
-          visitsByMember.scanRows(
-              Keys.encode(memberId, asOf - LOOK_BACK_MICROS),
-              Keys.getPrefixEnd(Keys.encode(memberId)));
-      rowCount = Iterables.size(Iterables.limit(rows, MAX_MEMBER_ROW_COUNT + 1));
-    }
-    for (String mergedId : member.getMergedFromList()) {
-      Member merged = directory.getMember(mergedId, asOf);
-      if (merged != null && rowCount <= MAX_MEMBER_ROW_COUNT) {
-        rowCount += countMemberRows(merged, asOf);
+    for (Member owner : directory.iterateMergeTree(member, asOf)) {
+      String memberId = owner.getMemberId();
+      if (rowCount <= MAX_MEMBER_ROW_COUNT && mayHaveVisit(memberId, asOf)) {
+        Iterable<Row> rows =
+            visitsByMember.scanRows(
+                Keys.encode(memberId, asOf - LOOK_BACK_MICROS),
+                Keys.getPrefixEnd(Keys.encode(memberId)));
+        rowCount += Iterables.size(Iterables.limit(rows, MAX_MEMBER_ROW_COUNT + 1));
       }
     }
     return rowCount;

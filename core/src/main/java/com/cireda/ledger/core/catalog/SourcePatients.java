@@ -12,6 +12,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -53,6 +54,8 @@ public final class SourcePatients {
       Function<Identifier, String> getHolder,
       KeyValueWriter writer) {
     var changed = new TreeMap<String, List<Identifier>>();
+    // A split lists the patients that it moves, whose holder is about to change.
+    var separatedIds = new HashSet<String>();
     Function<String, List<Identifier>> editHolders =
         strongId ->
             changed.computeIfAbsent(
@@ -74,6 +77,9 @@ public final class SourcePatients {
           .filter(id -> !before.contains(id))
           .map(editHolders)
           .forEach(holders -> holders.add(identifier));
+      if (change.hasIdentityChange()) {
+        separatedIds.addAll(after.stream().filter(id -> editHolders.apply(id).size() > 1).toList());
+      }
       writer.put(
           Table.SOURCE_PATIENTS,
           Keys.encode(identifier.getSourceId(), identifier.getPatientId()),
@@ -90,6 +96,7 @@ public final class SourcePatients {
               .toByteString();
       strongIds.put(writer, key, systemTime, value);
       if (holders.stream().map(getHolder).distinct().count() > 1
+          || separatedIds.contains(strongId)
           || sharedStrongIds.get(key, systemTime) != null) {
         sharedStrongIds.put(writer, key, systemTime, value);
       }

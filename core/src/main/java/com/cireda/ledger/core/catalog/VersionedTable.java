@@ -15,8 +15,10 @@ import com.google.protobuf.Parser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A table that keeps each key's few versions in one value, so an as-of read is one lookup. */
@@ -58,14 +60,32 @@ record VersionedTable<V>(KeyValueReader reader, Table table, Function<ByteString
    * asOf}.
    */
   @Nullable V decodeValue(byte[] key, byte[] stored, long asOf) {
+    Version<V> version = decodeVersion(key, stored, asOf);
+    return version == null ? null : version.value();
+  }
+
+  /** Streams the versions of {@code key} up to {@code asOf}, newest first and on demand. */
+  Stream<Version<V>> streamVersions(byte[] key, long asOf) {
+    byte[] stored = reader.get(table, key);
+    return stored == null
+        ? Stream.empty()
+        : Stream.iterate(
+                Optional.ofNullable(decodeVersion(key, stored, asOf)),
+                Optional::isPresent,
+                later -> later.map(version -> decodeVersion(key, stored, version.systemTime() - 1)))
+            .map(Optional::orElseThrow);
+  }
+
+  private @Nullable Version<V> decodeVersion(byte[] key, byte[] stored, long asOf) {
     History history = Messages.parseAliased(History.parser(), stored);
     for (History.Version version : history.getVersionsList().reversed()) {
       if (version.getSystemTime() <= asOf) {
-        return version.hasValue() ? decoder.apply(version.getValue()) : null;
+        return new Version<>(
+            version.getSystemTime(), version.hasValue() ? decoder.apply(version.getValue()) : null);
       }
     }
     return history.getHasArchive()
-        ? decodeValue(key, HistoryArchiver.readArchived(reader, table, key, asOf), asOf)
+        ? decodeVersion(key, HistoryArchiver.readArchived(reader, table, key, asOf), asOf)
         : null;
   }
 

@@ -30,6 +30,7 @@ public final class Proposal {
   private long readIndex;
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
+  private boolean completesRequest = true;
 
   /** Requires that no entry after {@code index} has called {@link #markChanged} on the register. */
   public Proposal requireUnchanged(String register, long index) {
@@ -56,6 +57,16 @@ public final class Proposal {
   /** Voids the entry if another one after the read index has claimed {@code key} exclusively. */
   public void claimShared(long key) {
     sharedKeys.add(key);
+  }
+
+  /** Leaves the request's id to a later entry, so that a resend continues after this one. */
+  public Proposal markPreliminary() {
+    completesRequest = false;
+    return this;
+  }
+
+  boolean completesRequest() {
+    return completesRequest;
   }
 
   Proposal setReadIndex(long index) {

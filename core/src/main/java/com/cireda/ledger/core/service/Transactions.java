@@ -1,11 +1,14 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.AppliedRequests;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -80,6 +83,15 @@ public final class Transactions {
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
   }
 
+  /** Returns the reply of this request's applied attempt, if the local catalog has one. */
+  public Optional<PatientReply> findPatientReply() {
+    Snapshot snapshot = getLocalSnapshot();
+    AppliedRequests requests = snapshot.catalog().getAppliedRequests();
+    return Optional.ofNullable(requestId)
+        .filter(id -> requests.findSystemTime(id, snapshot.asOf()).isPresent())
+        .map(requests::getPatientReply);
+  }
+
   /** Plans a request without an id from the local snapshot. A refusal is not final. */
   Proposal planLocally(Principal principal, Function<Snapshot, Proposal> planner) {
     return ((Plan.Pending) createPlan(getLocalSnapshot(), principal, planner)).proposal();
@@ -96,7 +108,7 @@ public final class Transactions {
       return new Plan.Applied(new Position(snapshot.index(), appliedAt.getAsLong()));
     }
     Proposal proposal = planner.apply(snapshot);
-    if (requestId != null) {
+    if (requestId != null && proposal.completesRequest()) {
       proposal.editCatalog().setRequestId(requestId);
       proposal.claimExclusive(ClaimKeys.hashRequest(requestId));
     }

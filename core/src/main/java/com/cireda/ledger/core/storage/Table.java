@@ -67,6 +67,10 @@ public enum Table {
   LINKS(36),
   /** Catalog: identifier to its latest {@code SourcePatient}. */
   SOURCE_PATIENTS(54),
+  /** Catalog: pair id to a history of {@code PatientPair}. */
+  PATIENT_PAIRS(62),
+  /** Catalog: request id to a {@code PatientReply} that is not empty. */
+  PATIENT_REPLIES(46),
   /** Catalog: strong identifier to a history of {@code StrongIdHolders}. */
   STRONG_IDS(55),
   /** Catalog: the rows of {@link #STRONG_IDS} that have named more than one holder. */
