@@ -39,6 +39,7 @@
     <cel.version>0.15.0</cel.version>
     <errorprone.version>2.53.0</errorprone.version>
     <fastcsv.version>4.1.0</fastcsv.version>
+    <h2.version>2.3.232</h2.version>
     <hapi-fhir.version>9.0.0</hapi-fhir.version>
     <hapi-hl7v2.version>2.6.0</hapi-hl7v2.version>
     <itu.version>1.17.0</itu.version>

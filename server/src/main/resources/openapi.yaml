@@ -102,6 +102,8 @@ paths:
       operationId: ingest
       summary: Save observations, a watermark and quarantine changes together
       security: [token: [source]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ObservationBatch"}}}
@@ -211,6 +213,13 @@ paths:
       operationId: listMergedIds
       summary: The ids that the source has merged with this one
       security: [token: [admin, steward, source]]
+      description: >-
+        The three parameters together name a deletion. They leave out the merges that occurred after `occurredAt`, or
+        that were saved after that revision of the patient's record.
+      parameters:
+        - {name: recordId, in: query, schema: {type: string}}
+        - {name: revision, in: query, schema: {type: integer}}
+        - {name: occurredAt, in: query, schema: {type: string, format: date-time}}
       responses:
         "200":
           description: OK
@@ -1484,10 +1493,11 @@ components:
           description: >-
             The issuer of the number in recordId. The first namespace of an id (or groupPrefix) keeps it; another's record is stored
             as `NAME^ID`. An implied namespace separates only different members' records, and a hint only selects a record that is
-            already filed under it. Not returned by reads. Ignored for claims sources, like restatementRevision.
+            already filed under it. A strict one never affects another namespace's record; if only that record exists, a quarantine item
+            opens. Not returned by reads. Ignored for claims sources, like restatementRevision.
           type: object
           required: [name]
-          properties: {name: {type: string, maxLength: 256}, match: {enum: [exact, implied, hint]}}
+          properties: {name: {type: string, maxLength: 256}, match: {enum: [exact, implied, hint, strict]}}
         tie:
           description: >-
             The revisions from `from` to below `to`, which the source cannot order. If the record's highest is another of them,
@@ -1589,9 +1599,13 @@ components:
         content: {type: string}
         patientIds:
           type: array
-          maxItems: 8
+          maxItems: 10000
           items: {$ref: "#/components/schemas/Id"}
-          description: The patients that the row names, whose dependent rules show `cannotAssess`. An item without one holds the source's watermark.
+          description: >-
+            The patients that the row names, whose dependent rules show `cannotAssess`; at most 80,000 in a batch. An item without one
+            holds the source's watermark.
+        holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
+        namespace: {type: string, description: "The issuer of the content's record ids, such as its FHIR server."}
         types: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FactType"}, description: "What the row may state. Default: by the source's kind."}
         systemTime: {type: string, format: date-time, readOnly: true}
     QuarantinePage:

@@ -6,6 +6,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 
 /** Writes as one source. Each method returns the system time at which the write took effect. */
 public final class FeedClient {
@@ -20,8 +21,15 @@ public final class FeedClient {
   }
 
   public Instant sendBatch(ObservationBatch batch) {
+    return sendBatch(batch, UUID.randomUUID().toString());
+  }
+
+  /** A batch with ties is applied once per {@code idempotencyKey}; a repeat gets the first time. */
+  public Instant sendBatch(ObservationBatch batch, String idempotencyKey) {
     return AdminClient.getSystemTime(
-        transport.execute(Request.of("POST", path, token, batch)).parseBody(JsonNode.class));
+        transport
+            .execute(Request.of("POST", path, token, batch).withIdempotencyKey(idempotencyKey))
+            .parseBody(JsonNode.class));
   }
 
   /** States that the source is complete through {@code watermark}. */

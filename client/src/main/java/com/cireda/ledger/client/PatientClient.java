@@ -1,6 +1,7 @@
 package com.cireda.ledger.client;
 
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
@@ -56,7 +57,20 @@ public final class PatientClient {
   }
 
   public List<String> listMergedIds(String patientId) {
-    return api.get(sourcePath + Request.formatPath("/patients/%s/merged-ids", patientId))
+    return readMergedIds(patientId, "");
+  }
+
+  /** Returns the ids that were merged before {@code deletion}, also if it is a repeated one. */
+  public List<String> listMergedIds(Observation deletion, Instant occurredAt) {
+    return readMergedIds(
+        deletion.patientId(),
+        Request.formatPath(
+            "?recordId=%s&revision=%s&occurredAt=%s",
+            deletion.recordId(), deletion.revision(), occurredAt));
+  }
+
+  private List<String> readMergedIds(String patientId, String query) {
+    return api.get(sourcePath + Request.formatPath("/patients/%s/merged-ids", patientId) + query)
         .required("patientIds")
         .valueStream()
         .map(JsonNode::asText)

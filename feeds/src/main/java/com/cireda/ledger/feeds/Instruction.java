@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
@@ -26,12 +27,16 @@ public sealed interface Instruction {
   }
 
   /**
-   * Retracts a record, whose id contains the patient id, under each id that the source has merged
-   * with {@code patientId}.
+   * Retracts a record, whose id contains the patient id, under each id that the source had merged
+   * with {@code patientId} by {@code eventSecond}.
    */
   record MergedIdRetraction(
-      String patientId, UnaryOperator<String> recordIdFormatter, long revision)
-      implements Instruction {}
+      String patientId, UnaryOperator<String> recordIdFormatter, long revision, long eventSecond)
+      implements Instruction {
+    public Observation createRetraction(String holderId) {
+      return Observation.ofRetraction(holderId, recordIdFormatter.apply(holderId), revision);
+    }
+  }
 
   /** The sender's statement that it has sent everything through {@code time}. */
   record Watermark(Instant time) implements Instruction {}

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param patientIds the patients that it names, whose dependent rules show {@code cannotAssess}
  *     while it is open. Without one, it holds its source's watermark.
  * @param types the observation types that it may state; by default those of the source's kind
+ * @param holdsWatermark true if it may concern further patients, and so holds the watermark too
+ * @param namespace the issuer of the content's record ids, such as its FHIR server
  */
 public record QuarantineItem(
     String quarantineId,
@@ -18,7 +20,22 @@ public record QuarantineItem(
     String format,
     String content,
     @Nullable List<String> patientIds,
-    @Nullable List<String> types) {
+    @Nullable List<String> types,
+    @Nullable Boolean holdsWatermark,
+    @Nullable String namespace) {
+  /** Creates an item that names all of its patients. */
+  public QuarantineItem(
+      String quarantineId,
+      String file,
+      long line,
+      String cause,
+      String format,
+      String content,
+      @Nullable List<String> patientIds,
+      @Nullable List<String> types) {
+    this(quarantineId, file, line, cause, format, content, patientIds, types, null, null);
+  }
+
   /** Creates an item that names no patient. */
   public QuarantineItem(
       String quarantineId, String file, long line, String cause, String format, String content) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.client.transport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +78,7 @@ final class Call {
   private final long startNanos = System.nanoTime();
 
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
-  private final String idempotencyKey = "\"" + UUID.randomUUID() + "\"";
+  private final String idempotencyKey;
 
   private int attemptCount;
   private int lostConnectionCount;
@@ -97,6 +98,8 @@ final class Call {
     this.options = options;
     this.request = request;
     this.result = result;
+    idempotencyKey =
+        "\"" + Objects.requireNonNullElseGet(request.idempotencyKey(), UUID::randomUUID) + "\"";
     hedgeDelayMillis = options.failover().hedgeDelay().toMillis();
     targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
   }

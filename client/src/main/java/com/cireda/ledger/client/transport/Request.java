@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param compressedBody the zstd form of {@code body}, which is sent instead of it
  * @param splittable whether the caller can send less; if so, the request fails early on a link that
  *     cannot carry it
+ * @param idempotencyKey null for a new key in each call
  */
 @SuppressWarnings("ArrayRecordComponent") // Bodies are large and never compared.
 public record Request(
@@ -30,7 +31,8 @@ public record Request(
     @Nullable Object tag,
     @Nullable String affinityKey,
     byte @Nullable [] compressedBody,
-    boolean splittable) {
+    boolean splittable,
+    @Nullable String idempotencyKey) {
   private static final String JSON = "application/json";
   private static final int COMPRESSED_BYTES_MIN = 1024;
 
@@ -43,7 +45,7 @@ public record Request(
       boolean idempotent,
       @Nullable Object tag,
       @Nullable String affinityKey) {
-    this(method, path, token, contentType, body, idempotent, tag, affinityKey, null, false);
+    this(method, path, token, contentType, body, idempotent, tag, affinityKey, null, false, null);
   }
 
   public static Request get(String path, @Nullable String token) {
@@ -69,6 +71,22 @@ public record Request(
 
   public Request withAffinityKey(String affinityKey) {
     return withOptions(idempotent, tag, affinityKey, compressedBody, splittable);
+  }
+
+  /** The cluster treats calls with equal keys and bodies as attempts of one request. */
+  public Request withIdempotencyKey(String key) {
+    return new Request(
+        method,
+        path,
+        token,
+        contentType,
+        body,
+        idempotent,
+        tag,
+        affinityKey,
+        compressedBody,
+        splittable,
+        key);
   }
 
   public Request withoutResend() {
@@ -101,7 +119,8 @@ public record Request(
         tag,
         affinityKey,
         compressedBody,
-        splittable);
+        splittable,
+        idempotencyKey);
   }
 
   /** Returns the body as it is sent. */

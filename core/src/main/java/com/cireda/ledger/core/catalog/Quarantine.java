@@ -57,7 +57,7 @@ public final class Quarantine {
 
   private static void addToCounts(Source.Builder source, QuarantineItem item, int change) {
     source.setQuarantinedCount(source.getQuarantinedCount() + change);
-    if (item.getPatientIdsCount() > 0) {
+    if (item.getPatientIdsCount() > 0 && !item.getHoldsWatermark()) {
       source.setAttributedCount(source.getAttributedCount() + change);
     }
   }

@@ -149,7 +149,10 @@ final class AdtSegments {
     if (action.equals("D") || inactive) {
       context.translation.addInstruction(
           new Instruction.MergedIdRetraction(
-              context.getPatientId(), recordIdFormatter, context.toRevision(1, recordedAt, 1)));
+              context.getPatientId(),
+              recordIdFormatter,
+              context.toRevision(1, recordedAt, 1),
+              context.toSecond(recordedAt)));
     }
     if (action.equals("D")) {
       context.translation.addObservation(

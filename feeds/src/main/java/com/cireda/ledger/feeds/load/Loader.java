@@ -141,13 +141,12 @@ final class Loader {
   private void addRetractions(LoadItem item, MergedIdRetraction retraction) {
     try {
       for (String mergedId :
-          session.getPatientClient(options).listMergedIds(retraction.patientId())) {
-        item.translation()
-            .addObservation(
-                Observation.ofRetraction(
-                    mergedId,
-                    retraction.recordIdFormatter().apply(mergedId),
-                    retraction.revision()));
+          session
+              .getPatientClient(options)
+              .listMergedIds(
+                  retraction.createRetraction(retraction.patientId()),
+                  Instant.ofEpochSecond(retraction.eventSecond()))) {
+        item.translation().addObservation(retraction.createRetraction(mergedId));
       }
     } catch (ApiException e) {
       if (!SourceSession.isRefusal(e)) {

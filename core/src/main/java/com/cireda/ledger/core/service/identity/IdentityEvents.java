@@ -71,11 +71,11 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
   }
 
   /**
-   * Returns the ids that this source has merged with {@code patientId}, directly or through others.
-   * After a link or a steward's merge the source still keeps a record per id, so those do not
-   * count.
+   * Returns the ids that this source had merged with {@code patientId} by {@code eventSecond},
+   * directly or through others. After a link or a steward's merge the source still keeps a record
+   * per id, so those do not count.
    */
-  List<String> listMergedIds(String patientId) {
+  List<String> listMergedIds(String patientId, long eventSecond) {
     Member member = findMember(patientId);
     List<String> mergedIds = new ArrayList<>(List.of(patientId));
     for (int index = 0; member != null && index < mergedIds.size(); index++) {
@@ -83,7 +83,9 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
         if (other.getSourceId().equals(sourceId) && !mergedIds.contains(other.getPatientId())) {
           IdentityChange change =
               findLatestChange(formatChangePrefix(mergedIds.get(index), other.getPatientId()));
-          if (change != null && (hasKind(change, Kind.MERGE) || hasKind(change, Kind.RENAME))) {
+          if (change != null
+              && (hasKind(change, Kind.MERGE) || hasKind(change, Kind.RENAME))
+              && getEventSecond(change) <= eventSecond) {
             mergedIds.add(other.getPatientId());
           }
         }
@@ -237,6 +239,10 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
       }
       latest = page.getLast();
     }
+  }
+
+  private static long getEventSecond(IdentityChange change) {
+    return Long.parseLong(change.getChangeId().replaceFirst(".*-(\\d+)-\\w+", "$1"));
   }
 
   private static boolean hasKind(IdentityChange change, Kind kind) {

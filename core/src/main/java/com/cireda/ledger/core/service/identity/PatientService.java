@@ -17,7 +17,9 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.IdentityEvents.Step;
+import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import java.util.ArrayList;
@@ -25,8 +27,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A source's statements about its own patients, and the patients that need a steward. */
 public final class PatientService {
@@ -43,6 +47,9 @@ public final class PatientService {
 
   /** Members whose patients have the same identifier of {@code type}. */
   public record Duplicates(String type, List<Member> members) {}
+
+  /** A source's deletion of a record, which it stated at {@code occurredAt}. */
+  public record Deletion(String recordId, long revision, long occurredAt) {}
 
   private final Transactions transactions;
 
@@ -118,10 +125,28 @@ public final class PatientService {
     return new Committed<>(position.systemTime(), step.get() instanceof Step.Change);
   }
 
-  public AsOf<List<String>> listMergedIds(Principal principal, String sourceId, String patientId) {
+  /**
+   * With a {@code deletion}, counts only the merges that precede it, both at the source and in the
+   * ledger. So a repeated deletion gets its first answer.
+   */
+  public AsOf<List<String>> listMergedIds(
+      Principal principal, String sourceId, String patientId, @Nullable Deletion deletion) {
     Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
+    long savedAt = snapshot.asOf();
+    long eventSecond = Long.MAX_VALUE;
+    if (deletion != null) {
+      savedAt =
+          RecordDirectory.findSystemTime(
+                  snapshot,
+                  new RecordKey(sourceId, patientId, deletion.recordId()),
+                  deletion.revision())
+              .orElse(savedAt);
+      eventSecond = TimeUnit.MICROSECONDS.toSeconds(deletion.occurredAt());
+    }
     return new AsOf<>(
-        snapshot.asOf(), new IdentityEvents(snapshot, sourceId).listMergedIds(patientId));
+        snapshot.asOf(),
+        new IdentityEvents(snapshot.rewindTo(savedAt), sourceId)
+            .listMergedIds(patientId, eventSecond));
   }
 
   public Page<UnlinkedPatient> listUnlinkedPatients(

@@ -30,6 +30,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Saves a source's rows, watermark and quarantine changes in one entry. */
 public final class IngestionService {
@@ -71,6 +73,18 @@ public final class IngestionService {
    * the given time zone, and runs again if the source's zone turns out to have changed.
    */
   public long ingestBatch(Principal principal, String sourceId, Function<String, Batch> decoder) {
+    return ingestBatch(principal, sourceId, () -> null, decoder);
+  }
+
+  /**
+   * Applies a batch with ties at most once per {@code requestId}. Any other batch can be repeated,
+   * and an id costs a row on every node.
+   */
+  public long ingestBatch(
+      Principal principal,
+      String sourceId,
+      Supplier<@Nullable String> requestId,
+      Function<String, Batch> decoder) {
     Plan plan;
     Source source = transactions.runConfirmedCheck(snapshot -> snapshot.getSource(sourceId));
     try {
@@ -83,7 +97,10 @@ public final class IngestionService {
       }
       plan = new Plan(latest, decoder);
     }
-    return transactions.commitPlan(principal, plan::createProposal).systemTime();
+    boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
+    return (hasTie ? new Transactions(cluster, requestId.get()) : transactions)
+        .commitPlan(principal, plan::createProposal)
+        .systemTime();
   }
 
   public Page<ArchivedMessage> listArchived(

@@ -4,8 +4,10 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -13,6 +15,15 @@ import java.util.List;
  */
 public final class RecordDirectory {
   private RecordDirectory() {}
+
+  /** Returns when {@code revision} of a record was first saved, if it was. */
+  public static OptionalLong findSystemTime(Snapshot snapshot, RecordKey record, long revision) {
+    return new RecordEntries(snapshot, record.sourceId(), new Proposal())
+        .readRecords(List.of(record)).stream()
+            .filter(fact -> fact.getRevision() == revision)
+            .mapToLong(Fact::getSystemTime)
+            .min();
+  }
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
   public static List<Fact> trackRecords(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
@@ -30,7 +41,9 @@ public final class RecordDirectory {
     List<Fact> facts =
         hasFiling
             ? RevisionTies.breakTies(
-                new RecordNamespaces(snapshot, entries).qualifyRecordIds(rows), entries, proposal)
+                new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(rows),
+                entries,
+                proposal)
             : rows;
     var sent = new ArrayList<Fact>(facts.size());
     for (Fact fact : facts) {

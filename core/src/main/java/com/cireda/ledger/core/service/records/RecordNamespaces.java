@@ -2,9 +2,13 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,13 +22,15 @@ import java.util.stream.Stream;
 final class RecordNamespaces {
   private final Snapshot snapshot;
   private final RecordEntries entries;
+  private final Proposal proposal;
 
   /** By record or group id, a patient that an earlier row of the batch filed under it. */
   private final Map<String, String> batchPatientIds = new HashMap<>();
 
-  RecordNamespaces(Snapshot snapshot, RecordEntries entries) {
+  RecordNamespaces(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
     this.snapshot = snapshot;
     this.entries = entries;
+    this.proposal = proposal;
   }
 
   /** The entries of {@code facts} must be loaded, and those of the result will be. */
@@ -56,6 +62,11 @@ final class RecordNamespaces {
   private Fact qualifyRecordId(Fact fact) {
     Fact filed = fact;
     if (!ownsPlainId(fact)) {
+      if (fact.getFiling().getMatch() == Filing.Match.STRICT
+          && !fact.getPrefix()
+          && !isUsed(qualifyId(fact, getScopeId(fact)))) {
+        proposeQuarantine(fact);
+      }
       filed =
           fact.toBuilder()
               .setRecordId(qualifyId(fact, fact.getRecordId()))
@@ -77,6 +88,32 @@ final class RecordNamespaces {
     return filed;
   }
 
+  /** The two namespaces may be two names of one issuer, so a steward decides. */
+  private void proposeQuarantine(Fact fact) {
+    String qualifiedId = qualifyId(fact, fact.getRecordId());
+    entries.readRevisions(List.of(fact.getRecordId())).stream()
+        .max(
+            Comparator.comparingLong(Fact::getRevision)
+                .thenComparing(stored -> stored.getStatus() == Fact.Status.ACTIVE))
+        .filter(stored -> stored.getStatus() == Fact.Status.ACTIVE)
+        .ifPresent(stored ->
+            proposal
+                .editCatalog()
+                .getProgressBuilder()
+                .setSourceId(fact.getSourceId())
+                .addQuarantined(
+                    QuarantineItem.newBuilder()
+                        .setQuarantineId("namespace-" + Keys.computeDigest(qualifiedId))
+                        .addPatientIds(stored.getPatientId())
+                        .addTypes(stored.getType())
+                        .setCause(
+                            "'%s' changed its record '%s', which is known only from '%s'. If they are one issuer, send the change under that name; then resolve this item"
+                                .formatted(
+                                    fact.getFiling().getNamespace(),
+                                    fact.getRecordId(),
+                                    entries.getEntry(getScopeId(fact)).getNamespace()))));
+  }
+
   private boolean ownsPlainId(Fact fact) {
     String scopeId = getScopeId(fact);
     RecordHolders entry = entries.getEntry(scopeId);
@@ -86,6 +123,9 @@ final class RecordNamespaces {
     entries.loadEntries(List.of(qualifyId(fact, scopeId), qualifyId(fact, fact.getRecordId())));
     if (isUsed(qualifyId(fact, scopeId)) || (isExact(fact) && entry.getNamespaceExact())) {
       return false;
+    }
+    if (fact.getFiling().getMatch() == Filing.Match.STRICT) {
+      return entry.getNamespace().isEmpty();
     }
     return fact.getFiling().getMatch() == Filing.Match.HINT
         || hasSameMember(fact, entry)

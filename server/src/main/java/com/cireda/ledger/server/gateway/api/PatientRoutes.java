@@ -14,10 +14,14 @@ import com.cireda.ledger.server.gateway.format.PatientJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
+import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.List;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** What a feed needs to find the right patient, and the patients that need a steward. */
 public final class PatientRoutes {
@@ -101,8 +105,27 @@ public final class PatientRoutes {
             .listMergedIds(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),
-                request.getPathIdentifier("patientId")),
+                request.getPathIdentifier("patientId"),
+                findDeletion(request)),
         (json, ids) -> json.putStrings("patientIds", ids));
+  }
+
+  private static PatientService.@Nullable Deletion findDeletion(Request request) {
+    return request
+        .findQuery("recordId", Texts::checkLabel)
+        .map(recordId ->
+            new PatientService.Deletion(
+                recordId,
+                request.getQuery("revision", PatientRoutes::parseRevision),
+                request.getQuery("occurredAt", Times::parseTime)))
+        .orElse(null);
+  }
+
+  private static long parseRevision(String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw new InvalidValueException("must be a whole number of at most 18 digits");
+    }
+    return Long.parseLong(text);
   }
 
   private Reply listUnlinkedPatients(Request request) {

@@ -62,6 +62,7 @@ public final class SourceRoutes {
             .ingestBatch(
                 request.getCaller(),
                 sourceId,
+                request::computeRequestId,
                 zone -> ObservationJson.decodeBatch(request.getBody(), sourceId, ZoneId.of(zone))));
   }
 
@@ -107,6 +108,12 @@ public final class SourceRoutes {
           if (item.getPatientIdsCount() > 0) {
             json.putStrings("patientIds", item.getPatientIdsList());
             json.putEnums("types", item.getTypesList());
+          }
+          if (item.getHoldsWatermark()) {
+            json.put("holdsWatermark", true);
+          }
+          if (!item.getNamespace().isEmpty()) {
+            json.put("namespace", item.getNamespace());
           }
           json.put("file", item.getFile());
           json.put("line", item.getLine());

@@ -14,7 +14,7 @@ import java.util.EnumSet;
 final class FilingJson {
   private static final int MAX_NAMESPACE_BYTES = 256;
   private static final EnumNames<Filing.Match> MATCHES =
-      new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.HINT));
+      new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.STRICT));
   private static final EnumNames<Filing.TieRule> TIE_RULES =
       new EnumNames<>(EnumSet.of(Filing.TieRule.NEW_CONTENT, Filing.TieRule.ARRIVAL));
 

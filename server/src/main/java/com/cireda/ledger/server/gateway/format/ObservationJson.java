@@ -23,7 +23,7 @@ import java.util.function.Supplier;
 public final class ObservationJson {
   public static final int MAX_ROW_COUNT = 10_000;
   private static final int MAX_CONTENT_BYTES = 1 << 20;
-  private static final int MAX_QUARANTINED_PATIENT_COUNT = 8;
+  private static final int MAX_QUARANTINED_PATIENT_COUNT = 80_000;
 
   private ObservationJson() {}
 
@@ -68,6 +68,12 @@ public final class ObservationJson {
       }
     }
     reader.requireField(hasObservations, "observations");
+    if (quarantined.stream().mapToInt(QuarantineItem::getPatientIdsCount).sum()
+        > MAX_QUARANTINED_PATIENT_COUNT) {
+      reader.failField(
+          "quarantine",
+          "must have at most " + MAX_QUARANTINED_PATIENT_COUNT + " patientIds in all");
+    }
     return new IngestionService.Batch(
         sourceId, facts, watermark, quarantined, resolvedIds, archived, checks);
   }
@@ -113,8 +119,9 @@ public final class ObservationJson {
         case "format" -> item.setFormat(Texts.checkLabel(reader.getString()));
         case "patientIds" ->
             reader.readArray(
-                MAX_QUARANTINED_PATIENT_COUNT,
-                () -> item.addPatientIds(Texts.checkIdentifier(reader.getString())));
+                MAX_ROW_COUNT, () -> item.addPatientIds(Texts.checkIdentifier(reader.getString())));
+        case "holdsWatermark" -> item.setHoldsWatermark(reader.getBoolean());
+        case "namespace" -> item.setNamespace(Texts.checkLabel(reader.getString()));
         case "types" ->
             reader.readArray(
                 Fact.Type.CLAIM_VALUE,
