@@ -19,6 +19,7 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Sets;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -41,6 +42,9 @@ public final class Environments {
 
   private static final int MAX_PERIOD_COUNT = 1024;
 
+  /** Each bundle retains its drug table and code maps, which can take over 100 MB. */
+  private static final int MAX_OLDER_BUNDLE_COUNT = 8;
+
   /** An environment that holds for {@code startTime <= asOf < endTime}. */
   private record Period(Environment environment, long startTime, long endTime) {}
 
@@ -54,7 +58,8 @@ public final class Environments {
   /**
    * After a restart, every slice that is older than the catalog's last flush needs one of these.
    */
-  private final ConcurrentNavigableMap<Long, Period> olderPeriods = new ConcurrentSkipListMap<>();
+  private final ConcurrentNavigableMap<Long, SoftReference<Period>> olderPeriods =
+      new ConcurrentSkipListMap<>();
 
   private volatile Period latest;
   private volatile long invalidatedAt;
@@ -68,7 +73,12 @@ public final class Environments {
     this.quarantine = quarantine;
     this.compiler = compiler;
     codeTables = new CodeTables(reader, compiler);
-    bundles = Caffeine.newBuilder().maximumSize(8).executor(Runnable::run).build(this::loadRules);
+    bundles =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_OLDER_BUNDLE_COUNT)
+            .softValues()
+            .executor(Runnable::run)
+            .build(this::loadRules);
     latest = new Period(loadPeriod(systemTime).environment(), systemTime, Long.MAX_VALUE);
     recent.put(systemTime, latest.environment());
     invalidatedAt = systemTime;
@@ -96,9 +106,10 @@ public final class Environments {
   }
 
   private Environment getOlder(long asOf) {
-    var cached = olderPeriods.floorEntry(asOf);
-    if (cached != null && asOf < cached.getValue().endTime()) {
-      return cached.getValue().environment();
+    var entry = olderPeriods.floorEntry(asOf);
+    Period cached = entry == null ? null : entry.getValue().get();
+    if (cached != null && asOf < cached.endTime()) {
+      return cached.environment();
     }
     // Read first: the store has every change before this time, and perhaps no later one yet.
     long recentStartTime = recent.firstKey();
@@ -108,8 +119,11 @@ public final class Environments {
     }
     olderPeriods.put(
         period.startTime(),
-        new Period(
-            period.environment(), period.startTime(), Math.min(period.endTime(), recentStartTime)));
+        new SoftReference<>(
+            new Period(
+                period.environment(),
+                period.startTime(),
+                Math.min(period.endTime(), recentStartTime))));
     return period.environment();
   }
 
@@ -212,7 +226,10 @@ public final class Environments {
       }
       recent.put(systemTime, after);
       latest = new Period(after, systemTime, Long.MAX_VALUE);
-      if (recent.size() > RECENT_COUNT) {
+      // Only the last two activations keep their code tables in memory.
+      while (recent.size() > RECENT_COUNT
+          || (after.rulesActivatedAt() == systemTime
+              && recent.firstKey() < before.rulesActivatedAt())) {
         recent.pollFirstEntry();
       }
     }

@@ -25,6 +25,7 @@ public final class ChartCache {
 
   private final long minChartHeapBytes;
   private final Cache<Key, Entry> entries;
+  private volatile long rulesActivatedAt;
 
   public ChartCache(long maxBytes) {
     this(maxBytes, ChartMemory.SMALL_CHART_HEAP_BYTES);
@@ -50,6 +51,14 @@ public final class ChartCache {
   }
 
   Entry getOrCreateEntry(Key key) {
+    if (key.rulesActivatedAt() != rulesActivatedAt) {
+      // A chart retains its bundle's code tables, which its weight does not count.
+      rulesActivatedAt = key.rulesActivatedAt();
+      entries
+          .asMap()
+          .keySet()
+          .removeIf(other -> other.rulesActivatedAt() != key.rulesActivatedAt());
+    }
     return entries.get(key, _ -> new Entry());
   }
 

@@ -86,6 +86,11 @@ public record FlatEvent(
     return ByteSpan.of(issued.toBuilder().clearPackageId().build().toByteArray());
   }
 
+  /** Counts the bytes of the parts of a head that can be large. */
+  public int countHeadBytes() {
+    return visits.getLength() + (state == null ? 0 : state.parseEvaluation().getSerializedSize());
+  }
+
   public boolean hasPackage() {
     return packageNumber != NO_PACKAGE;
   }

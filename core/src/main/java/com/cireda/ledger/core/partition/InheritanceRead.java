@@ -22,6 +22,11 @@ public record InheritanceRead(
     int partition, MemberUpdate.Import source, String memberId, long systemTime, int engineVersion)
     implements Read {
   @Override
+  public boolean hasMemoryPermit() {
+    return true;
+  }
+
+  @Override
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
     Predicate<List<Fact>> citesMovedFact =

@@ -16,6 +16,11 @@ import java.util.List;
 public record MovedFactsRead(int partition, MemberUpdate.Import source, int engineVersion)
     implements Read {
   @Override
+  public boolean hasMemoryPermit() {
+    return true;
+  }
+
+  @Override
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
     StoredChart moved =

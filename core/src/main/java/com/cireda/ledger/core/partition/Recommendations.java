@@ -56,4 +56,9 @@ public final class Recommendations {
                 version.getSupportingList().stream(), version.getContradictingList().stream())
             .anyMatch(fact -> Timeline.isFrom(fact, identifiers));
   }
+
+  /** Returns {@code version} without its evidence, which can take megabytes. */
+  public static RecommendationVersion removeEvidence(RecommendationVersion version) {
+    return version.toBuilder().clearSupporting().clearContradicting().clearCodeNames().build();
+  }
 }

@@ -54,4 +54,18 @@ public interface Cluster {
    * rows in the order of {@code reads}.
    */
   List<List<Row>> readRows(long index, List<? extends Read> reads);
+
+  /**
+   * As {@link #readRows}, for an answer of many megabytes. One replica sends it, and it has no
+   * timeout while the transfer makes progress.
+   */
+  default List<Row> readLargeRows(long index, Read read) {
+    return readRows(index, List.of(read)).getFirst();
+  }
+
+  /**
+   * Waits until the calling request may hold {@code byteCount} more serialized bytes, parsed and
+   * rendered. The rows that it reads are reserved without this call.
+   */
+  default void reserveMemory(long byteCount) {}
 }

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.timeline.ChartChanges;
@@ -22,9 +23,9 @@ import com.cireda.ledger.core.view.SyncReply;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 /** Derives from history which facts changed under a decision, so nothing is stored for it. */
 final class Explainer {
   private static final int MAX_CHANGE_COUNT = 20;
+
+  /**
+   * Bounds the facts of one reply, counting repeats. Later explanations only count their changes.
+   */
+  private static final int MAX_LISTED_FACT_BYTES = 2 << 20;
 
   /** Bounds one request. Past it, the changes of an explanation that needs a chart are unknown. */
   private static final int MAX_READ_CHART_BYTES = 128 << 20;
@@ -55,6 +61,8 @@ final class Explainer {
 
   private final Snapshot snapshot;
   private long readChartBytes;
+  private long listedFactBytes;
+  private int abbreviatedCount;
 
   Explainer(Snapshot snapshot) {
     this.snapshot = snapshot;
@@ -69,13 +77,16 @@ final class Explainer {
   }
 
   /**
-   * Returns by sequence the explanations of one device's {@code conflicts}, whose cited and
-   * superseding versions are among {@code versions}.
+   * Counts the explanations, always the last ones, that list no change because of the reply's size.
    */
-  Map<Long, Explanation> explainConflicts(
-      List<ActionView> conflicts, Map<VersionId, RecommendationVersion> versions) {
+  int getAbbreviatedCount() {
+    return abbreviatedCount;
+  }
+
+  /** Returns by sequence the explanations of one device's {@code conflicts}. */
+  Map<Long, Explanation> explainConflicts(List<ActionView> conflicts) {
     List<Explanation> explanations =
-        explainAll(conflicts.stream().map(Explainer::getSubject).toList(), versions);
+        explainAll(conflicts.stream().map(Explainer::getSubject).toList());
     var bySequence = new HashMap<Long, Explanation>();
     for (int i = 0; i < conflicts.size(); i++) {
       bySequence.put(conflicts.get(i).action().getSequence(), explanations.get(i));
@@ -148,32 +159,46 @@ final class Explainer {
 
   private List<Explanation> explainAll(List<Subject> subjects) {
     var versionIds = new ArrayList<VersionId>();
-    for (Subject subject : subjects) {
+    for (Subject subject : new LinkedHashSet<>(subjects)) {
       versionIds.add(subject.cited());
       if (subject.baseline() instanceof Baseline.Successor(VersionId id)) {
         versionIds.add(id);
       }
     }
-    return explainAll(subjects, snapshot.readVersions(versionIds));
+    Iterator<RecommendationVersion> versions = snapshot.streamVersions(versionIds);
+    var bySubject = new HashMap<Subject, Explanation>();
+    var explanations = new ArrayList<Explanation>();
+    for (Subject subject : subjects) {
+      Explanation known = bySubject.get(subject);
+      explanations.add(limitChanges(known != null ? known : explainSubject(subject, versions)));
+      bySubject.put(subject, explanations.getLast());
+    }
+    return explanations;
   }
 
-  private List<Explanation> explainAll(
-      List<Subject> subjects, Map<VersionId, RecommendationVersion> versions) {
-    var explanations = new HashMap<Subject, Explanation>();
-    return subjects.stream()
-        .map(subject ->
-            explanations.computeIfAbsent(subject, _ -> explainSubject(subject, versions)))
-        .toList();
+  private Explanation limitChanges(Explanation explanation) {
+    if (listedFactBytes >= MAX_LISTED_FACT_BYTES) {
+      abbreviatedCount++;
+      return new Explanation(
+          explanation.member(),
+          explanation.cited(),
+          List.of(),
+          explanation.changes().size() + explanation.omittedCount(),
+          explanation.areChangesUnknown());
+    }
+    long factBytes = explanation.changes().stream().mapToLong(FactChange::countFactBytes).sum();
+    snapshot.cluster().reserveMemory(factBytes);
+    listedFactBytes += factBytes;
+    return explanation;
   }
 
-  private Explanation explainSubject(
-      Subject subject, Map<VersionId, RecommendationVersion> versions) {
-    RecommendationVersion cited = Objects.requireNonNull(versions.get(subject.cited()));
+  /** Takes the cited version and any successor from {@code versions}. */
+  private Explanation explainSubject(Subject subject, Iterator<RecommendationVersion> versions) {
+    RecommendationVersion cited = versions.next();
     List<Fact> before = EvidenceDiff.listEvidence(cited);
     List<Fact> after =
         switch (subject.baseline()) {
-          case Baseline.Successor(VersionId id) ->
-              EvidenceDiff.listEvidence(Objects.requireNonNull(versions.get(id)));
+          case Baseline.Successor _ -> EvidenceDiff.listEvidence(versions.next());
           case Baseline.WithdrawalChart(long time) -> {
             MemberState previous = snapshot.rewindTo(time - 1).readState(cited.getMemberId());
             yield readFacts(
@@ -194,7 +219,7 @@ final class Explainer {
     Member member = issued.getMember(cited.getMemberId());
     return new Explanation(
         member.getDemographics(),
-        cited,
+        Recommendations.removeEvidence(cited),
         changes.stream().limit(shownCount).map(change -> change.withCodeNames(rules)).toList(),
         changes.size() - shownCount,
         after == null);

@@ -5,11 +5,13 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
-import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,21 +54,26 @@ final class Recalls {
   }
 
   List<Recall> readRecalls() {
-    var reads = new ArrayList<Read>();
-    for (HeldPackage item : candidates) {
-      reads.add(
-          snapshot.planEventRead(item.memberId(), PackageIds.parseSystemTime(item.packageId())));
-    }
-    // A device learns nothing about a member through a package that was not issued to it.
-    List<List<Row>> rows = snapshot.readRows(reads);
+    record EventId(String memberId, long systemTime) {}
+    ListMultimap<EventId, HeldPackage> candidatesByEvent =
+        Multimaps.index(
+            candidates,
+            item -> new EventId(item.memberId(), PackageIds.parseSystemTime(item.packageId())));
+    Iterator<List<Row>> answers =
+        snapshot.streamRows(
+            candidatesByEvent.keySet().stream()
+                .map(id -> snapshot.planEventRead(id.memberId(), id.systemTime()))
+                .toList());
     var recalls = new ArrayList<>(reassigned);
-    for (int i = 0; i < candidates.size(); i++) {
-      MemberEvent event = FlatEvent.parseFirst(rows.get(i));
-      String packageId = candidates.get(i).packageId();
-      if (event == null
-          ? isLost(snapshot, packageId)
-          : PackageIds.isIssued(event, packageId, deviceId)) {
-        recalls.add(new Recall(candidates.get(i), Recall.Reason.IDENTITY_CHANGED));
+    for (EventId id : candidatesByEvent.keySet()) {
+      MemberEvent event = FlatEvent.parseFirst(answers.next());
+      for (HeldPackage item : candidatesByEvent.get(id)) {
+        // A device learns nothing about a member through a package that was not issued to it.
+        if (event == null
+            ? isLost(snapshot, item.packageId())
+            : PackageIds.isIssued(event, item.packageId(), deviceId)) {
+          recalls.add(new Recall(item, Recall.Reason.IDENTITY_CHANGED));
+        }
       }
     }
     return recalls;

@@ -45,16 +45,24 @@ public final class ReviewService {
         review ->
             (!openOnly || review.isOpen())
                 && (memberId.isEmpty() || review.row().getMemberId().equals(memberId));
-    Page<StoredReview> stored =
-        (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
-            .readPage(
-                new PageRequest(page.asOf(), page.cursor(), Math.min(page.limit(), MAX_PAGE_SIZE)),
-                rows ->
-                    StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows))
-                        .stream()
-                        .map(reviews -> reviews.stream().filter(filter).toList())
-                        .toList());
-    return new Page<>(stored.asOf(), explainItems(snapshot, stored.items()), stored.nextCursor());
+    for (int limit = Math.min(page.limit(), MAX_PAGE_SIZE); ; ) {
+      Page<StoredReview> stored =
+          (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
+              .readPage(
+                  new PageRequest(page.asOf(), page.cursor(), limit),
+                  rows ->
+                      StoredReview.readAll(snapshot, Messages.parseAll(ReviewItems.parser(), rows))
+                          .stream()
+                          .map(reviews -> reviews.stream().filter(filter).toList())
+                          .toList());
+      var explainer = new Explainer(snapshot);
+      List<QueueItem> items = explainItems(snapshot, explainer, stored.items());
+      if (explainer.getAbbreviatedCount() == 0) {
+        return new Page<>(stored.asOf(), items, stored.nextCursor());
+      }
+      // A shorter page explains each of its items in full.
+      limit = items.size() - explainer.getAbbreviatedCount();
+    }
   }
 
   /** Counts the open items of all members. */
@@ -107,7 +115,8 @@ public final class ReviewService {
     return proposal;
   }
 
-  private static List<QueueItem> explainItems(Snapshot snapshot, List<StoredReview> reviews) {
+  private static List<QueueItem> explainItems(
+      Snapshot snapshot, Explainer explainer, List<StoredReview> reviews) {
     List<ReviewView> actionReviews =
         reviews.stream()
             .filter(review -> review.getItem().hasAction())
@@ -116,8 +125,7 @@ public final class ReviewService {
                 view.withAction(
                     view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))))
             .toList();
-    Iterator<ExplainedReview> explained =
-        new Explainer(snapshot).explainReviews(actionReviews).iterator();
+    Iterator<ExplainedReview> explained = explainer.explainReviews(actionReviews).iterator();
     return reviews.stream()
         .<QueueItem>map(review ->
             review.getItem().hasAction() ? explained.next() : explainAccess(snapshot, review))

@@ -2,26 +2,30 @@ package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.DeviceSync;
-import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.service.LedgerException.Code;
-import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ActionView;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A device's saved actions, found through the sync records in its home partition. */
 record SavedActions(Snapshot snapshot, String deviceId) {
   private static final int SCAN_ROW_COUNT = 16;
 
+  /** Of a saved action whose resend has other unknown fields. The verdict names only these. */
+  private static final int MAX_NAMED_FIELD_COUNT = 16;
+
   /** Returns the device's highest saved sequence. */
   long readCursor() {
-    List<DeviceSync> latest = readSyncs(snapshot, 1);
-    return latest.isEmpty() ? 0 : latest.getFirst().getAcknowledgedThrough();
+    Iterator<DeviceSync> syncs = scanSyncs(1);
+    return syncs.hasNext() ? syncs.next().getAcknowledgedThrough() : 0;
   }
 
   /** Returns the verdicts of the leading {@code actions} that are saved, with the same content. */
@@ -32,58 +36,78 @@ record SavedActions(Snapshot snapshot, String deviceId) {
       throw new LedgerException(
           Code.SEQUENCE_GAP, "expected sequence " + (cursor + 1) + ", got " + first, cursor);
     }
-    List<ActionView> saved = readActions(first, Math.min(cursor, actions.getLast().getSequence()));
-    for (int i = 0; i < saved.size(); i++) {
-      ActionView view = saved.get(i);
-      // Release 0.1.0 saved no extra fields.
-      if (!view.action().toBuilder()
-          .clearExtraFields()
-          .setMemberId(view.getMemberId())
-          .build()
-          .equals(actions.get(i).toBuilder().clearExtraFields().build())) {
-        throw new LedgerException(
-            Code.SEQUENCE_REUSED,
-            "sequence " + (first + i) + " is already saved with other content",
-            cursor);
+    var saved = new ActionView[(int) Math.min(cursor - first + 1, actions.size())];
+    long unreadThrough = first - 1 + saved.length;
+    for (Iterator<DeviceSync> syncs = scanSyncs(SCAN_ROW_COUNT); unreadThrough >= first; ) {
+      DeviceSync sync = syncs.next();
+      if (sync.getFirstSequence() != 0 && sync.getFirstSequence() <= unreadThrough) {
+        unreadThrough = sync.getFirstSequence() - 1;
+        visitActions(
+            sync,
+            view -> {
+              long index = view.action().getSequence() - first;
+              if (index >= 0
+                  && index < saved.length
+                  && hasSameContent(view, actions.get((int) index))) {
+                saved[(int) index] = shareContent(view, actions.get((int) index));
+              }
+            });
       }
     }
-    return saved;
+    int reusedIndex = Arrays.asList(saved).indexOf(null);
+    if (reusedIndex >= 0) {
+      throw new LedgerException(
+          Code.SEQUENCE_REUSED,
+          "sequence " + (first + reusedIndex) + " is already saved with other content",
+          cursor);
+    }
+    return List.of(saved);
   }
 
-  private List<ActionView> readActions(long first, long last) {
-    var memberIds = new ArrayList<String>();
-    var reads = new ArrayList<Read>();
-    Snapshot window = snapshot;
-    long unreadThrough = last;
-    while (unreadThrough >= first) {
-      List<DeviceSync> syncs = readSyncs(window, SCAN_ROW_COUNT);
-      for (DeviceSync sync : syncs) {
-        long start = sync.getFirstSequence();
-        if (start != 0 && start <= unreadThrough && unreadThrough >= first) {
-          for (String memberId : sync.getActionMemberIdsList()) {
-            memberIds.add(memberId);
-            reads.add(snapshot.planEventRead(memberId, sync.getSystemTime()));
-          }
-          unreadThrough = start - 1;
-        }
-      }
-      window = snapshot.rewindTo(syncs.getLast().getSystemTime() - 1);
+  private void visitActions(DeviceSync sync, Consumer<ActionView> visitor) {
+    Iterator<List<Row>> answers =
+        snapshot.streamRows(
+            sync.getActionMemberIdsList().stream()
+                .map(memberId -> snapshot.planEventRead(memberId, sync.getSystemTime()))
+                .toList());
+    for (String memberId : sync.getActionMemberIdsList()) {
+      ActionView.listAll(memberId, FlatEvent.parseMessage(answers.next().getFirst().value()))
+          .forEach(visitor);
     }
-    var saved = new ArrayList<ActionView>();
-    List<List<Row>> rows = snapshot.readRows(reads);
-    for (int i = 0; i < rows.size(); i++) {
-      MemberEvent event = FlatEvent.parseMessage(rows.get(i).getFirst().value());
-      saved.addAll(ActionView.listAll(memberIds.get(i), event));
-    }
-    saved.removeIf(
-        view -> view.action().getSequence() < first || view.action().getSequence() > last);
-    saved.sort(Comparator.comparingLong(view -> view.action().getSequence()));
-    return saved;
   }
 
-  /** Reads the latest syncs first. */
-  private List<DeviceSync> readSyncs(Snapshot window, int limit) {
-    Read scan = window.planHistoryScan(Table.DEVICE_SYNCS, deviceId, 0, limit, true);
-    return Messages.parseAll(DeviceSync.parser(), window.readRows(scan));
+  private static boolean hasSameContent(ActionView saved, Action resent) {
+    // Release 0.1.0 saved no extra fields.
+    return saved.action().toBuilder()
+        .clearExtraFields()
+        .setMemberId(saved.getMemberId())
+        .build()
+        .equals(resent.toBuilder().clearExtraFields().build());
+  }
+
+  /** Returns a view that takes little memory beyond {@code resent}, whatever was saved with it. */
+  private static ActionView shareContent(ActionView saved, Action resent) {
+    Action.Builder action = resent.toBuilder().setMemberId(saved.action().getMemberId());
+    List<ExtraField> savedFields = saved.action().getExtraFieldsList();
+    if (!savedFields.equals(resent.getExtraFieldsList())) {
+      action.clearExtraFields();
+      savedFields.stream()
+          .limit(MAX_NAMED_FIELD_COUNT)
+          .forEach(field -> action.addExtraFieldsBuilder().setName(field.getName()));
+    }
+    return new ActionView(
+        saved.eventMemberId(),
+        saved.deviceId(),
+        saved.clinicianId(),
+        saved.systemTime(),
+        action.build(),
+        saved.verdict());
+  }
+
+  /** Reads the latest syncs first, {@code batchRowCount} at a time. */
+  private Iterator<DeviceSync> scanSyncs(int batchRowCount) {
+    Read.Scan scan = snapshot.planHistoryScan(Table.DEVICE_SYNCS, deviceId, 0, batchRowCount, true);
+    return RowScanner.parseRows(DeviceSync.parser(), RowScanner.scanRows(scan, snapshot::readRows))
+        .iterator();
   }
 }

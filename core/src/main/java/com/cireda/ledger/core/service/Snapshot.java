@@ -25,10 +25,11 @@ import com.cireda.ledger.core.timeline.RecordTooLargeException;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.view.ActionView;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -118,6 +119,13 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
     return readRows(List.of(read)).getFirst();
   }
 
+  /**
+   * Answers {@code reads} of at most one row each on demand, for rows whose total size is unknown.
+   */
+  public Iterator<List<Row>> streamRows(List<? extends Read> reads) {
+    return BatchedReads.streamRows(this, reads);
+  }
+
   public ChartRead planChartRead(String holder, long maxHeapBytes) {
     return new ChartRead(catalog.getPartition(holder), holder, maxHeapBytes);
   }
@@ -128,10 +136,11 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
   }
 
   /** Plans a read of the rows that {@code id} has after {@code afterTime} in a time-keyed table. */
-  Read planHistoryScan(Table table, String id, long afterTime, int limit, boolean reverse) {
+  Read.Scan planHistoryScan(Table table, String id, long afterTime, int limit, boolean reverse) {
     byte[] from = Keys.encode(id, afterTime + 1);
     byte[] to = Keys.encode(id, asOf + 1);
-    return new Read.Scan(catalog.getPartition(id), table, from, to, limit, reverse);
+    return new Read.Scan(
+        catalog.getPartition(id), table, from, to, ScanLimit.ofPage(limit), reverse);
   }
 
   /** A large chart waits for memory, which it holds until {@code decoder} returns. */
@@ -149,7 +158,9 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
           heapBytes,
           () ->
               decoder.apply(
-                  read.decodeChart(heapBytes == 0 ? answer : readRows(read), this::readRows)));
+                  read.decodeChart(
+                      heapBytes == 0 ? answer : cluster.readLargeRows(index, read),
+                      this::readRows)));
     } catch (RecordTooLargeException e) {
       throw new LedgerException(Code.REQUEST_TOO_LARGE, String.valueOf(e.getMessage()));
     }
@@ -192,17 +203,19 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
         this::readRows);
   }
 
-  /** Reads versions that are known to exist. */
+  /** Reads a few versions, such as those of one member, that are known to exist. */
   public Map<VersionId, RecommendationVersion> readVersions(Collection<VersionId> ids) {
+    return Maps.uniqueIndex(streamVersions(ids.stream().distinct().toList()), VersionId::of);
+  }
+
+  /** As {@link #readVersions}, on demand and in the order of {@code ids}. */
+  public Iterator<RecommendationVersion> streamVersions(List<VersionId> ids) {
     var reads = new ArrayList<Read>(ids.size());
-    for (VersionId id : new LinkedHashSet<>(ids)) {
+    for (VersionId id : ids) {
       reads.add(new Read.Get(catalog.getPartition(id.memberId()), Table.VERSIONS, id.encodeKey()));
     }
-    var versions = new HashMap<VersionId, RecommendationVersion>();
-    for (List<Row> rows : readRows(reads)) {
-      var version = Messages.parse(RecommendationVersion.parser(), rows.getFirst().value());
-      versions.put(VersionId.of(version), version);
-    }
-    return versions;
+    return Iterators.transform(
+        streamRows(reads),
+        rows -> Messages.parse(RecommendationVersion.parser(), rows.getFirst().value()));
   }
 }

@@ -5,7 +5,7 @@ import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Row;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,10 @@ public final class StandingVersions {
   }
 
   /**
-   * Returns the next device's versions for which {@code needsContent} holds, or null at the end.
+   * Reads on demand the next device's versions for which {@code needsContent} holds. Returns null
+   * at the end.
    */
-  public @Nullable Collection<RecommendationVersion> readNextDevice(
+  public @Nullable Iterator<RecommendationVersion> readNextDevice(
       Predicate<VersionId> needsContent) {
     Snapshot snapshot = transactions.getLocalSnapshot();
     List<Credential> devices =
@@ -38,15 +39,13 @@ public final class StandingVersions {
                 .getSchedule()
                 .listCaseload(devices.getFirst().getClinicianId(), snapshot.asOf())
                 .keySet());
-    List<List<Row>> states =
-        snapshot.readRows(memberIds.stream().map(snapshot::planStateRead).toList());
+    Iterator<List<Row>> states =
+        snapshot.streamRows(memberIds.stream().map(snapshot::planStateRead).toList());
     var ids = new ArrayList<VersionId>();
-    for (int index = 0; index < memberIds.size(); index++) {
-      ids.addAll(
-          AdviceAssembler.listStandingIds(
-              memberIds.get(index), Snapshot.parseState(states.get(index))));
+    for (String memberId : memberIds) {
+      ids.addAll(AdviceAssembler.listStandingIds(memberId, Snapshot.parseState(states.next())));
     }
     ids.removeIf(needsContent.negate());
-    return snapshot.readVersions(ids).values();
+    return snapshot.streamVersions(ids);
   }
 }

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.FlatRecommendation;
 import com.cireda.ledger.core.partition.FlatState;
+import com.cireda.ledger.core.partition.Recommendations;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -15,18 +16,27 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.SyncReply;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
+import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the reply to a committed sync from its events. For one thread at a time. */
 final class SyncAssembly {
+  /** Of the stored states and versions in one reply. A clinician's packages have about 50 KB. */
+  private static final int MAX_PACKAGE_BYTES = 12 << 20;
+
   private final Snapshot snapshot;
   private final String deviceId;
   private final Assignments assignments;
@@ -39,11 +49,15 @@ final class SyncAssembly {
   private final List<ActionView> notableResults = new ArrayList<>();
   private final List<ActionView> outdatedResults = new ArrayList<>();
   private final Map<String, FlatEvent> events;
+  private final Set<VersionId> replacementIds = new LinkedHashSet<>();
+
+  /** In the order of the packages. */
   private final List<VersionId> unreadVersionIds = new ArrayList<>();
+
   private final NoticeReader noticeReader;
   private final Recalls recalls;
   private final long acknowledgedThrough;
-  private final OptionalLong visitsOmittedFrom;
+  private OptionalLong visitsOmittedFrom;
 
   /** Reads only if {@code pushedRows} lacks a partition of {@code plan}. */
   SyncAssembly(
@@ -80,12 +94,11 @@ final class SyncAssembly {
         continue;
       }
       notableResults.add(result);
-      if (result.verdict().getReason() == Verdict.Reason.SUPERSEDED) {
-        unreadVersionIds.add(SyncReply.getReplacementId(result));
-      }
       if (Explainer.isOutdated(result) && isOwn(result)) {
         outdatedResults.add(result);
-        unreadVersionIds.add(result.getCitedVersionId());
+        if (result.verdict().getReason() == Verdict.Reason.SUPERSEDED) {
+          replacementIds.add(SyncReply.getReplacementId(result));
+        }
       }
     }
     recalls = new Recalls(snapshot, deviceId, assignments, request.held(), events);
@@ -102,15 +115,13 @@ final class SyncAssembly {
   }
 
   SyncReply buildReply() {
-    Map<VersionId, RecommendationVersion> versions = snapshot.readVersions(unreadVersionIds);
-    snapshot.catalog().getDirectory().prefetchMembers(events.keySet());
-    var assembler = new AdviceAssembler(snapshot);
-    var packages = new ArrayList<PackageView>(events.size());
-    events.forEach((memberId, event) -> {
-      if (event.hasPackage()) {
-        packages.add(assembler.assemblePackage(memberId, event, clinicianId, versions));
-      }
-    });
+    Iterator<RecommendationVersion> versions =
+        snapshot.streamVersions(
+            Stream.concat(replacementIds.stream(), unreadVersionIds.stream()).toList());
+    var replacements = new HashMap<VersionId, RecommendationVersion>();
+    replacementIds.forEach(
+        id -> replacements.put(id, Recommendations.removeEvidence(versions.next())));
+    List<PackageView> packages = assemblePackages(versions);
     var explainer = new Explainer(snapshot);
     return new SyncReply(
         snapshot.asOf(),
@@ -119,10 +130,8 @@ final class SyncAssembly {
         true,
         Lists.transform(actions, this::getResult),
         notableResults,
-        versions,
-        outdatedResults.isEmpty()
-            ? Map.of()
-            : explainer.explainConflicts(outdatedResults, versions),
+        replacements,
+        outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults),
         packages,
         recalls.readRecalls(),
         noticeReader.needsReads()
@@ -135,6 +144,34 @@ final class SyncAssembly {
         visitsOmittedFrom);
   }
 
+  /** Assembles the soonest packages up to the size limit. {@code versions} has the unread ones. */
+  private List<PackageView> assemblePackages(Iterator<RecommendationVersion> versions) {
+    snapshot.catalog().getDirectory().prefetchMembers(events.keySet());
+    var assembler = new AdviceAssembler(snapshot);
+    var packages = new ArrayList<PackageView>(events.size());
+    var readVersions = new HashMap<VersionId, RecommendationVersion>();
+    PeekingIterator<VersionId> unreadIds = Iterators.peekingIterator(unreadVersionIds.iterator());
+    long byteCount = 0;
+    for (var entry : events.entrySet()) {
+      FlatEvent event = entry.getValue();
+      if (!event.hasPackage()) {
+        continue;
+      }
+      if (byteCount >= MAX_PACKAGE_BYTES) {
+        visitsOmittedFrom = OptionalLong.of(event.parsePackage().getVisits(0).getStart());
+        break;
+      }
+      byteCount += event.countHeadBytes();
+      while (unreadIds.hasNext() && unreadIds.peek().memberId().equals(entry.getKey())) {
+        RecommendationVersion version = versions.next();
+        byteCount += version.getSerializedSize();
+        readVersions.put(unreadIds.next(), version);
+      }
+      packages.add(assembler.assemblePackage(entry.getKey(), event, clinicianId, readVersions));
+    }
+    return packages;
+  }
+
   private static Map<String, FlatEvent> collectEvents(
       SyncPlan plan, Snapshot snapshot, Map<Integer, List<byte[]>> pushedRows) {
     var reads = new ArrayList<Read>();
@@ -143,7 +180,7 @@ final class SyncAssembly {
         reads.add(snapshot.planEventRead(member.memberId(), snapshot.asOf()));
       }
     }
-    Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
+    Iterator<List<Row>> answers = snapshot.streamRows(reads);
     Map<String, FlatEvent> events = LinkedHashMap.newLinkedHashMap(plan.getMembers().size());
     for (SyncPlan.PlannedMember member : plan.getMembers()) {
       List<byte[]> rows = pushedRows.get(member.partition());

@@ -46,17 +46,28 @@ public final class ByteCache {
     return getStripe(hash).get((int) (hash >>> 32), key, retain);
   }
 
-  /** Passes each item that has a value to {@code consumer}, and retains that value. */
+  /**
+   * Passes each item that has a value to {@code consumer}, up to {@code maxBytes} of values, and
+   * retains that value.
+   */
   public <T> void getAll(
-      List<T> items, Function<T, byte[]> keyEncoder, BiConsumer<T, byte[]> consumer) {
+      List<T> items,
+      Function<T, byte[]> keyEncoder,
+      long maxBytes,
+      BiConsumer<T, byte[]> consumer) {
     var keys = new ArrayList<byte[]>(items.size());
     for (T item : items) {
       keys.add(keyEncoder.apply(item));
     }
     prefetchKeys(keys);
+    long byteCount = 0;
     for (int index = 0; index < keys.size(); index++) {
       byte[] value = get(keys.get(index), true);
       if (value != null) {
+        byteCount += value.length;
+        if (byteCount > maxBytes) {
+          return;
+        }
         consumer.accept(items.get(index), value);
       }
     }

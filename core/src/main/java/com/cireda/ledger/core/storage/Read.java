@@ -13,6 +13,11 @@ public interface Read {
 
   List<Row> execute(KeyValueReader reader);
 
+  /** Whether the caller holds a {@code ChartMemory} permit for the answer. */
+  default boolean hasMemoryPermit() {
+    return false;
+  }
+
   /** A point lookup: no row or one. */
   record Get(int partition, Table table, byte[] key) implements Read {
     @Override

@@ -10,4 +10,12 @@ public record Row(byte[] key, byte[] value) {
   public static byte @Nullable [] getFirstValue(List<Row> rows) {
     return rows.isEmpty() ? null : rows.getFirst().value();
   }
+
+  public static long countValueBytes(List<Row> rows) {
+    long byteCount = 0;
+    for (Row row : rows) {
+      byteCount += row.value().length;
+    }
+    return byteCount;
+  }
 }

@@ -20,11 +20,7 @@ public record ScanLimit(int rowCount, long byteCount) {
 
   /** Returns whether the scan that returned {@code rows} may have left others unread. */
   public boolean isReachedBy(List<Row> rows) {
-    long valueBytes = 0;
-    for (Row row : rows) {
-      valueBytes += row.value().length;
-    }
-    return isReachedBy(rows.size(), valueBytes);
+    return isReachedBy(rows.size(), Row.countValueBytes(rows));
   }
 
   public boolean isReachedBy(int scannedRowCount, long scannedBytes) {

@@ -25,9 +25,14 @@ public final class Terminology {
   public static final Terminology EMPTY = new Terminology(DrugTable.getDefaultInstance());
 
   /** About four times the size of all RxNorm with its retired codes. */
-  private static final int MAX_TABLE_BYTES = 8 << 20;
+  public static final int MAX_TABLE_BYTES = 8 << 20;
 
   private static final int MAX_RELEASE_LENGTH = 200;
+
+  /** RxNorm has under 10,000 compositions, and each takes about 200 bytes of heap. */
+  private static final int MAX_COMPOSITION_COUNT = 100_000;
+
+  private static final int MAX_INGREDIENT_COUNT = 500;
 
   private final String release;
   private final List<Composition> compositions;
@@ -54,15 +59,34 @@ public final class Terminology {
     }
   }
 
-  /**
-   * Decodes a table.
-   *
-   * @throws IllegalArgumentException if {@code encoded} is not a valid table
-   */
+  /** Decodes a table that the log has. It has no size limit, because no entry can be skipped. */
   public static Terminology decode(ByteString encoded) {
+    return decodeUpTo(encoded, Integer.MAX_VALUE - 1);
+  }
+
+  /**
+   * Decodes a table that is to be logged.
+   *
+   * @throws IllegalArgumentException if {@code encoded} is not a valid table or exceeds a limit
+   */
+  public static Terminology decodeWithinLimits(ByteString encoded) {
+    Terminology table = decodeUpTo(encoded, MAX_TABLE_BYTES);
+    checkTable(
+        table.compositions.size() <= MAX_COMPOSITION_COUNT,
+        "it exceeds " + MAX_COMPOSITION_COUNT + " compositions");
+    checkTable(
+        table.compositions.stream()
+            .allMatch(composition ->
+                composition.getSystemicIngredientsCount() + composition.getTopicalIngredientsCount()
+                    <= MAX_INGREDIENT_COUNT),
+        "a composition exceeds " + MAX_INGREDIENT_COUNT + " ingredients");
+    return table;
+  }
+
+  private static Terminology decodeUpTo(ByteString encoded, int maxBytes) {
     try (var input = new GZIPInputStream(encoded.newInput(), 1 << 16)) {
-      byte[] table = input.readNBytes(MAX_TABLE_BYTES + 1);
-      checkTable(table.length <= MAX_TABLE_BYTES, "it exceeds " + MAX_TABLE_BYTES + " bytes");
+      byte[] table = input.readNBytes(maxBytes + 1);
+      checkTable(table.length <= maxBytes, "it exceeds " + maxBytes + " bytes");
       return new Terminology(DrugTable.parseFrom(table));
     } catch (IOException e) {
       throw new IllegalArgumentException("invalid drug table: " + e.getMessage(), e);

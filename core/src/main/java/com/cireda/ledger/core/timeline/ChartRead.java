@@ -31,6 +31,11 @@ public record ChartRead(int partition, String holder, long maxHeapBytes) impleme
     });
   }
 
+  @Override
+  public boolean hasMemoryPermit() {
+    return maxHeapBytes > ChartMemory.SMALL_CHART_HEAP_BYTES;
+  }
+
   /**
    * Decodes a complete {@code answer}. The chart passes the reads of its pages to {@code reader}.
    */

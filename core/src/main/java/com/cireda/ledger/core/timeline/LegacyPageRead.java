@@ -31,6 +31,11 @@ public record LegacyPageRead(int partition, String holder, int pageNumber) imple
   }
 
   @Override
+  public boolean hasMemoryPermit() {
+    return true;
+  }
+
+  @Override
   public List<Row> execute(KeyValueReader reader) {
     return StoredChart.encodeRows(readSegments(reader, holder, pageNumber));
   }

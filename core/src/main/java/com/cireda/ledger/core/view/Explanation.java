@@ -8,7 +8,7 @@ import java.util.List;
  * Why a decision conflicts or is undermined.
  *
  * @param member the demographics that the clinician's package showed
- * @param cited the version that the clinician decided
+ * @param cited the version that the clinician decided, without its evidence
  * @param omittedCount the changes that {@code changes} leaves out
  * @param areChangesUnknown whether the request reached its read limit before the comparison
  */

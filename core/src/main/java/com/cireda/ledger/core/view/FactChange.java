@@ -18,6 +18,11 @@ public record FactChange(Kind kind, @Nullable Fact before, @Nullable Fact after)
     ADDED
   }
 
+  public long countFactBytes() {
+    return (before == null ? 0L : before.getSerializedSize())
+        + (after == null ? 0L : after.getSerializedSize());
+  }
+
   public FactChange withCodeNames(RuleBundle rules) {
     return new FactChange(kind, addCodeName(before, rules), addCodeName(after, rules));
   }

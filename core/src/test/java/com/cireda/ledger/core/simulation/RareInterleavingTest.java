@@ -126,9 +126,10 @@ class RareInterleavingTest {
     downloadPackage(device);
     var versions = new StandingVersions(gateway);
     assertThat(versions.readNextDevice(_ -> true))
+        .toIterable()
         .map(version -> version.getRuleId())
         .containsExactly("drug-allergy");
-    assertThat(versions.readNextDevice(_ -> false)).isEmpty();
+    assertThat(versions.readNextDevice(_ -> false)).isExhausted();
     assertThat(versions.readNextDevice(_ -> true)).isNull();
   }
 

@@ -19,7 +19,6 @@ import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Page;
@@ -84,18 +83,22 @@ final class RulePreview {
       if (members.isEmpty()) {
         return new Page<>(snapshot.asOf(), changes, null);
       }
-      var reads = new ArrayList<Read>();
-      for (Member member : members) {
-        reads.add(snapshot.planStateRead(member.getMemberId()));
-        reads.add(snapshot.planChartRead(member.getMemberId(), BATCH_CHART_HEAP_BYTES));
-      }
-      Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
+      List<String> memberIds = members.stream().map(Member::getMemberId).toList();
+      Iterator<List<Row>> states =
+          snapshot.streamRows(memberIds.stream().map(snapshot::planStateRead).toList());
+      Iterator<List<Row>> answers =
+          snapshot
+              .readRows(
+                  memberIds.stream()
+                      .map(id -> snapshot.planChartRead(id, BATCH_CHART_HEAP_BYTES))
+                      .toList())
+              .iterator();
       for (Member member : members) {
         if (changes.size() >= page.limit()) {
           return new Page<>(snapshot.asOf(), changes, cursor);
         }
         cursor = member.getMemberId();
-        MemberState state = Snapshot.parseState(answers.next());
+        MemberState state = Snapshot.parseState(states.next());
         changes.addAll(
             snapshot.decodeChart(
                 cursor,

@@ -25,6 +25,11 @@ import java.util.function.Supplier;
 
 /** Reads and replaces the drug table and code maps. A replacement counts as a rule activation. */
 public final class TerminologyService {
+  /** Of all sources' code maps together, which every node holds in about 100 MB of heap. */
+  private static final int MAX_MAPPING_COUNT = 250_000;
+
+  private static final int MAX_MAPPING_BYTES = 24 << 20;
+
   private final Transactions transactions;
 
   public TerminologyService(Transactions transactions) {
@@ -38,11 +43,13 @@ public final class TerminologyService {
 
   /** Activates a drug table. Unless it {@code replaces} the active one, it adds to that. */
   public long importTable(Principal admin, ByteString encoded, boolean replaces) {
-    Terminology imported = parseInput(() -> Terminology.decode(encoded));
+    // A few compressed kilobytes can decode to a table of the maximum size.
+    transactions.getLocalSnapshot().cluster().reserveMemory(Terminology.MAX_TABLE_BYTES);
+    Terminology imported = parseInput(() -> Terminology.decodeWithinLimits(encoded));
     var staging = new RuleStaging();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
-          ByteString table = replaces ? encoded : imported.encodeMergedWith(getBaseTable(snapshot));
+          ByteString table = replaces ? encoded : mergeTables(imported, getBaseTable(snapshot));
           String activeDigest = RuleStaging.getTableSet(snapshot).getDrugTableDigest();
           return activeDigest.equals(CodeTables.computeDigest(table))
               ? new Proposal()
@@ -66,6 +73,7 @@ public final class TerminologyService {
           if (findCodeMap(snapshot, sourceId).equals(codeMap)) {
             return new Proposal();
           }
+          checkTotalSize(snapshot, sourceId, codeMap);
           CodeTableSet tables = RuleStaging.getTableSet(snapshot);
           var codeMaps = new TreeMap<String, SourceTable>();
           tables.getCodeMapsList().forEach(table -> codeMaps.put(table.getSourceId(), table));
@@ -93,6 +101,40 @@ public final class TerminologyService {
     return RuleStaging.getTableSet(snapshot).getDrugTableDigest().isEmpty()
         ? Terminology.decode(Terminology.readBundledTable())
         : getVocabulary(snapshot).terminology();
+  }
+
+  private static ByteString mergeTables(Terminology imported, Terminology active) {
+    ByteString merged = imported.encodeMergedWith(active);
+    try {
+      var _ = Terminology.decodeWithinLimits(merged);
+    } catch (IllegalArgumentException e) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "adding the table to the active one gives an "
+              + e.getMessage()
+              + "; replace the active table instead");
+    }
+    return merged;
+  }
+
+  /** A map may always shrink, because stored maps can already exceed the limits. */
+  private static void checkTotalSize(Snapshot snapshot, String sourceId, CodeMap codeMap) {
+    CodeMap replaced = findCodeMap(snapshot, sourceId);
+    long addedCount = (long) codeMap.getMappingsCount() - replaced.getMappingsCount();
+    long addedBytes = (long) codeMap.getSerializedSize() - replaced.getSerializedSize();
+    long mappingCount = addedCount;
+    long byteCount = addedBytes;
+    for (LocalCodes codes : getVocabulary(snapshot).localCodesBySource().values()) {
+      mappingCount += codes.getCodeMap().getMappingsCount();
+      byteCount += codes.getCodeMap().getSerializedSize();
+    }
+    if ((addedCount > 0 && mappingCount > MAX_MAPPING_COUNT)
+        || (addedBytes > 0 && byteCount > MAX_MAPPING_BYTES)) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "the code maps of all sources would have %s codes in %s bytes; the limits are %s and %s"
+              .formatted(mappingCount, byteCount, MAX_MAPPING_COUNT, MAX_MAPPING_BYTES));
+    }
   }
 
   private long commitChange(

@@ -68,9 +68,8 @@ public final class AdviceWriter {
   private void writeRecommendation(JsonWriter json, RecommendationView view) throws IOException {
     json.put(
         "recommendationId", Recommendations.formatId(view.id().memberId(), view.id().ruleId()));
-    json.putFragment(
-        versionFragments.computeIfAbsent(
-            view.id(), _ -> cachedVersions.addVersion(view.version())));
+    JsonFragment cached = versionFragments.get(view.id());
+    json.putFragment(cached != null ? cached : cachedVersions.addVersion(view.version()));
     json.put("disposition", view.disposition());
     RecommendationState state = view.state().toMessage();
     if (state.hasDecision()) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.json.FragmentPacker;
 import com.cireda.ledger.server.gateway.json.JsonFragment;
@@ -38,7 +39,10 @@ public final class JsonVersions {
 
   void findFragments(List<VersionId> ids, Map<VersionId, JsonFragment> found) {
     cache.getAll(
-        ids, VersionId::encodeKey, (id, packed) -> found.put(id, packer.unpackFragment(packed)));
+        ids,
+        VersionId::encodeKey,
+        RenderedVersions.MAX_HELD_BYTES,
+        (id, packed) -> found.put(id, packer.unpackFragment(packed)));
   }
 
   public JsonFragment addVersion(RecommendationVersion version) {

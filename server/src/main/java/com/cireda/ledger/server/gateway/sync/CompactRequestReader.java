@@ -106,26 +106,36 @@ final class CompactRequestReader {
     addElement(heldDigests, input.readFixed64(), "held_digests", MAX_HELD_DIGEST_COUNT);
   }
 
+  /** A field may occur any number of times, and only its last value counts. */
   private Action readCitation() throws IOException {
     Action.Builder citation = Action.newBuilder();
+    String memberId = null;
+    String packageId = null;
+    String recommendationId = null;
     int outerLimit = input.pushLimit(input.readRawVarint32());
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
-        case Wire.Citation.MEMBER_ID_FIELD_NUMBER * FIELD + DELIMITED ->
-            citation.setMemberId(
-                checkText(citation, "memberId", readText(), Texts::checkIdentifier));
-        case Wire.Citation.PACKAGE_ID_FIELD_NUMBER * FIELD + DELIMITED ->
-            citation.setPackageId(
-                checkText(citation, "packageId", readText(), ActionJson::checkReference));
+        case Wire.Citation.MEMBER_ID_FIELD_NUMBER * FIELD + DELIMITED -> memberId = readText();
+        case Wire.Citation.PACKAGE_ID_FIELD_NUMBER * FIELD + DELIMITED -> packageId = readText();
         case Wire.Citation.RECOMMENDATION_ID_FIELD_NUMBER * FIELD + DELIMITED ->
-            citation.setRecommendationId(
-                checkText(citation, "recommendationId", readText(), ActionJson::checkReference));
+            recommendationId = readText();
         case Wire.Citation.RECOMMENDATION_VERSION_FIELD_NUMBER * FIELD ->
             citation.setRecommendationVersion(input.readUInt32());
         default -> skipField(tag);
       }
     }
     input.popLimit(outerLimit);
+    if (memberId != null) {
+      citation.setMemberId(checkText(citation, "memberId", memberId, Texts::checkIdentifier));
+    }
+    if (packageId != null) {
+      citation.setPackageId(
+          checkText(citation, "packageId", packageId, ActionJson::checkReference));
+    }
+    if (recommendationId != null) {
+      citation.setRecommendationId(
+          checkText(citation, "recommendationId", recommendationId, ActionJson::checkReference));
+    }
     if (citation.getRecommendationVersion() < 0) {
       ActionJson.rejectValue(
           citation, "recommendationVersion", Integer.toString(citation.getRecommendationVersion()));

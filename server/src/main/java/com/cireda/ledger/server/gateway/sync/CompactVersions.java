@@ -4,6 +4,7 @@ import static com.cireda.ledger.protocol.CompactFormat.DIGEST_BYTES;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.protocol.CompactFormat;
 import com.cireda.ledger.protocol.Wire;
@@ -38,7 +39,7 @@ final class CompactVersions {
 
   /** Adds the entries of those {@code ids} that have one to {@code found}. */
   void findEntries(List<VersionId> ids, Map<VersionId, byte[]> found) {
-    cache.getAll(ids, VersionId::encodeKey, found::put);
+    cache.getAll(ids, VersionId::encodeKey, RenderedVersions.MAX_HELD_BYTES, found::put);
   }
 
   byte[] addEntry(RecommendationVersion version) {

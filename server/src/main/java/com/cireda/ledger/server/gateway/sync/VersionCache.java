@@ -2,11 +2,12 @@ package com.cireda.ledger.server.gateway.sync;
 
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.service.RenderedVersions;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.storage.ByteCache;
 import com.cireda.ledger.server.gateway.format.AdviceWriter;
 import com.cireda.ledger.server.gateway.format.JsonVersions;
-import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -66,11 +67,14 @@ public final class VersionCache {
     boolean loadsJson = hasJsonClient;
     Predicate<VersionId> lacksCompact = id -> generation.compact().findEntry(id) == null;
     Predicate<VersionId> lacksJson = id -> loadsJson && generation.json().findFragment(id) == null;
-    Collection<RecommendationVersion> versions = source.readNextDevice(lacksCompact.or(lacksJson));
+    Iterator<RecommendationVersion> versions = source.readNextDevice(lacksCompact.or(lacksJson));
     if (versions == null) {
       return false;
     }
-    for (RecommendationVersion version : versions) {
+    for (long loadedBytes = 0;
+        loadedBytes < RenderedVersions.MAX_HELD_BYTES && versions.hasNext(); ) {
+      RecommendationVersion version = versions.next();
+      loadedBytes += version.getSerializedSize();
       if (lacksCompact.test(VersionId.of(version))) {
         var _ = generation.compact().addEntry(version);
       }

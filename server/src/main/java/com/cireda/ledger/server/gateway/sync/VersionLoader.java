@@ -44,30 +44,34 @@ public final class VersionLoader implements AutoCloseable {
   private void runSweeps() {
     PreemptibleThreads.lengthenTimeSlice();
     try {
-      for (int stepCount = 0;
-          waitUnlessClosed(
-              MIN_SWEEP_INTERVAL.plus(STEP.multipliedBy((long) stepCount * REST_FACTOR))); ) {
-        stepCount = sweepDevices();
+      Duration workDuration = Duration.ZERO;
+      while (waitUnlessClosed(MIN_SWEEP_INTERVAL.plus(workDuration.multipliedBy(REST_FACTOR)))) {
+        workDuration = sweepDevices();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  /** Returns the number of whole steps that it worked. */
-  private int sweepDevices() throws InterruptedException {
-    int stepCount = 0;
+  /** Returns for how long it worked. */
+  private Duration sweepDevices() throws InterruptedException {
+    long workNanos = 0;
     try {
       if (runtime.isReady() && runtime.getStatus().nodes().size() <= MAX_NODE_COUNT) {
         var versions = new StandingVersions(runtime.getCluster());
-        while (waitUntilQuiet() && loadVersions(versions)) {
-          stepCount++;
+        for (boolean hasNext = true; hasNext && waitUntilQuiet(); ) {
+          long startNanos = System.nanoTime();
+          try {
+            hasNext = loadVersions(versions);
+          } finally {
+            workNanos += System.nanoTime() - startNanos;
+          }
         }
       }
     } catch (RuntimeException e) {
       LOG.debug("A sweep of the standing versions ended early", e);
     }
-    return stepCount;
+    return Duration.ofNanos(workNanos);
   }
 
   /** Works for one step, and returns whether devices remain. */
