@@ -88,7 +88,7 @@ public record FlatEvent(
 
   /** Counts the bytes of the parts of a head that can be large. */
   public int countHeadBytes() {
-    return visits.getLength() + (state == null ? 0 : state.parseEvaluation().getSerializedSize());
+    return visits.getLength() + (state == null ? 0 : state.otherFields().getLength());
   }
 
   public boolean hasPackage() {

@@ -1,18 +1,20 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartHandle;
+import com.cireda.ledger.core.timeline.ChartMemory;
+import com.cireda.ledger.core.timeline.ChartRead;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.Predicate;
 
-/**
- * Reads, on a replica of the giving holder, a chart with at least the facts that an import moves.
- */
+/** Reads, on a replica of the giving holder, a chart with the facts that an import moves. */
 public record MovedFactsRead(int partition, MemberUpdate.Import source, int engineVersion)
     implements Read {
   @Override
@@ -23,10 +25,20 @@ public record MovedFactsRead(int partition, MemberUpdate.Import source, int engi
   @Override
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
-    StoredChart moved =
-        ChartHandle.open(reader, source.getHolder())
-            .loadChart()
-            .narrowToFacts(fact -> Timeline.isFrom(fact, identifiers));
-    return (engineVersion == 1 ? moved : moved.loadWithinLimits()).toRows();
+    Predicate<Fact> isMoved = fact -> Timeline.isFrom(fact, identifiers);
+    ChartHandle chart = ChartHandle.open(reader, source.getHolder());
+    return ChartMemory.EXPORTS.runTask(
+        chart.estimateHeapBytes(),
+        () -> {
+          StoredChart moved = chart.loadChart().narrowToFacts(isMoved);
+          return (engineVersion == 1 ? moved : moved.loadWithinLimits())
+              .selectFacts(isMoved)
+              .toRows();
+        });
+  }
+
+  /** Returns a read whose answer is only the heap estimate of the giving chart. */
+  public ChartRead planEstimateRead() {
+    return new ChartRead(partition, source.getHolder(), -1);
   }
 }

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -30,6 +31,13 @@ public interface Cluster {
 
   /** Starts {@code task} on a thread that may call the blocking methods. */
   void startBlockingTask(Runnable task);
+
+  /**
+   * Returns an executor like {@link #startBlockingTask}, whose tasks belong to the calling request.
+   */
+  default Executor createRequestExecutor() {
+    return this::startBlockingTask;
+  }
 
   /**
    * Returns the result of {@code computation}, which must not block. For a bulk request it runs at

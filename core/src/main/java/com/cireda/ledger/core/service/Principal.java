@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service;
 
+import static com.cireda.ledger.core.service.Principal.ROOT;
+
 import com.cireda.ledger.core.model.Credential;
 
 /** The bearer of a token whose signature the gateway has verified. */
@@ -21,5 +23,10 @@ public record Principal(Credential.Kind kind, String id, int generation) {
       case DEVICE -> "device:" + id;
       case SOURCE -> "source:" + id;
     };
+  }
+
+  /** Whether this token is the valid one of {@code credential}, which has its kind and id. */
+  public boolean matchesCredential(Credential credential) {
+    return !credential.getRevoked() && credential.getGeneration() == generation;
   }
 }

@@ -103,9 +103,7 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
       return Principal.ROOT_CREDENTIAL;
     }
     Credential credential = catalog.getCredentials().get(principal.kind(), principal.id(), asOf);
-    if (credential == null
-        || credential.getRevoked()
-        || credential.getGeneration() != principal.generation()) {
+    if (credential == null || !principal.matchesCredential(credential)) {
       throw new LedgerException(Code.UNAUTHENTICATED, "the token is revoked or unknown");
     }
     return credential;

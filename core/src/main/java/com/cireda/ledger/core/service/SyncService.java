@@ -68,11 +68,14 @@ public final class SyncService {
   public CompletableFuture<SyncReply> startSync(
       Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
     var plan = new SyncPlan(device, request);
-    return commitPlan(device, plan)
-        .thenComposeAsync(commit -> assembleReply(plan, commit, rendered, eventLoop), eventLoop);
+    Executor workers = cluster.createRequestExecutor();
+    return commitPlan(device, plan, workers)
+        .thenComposeAsync(
+            commit -> assembleReply(plan, commit, rendered, eventLoop, workers), eventLoop);
   }
 
-  private CompletableFuture<SyncCommit> commitPlan(Principal device, SyncPlan plan) {
+  private CompletableFuture<SyncCommit> commitPlan(
+      Principal device, SyncPlan plan, Executor workers) {
     Proposal proposal;
     try {
       proposal =
@@ -84,17 +87,18 @@ public final class SyncService {
       proposal = null;
     }
     if (proposal == null) {
-      return replanAfter(0, device, plan);
+      return replanAfter(0, device, plan, workers);
     }
     return cluster
         .submitSync(proposal)
         .thenCompose(result ->
             result.commit().admitted()
                 ? CompletableFuture.completedFuture(result)
-                : replanAfter(result.commit().position().index(), device, plan));
+                : replanAfter(result.commit().position().index(), device, plan, workers));
   }
 
-  private CompletableFuture<SyncCommit> replanAfter(long index, Principal device, SyncPlan plan) {
+  private CompletableFuture<SyncCommit> replanAfter(
+      long index, Principal device, SyncPlan plan, Executor workers) {
     return CompletableFuture.supplyAsync(
         () -> {
           checkSequences(device, plan);
@@ -102,7 +106,7 @@ public final class SyncService {
           Position position = transactions.commitPlan(device, plan::createProposal);
           return new SyncCommit(new Cluster.Commit(position, true), Map.of());
         },
-        cluster::startBlockingTask);
+        workers);
   }
 
   private void checkSequences(Principal device, SyncPlan plan) {
@@ -119,7 +123,11 @@ public final class SyncService {
   }
 
   private CompletableFuture<SyncReply> assembleReply(
-      SyncPlan plan, SyncCommit commit, RenderedVersions rendered, Executor eventLoop) {
+      SyncPlan plan,
+      SyncCommit commit,
+      RenderedVersions rendered,
+      Executor eventLoop,
+      Executor workers) {
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
         Suppliers.memoize(() ->
@@ -142,7 +150,7 @@ public final class SyncService {
                 return createIncompleteReply(plan, position);
               }
             },
-            cluster::startBlockingTask)
+            workers)
         .thenApplyAsync(Function.identity(), eventLoop);
   }
 

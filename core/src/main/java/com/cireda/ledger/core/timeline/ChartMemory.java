@@ -13,7 +13,15 @@ public enum ChartMemory {
    * Copies from a legacy value. A replica also makes them for attempts that their gateway has
    * abandoned.
    */
-  LEGACY_COPIES;
+  LEGACY_COPIES,
+
+  /**
+   * The facts that replicas take from other charts, from their transfer until they are committed.
+   */
+  IMPORTS,
+
+  /** The charts from which replicas select those facts. */
+  EXPORTS;
 
   /** A chart with a lower estimate is loaded without waiting. */
   public static final int SMALL_CHART_HEAP_BYTES = 1 << 20;

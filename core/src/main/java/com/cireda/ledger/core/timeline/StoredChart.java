@@ -70,6 +70,14 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
             segments);
   }
 
+  /** Returns a loaded chart with only the facts that pass {@code filter}. */
+  public StoredChart selectFacts(Predicate<Fact> filter) {
+    return new StoredChart(
+        FluentIterable.from(iterateSegments())
+            .transform(segment -> filterSegment(segment, filter))
+            .toList());
+  }
+
   /**
    * Returns a chart with at least the prefix retractions, the records of {@code recordIds}, and
    * those with a revision in {@code (afterTime, asOf]} that passes {@code filter}.

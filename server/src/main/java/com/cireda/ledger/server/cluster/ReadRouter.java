@@ -5,6 +5,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.NodeMonitor;
+import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.PartitionReplica;
@@ -70,15 +71,24 @@ public final class ReadRouter {
 
   /** As {@link com.cireda.ledger.core.service.Cluster#readRows}. */
   public List<List<Row>> readRows(long index, List<? extends Read> reads) {
+    return routeReads(index, reads, false);
+  }
+
+  /** As {@link com.cireda.ledger.core.service.Cluster#readLargeRows}. */
+  public List<List<Row>> readLargeRows(long index, List<? extends Read> reads) {
+    return routeReads(index, reads, true);
+  }
+
+  private List<List<Row>> routeReads(long index, List<? extends Read> reads, boolean isLarge) {
     try {
       long startNanos = System.nanoTime();
       if (reads.stream().allMatch(read -> isServedLocally(read.partition()))) {
         var results = localReader.readRows(index, reads, startNanos + getAttemptTimeoutNanos());
         return results != null
             ? results
-            : new RoutedRead(index, reads, startNanos).collectResults(false);
+            : new RoutedRead(index, reads, startNanos, isLarge).collectResults(false);
       }
-      return new RoutedRead(index, reads, startNanos).collectResults(true);
+      return new RoutedRead(index, reads, startNanos, isLarge).collectResults(true);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new LedgerException(LedgerException.Code.UNAVAILABLE, "the node is stopping");
@@ -157,8 +167,17 @@ public final class ReadRouter {
     return budget.isStraggler(reports.getLast(candidateId));
   }
 
-  /** The reads of one partition, and the nodes that are not to be asked again yet. */
-  private record Group(int partition, List<Integer> readIndexes, Set<String> askedNodeIds) {}
+  /**
+   * The reads of one partition.
+   *
+   * @param askedNodeIds the nodes that are not to be asked again yet
+   * @param sendingNodeIds those whose large answer is outstanding, until their connection's timeout
+   */
+  private record Group(
+      int partition,
+      List<Integer> readIndexes,
+      Set<String> askedNodeIds,
+      Set<String> sendingNodeIds) {}
 
   /** The outcome of one attempt; {@code results} is null if it failed. */
   private record Answer(String nodeId, List<Group> groups, @Nullable List<List<Row>> results) {}
@@ -167,13 +186,15 @@ public final class ReadRouter {
     private final long index;
     private final List<? extends Read> reads;
     private final long deadlineNanos;
+    private final boolean isLarge;
     private final List<List<Row>> results;
     private final Map<Integer, Group> unanswered = new HashMap<>();
 
     private final List<Answer> failures = new ArrayList<>();
     private final BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
 
-    RoutedRead(long index, List<? extends Read> reads, long startNanos) {
+    RoutedRead(long index, List<? extends Read> reads, long startNanos, boolean isLarge) {
+      this.isLarge = isLarge;
       this.index = index;
       this.reads = reads;
       deadlineNanos = startNanos + TIMEOUT.toNanos();
@@ -182,7 +203,8 @@ public final class ReadRouter {
         unanswered
             .computeIfAbsent(
                 reads.get(i).partition(),
-                partition -> new Group(partition, new ArrayList<>(2), new HashSet<>(4)))
+                partition ->
+                    new Group(partition, new ArrayList<>(2), new HashSet<>(4), new HashSet<>(0)))
             .readIndexes()
             .add(i);
       }
@@ -195,7 +217,8 @@ public final class ReadRouter {
       }
       long delayNanos = getAttemptTimeoutNanos();
       while (!unanswered.isEmpty()) {
-        if (System.nanoTime() - deadlineNanos >= 0) {
+        if (isOverdue()
+            && unanswered.values().stream().anyMatch(group -> group.sendingNodeIds().isEmpty())) {
           throw new LedgerException(
               LedgerException.Code.UNAVAILABLE,
               "no replica of "
@@ -214,6 +237,16 @@ public final class ReadRouter {
       return results;
     }
 
+    private boolean isOverdue() {
+      return System.nanoTime() - deadlineNanos >= 0;
+    }
+
+    /** A second copy of a large answer would only share the link with the first. */
+    private boolean needsAttempt(Group group) {
+      return unanswered.containsKey(group.partition())
+          && group.sendingNodeIds().stream().noneMatch(reports::isReachable);
+    }
+
     private void collectAnswers(long hedgeNanos) throws InterruptedException {
       while (!unanswered.isEmpty()) {
         Answer answer = answers.poll(hedgeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -223,7 +256,10 @@ public final class ReadRouter {
         List<List<Row>> answered = answer.results();
         if (answered == null) {
           failures.add(answer);
-          startAttempts(answer.groups());
+          answer.groups().forEach(group -> group.sendingNodeIds().remove(answer.nodeId()));
+          if (!isOverdue()) {
+            startAttempts(answer.groups());
+          }
           continue;
         }
         int next = 0;
@@ -242,7 +278,7 @@ public final class ReadRouter {
       var groupsByNode = new HashMap<String, List<Group>>();
       for (Group group : groups) {
         String chosenId =
-            unanswered.containsKey(group.partition())
+            needsAttempt(group)
                 ? chooseNode(
                     topology,
                     group.partition(),
@@ -252,6 +288,9 @@ public final class ReadRouter {
                 : null;
         if (chosenId != null) {
           group.askedNodeIds().add(chosenId);
+          if (isLarge) {
+            group.sendingNodeIds().add(chosenId);
+          }
           groupsByNode.computeIfAbsent(chosenId, _ -> new ArrayList<>()).add(group);
         }
       }
@@ -265,16 +304,24 @@ public final class ReadRouter {
       CompletableFuture<List<List<Row>>> reply =
           chosenId.equals(nodeId)
               ? CompletableFuture.supplyAsync(() -> readLocally(batch), Thread::startVirtualThread)
-              : transport.sendRequest(
-                  topology.findMember(chosenId).orElseThrow().address(),
-                  PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch)),
-                  ReadCodec::decodeResults);
+              : readRemotely(topology.findMember(chosenId).orElseThrow().address(), batch);
       var _ = reply.whenComplete((rows, _) -> answers.add(new Answer(chosenId, groups, rows)));
+    }
+
+    private CompletableFuture<List<List<Row>>> readRemotely(NodeAddress node, List<Read> batch) {
+      var request = PeerRequest.newBuilder().setRead(ReadCodec.encodeReads(index, batch));
+      return isLarge
+          ? transport.sendBulkRequest(node, request, ReadCodec::decodeResults)
+          : transport.sendRequest(node, request, ReadCodec::decodeResults);
     }
 
     private @Nullable List<List<Row>> readLocally(List<Read> batch) {
       try {
-        return localReader.readRows(index, batch, deadlineNanos);
+        // No other replica is asked while a large read waits here.
+        return localReader.readRows(
+            index,
+            batch,
+            isLarge ? System.nanoTime() + MAX_ATTEMPT_TIMEOUT.toNanos() : deadlineNanos);
       } catch (InterruptedException _) {
         return null;
       }

@@ -62,6 +62,7 @@ public final class Gateway implements AutoCloseable {
             new ExchangeContext(
                 tokens,
                 ledger.getAccess()::authenticatePrincipal,
+                ledger.getAccess()::isKnownRevoked,
                 runtime::isReady,
                 () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),
                 admission,

@@ -3,12 +3,14 @@ package com.cireda.ledger.server.node;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SyncCommit;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.ReadRouter;
+import com.cireda.ledger.server.gateway.admission.WorkingMemory;
 import com.cireda.ledger.server.gateway.http.Cancellation;
 import com.cireda.ledger.server.gateway.http.CommitScope;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -16,6 +18,7 @@ import com.cireda.ledger.server.scheduling.IdleExecutor;
 import com.cireda.ledger.server.sync.SyncSubmitter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
@@ -84,7 +87,45 @@ public final class NodeCluster implements Cluster {
 
   @Override
   public List<List<Row>> readRows(long index, List<? extends Read> reads) {
+    return readWithinMemory(reads, () -> router.readRows(index, reads));
+  }
+
+  @Override
+  public List<Row> readLargeRows(long index, Read read) {
+    return readWithinMemory(List.of(read), () -> router.readLargeRows(index, List.of(read)))
+        .getFirst();
+  }
+
+  @Override
+  public Executor createRequestExecutor() {
+    WorkingMemory.Reservation reservation = WorkingMemory.findCurrent();
+    return task -> startBlockingTask(reservation == null ? task : () -> reservation.runTask(task));
+  }
+
+  @Override
+  public void reserveMemory(long byteCount) {
+    WorkingMemory.Reservation reservation = WorkingMemory.findCurrent();
+    if (reservation != null) {
+      reservation.reserveBytes(byteCount);
+    }
+  }
+
+  /** Rows for which the request must wait are dropped meanwhile, and read again. */
+  @SuppressWarnings("UnusedVariable") // An interpreted frame would keep the rows reachable.
+  private static List<List<Row>> readWithinMemory(
+      List<? extends Read> reads, Supplier<List<List<Row>>> reader) {
     Cancellation.checkCurrent();
-    return router.readRows(index, reads);
+    WorkingMemory.Reservation reservation = WorkingMemory.findCurrent();
+    List<List<Row>> answers = reader.get();
+    long byteCount = 0;
+    for (int index = 0; index < reads.size(); index++) {
+      byteCount += reads.get(index).hasMemoryPermit() ? 0 : Row.countValueBytes(answers.get(index));
+    }
+    if (reservation == null || reservation.tryReserve(byteCount)) {
+      return answers;
+    }
+    answers = List.of();
+    reservation.reserveBytes(byteCount);
+    return reader.get();
   }
 }

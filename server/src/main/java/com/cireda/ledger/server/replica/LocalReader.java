@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.store.StoreException;
@@ -11,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs reads against this node's replicas on the calling thread. */
 public record LocalReader(LocalReplicas replicas) {
+  /**
+   * Reads whose rows can be larger are streamed, so only a batch of the largest records reaches it.
+   */
+  private static final int MAX_BATCH_BYTES = 64 << 20;
+
   /** Returns null unless every partition is readable here and reaches {@code index} in time. */
   public @Nullable List<List<Row>> readRows(
       long index, List<? extends Read> reads, long deadlineNanos) throws InterruptedException {
@@ -26,9 +32,18 @@ public record LocalReader(LocalReplicas replicas) {
       return null;
     }
     var results = new ArrayList<List<Row>>(reads.size());
+    long byteCount = 0;
     try {
       for (Read read : reads) {
+        if (byteCount > MAX_BATCH_BYTES) {
+          throw new LedgerException(
+              LedgerException.Code.REQUEST_TOO_LARGE,
+              "the request reads more than "
+                  + MAX_BATCH_BYTES
+                  + " stored bytes at once; send fewer items in one request");
+        }
         results.add(read.execute(Objects.requireNonNull(targets.get(read.partition())).getStore()));
+        byteCount += read.hasMemoryPermit() ? 0 : Row.countValueBytes(results.getLast());
       }
     } catch (StoreException _) {
       // The store has recorded the failure for the supervisor, and another replica can answer.

@@ -12,6 +12,9 @@ import java.util.Map;
 
 /** Hands rows to this node's gateway and to the others, a batch at a time. Thread-safe. */
 public final class SyncRowPublisher implements SyncRowSink {
+  /** The gateway reads larger rows, for which it can then wait for memory. */
+  private static final int MAX_PUSHED_BYTES = 512 << 10;
+
   private final String nodeId;
   private final SyncRowCollector collector;
   private final LocalReplicas replicas;
@@ -28,6 +31,13 @@ public final class SyncRowPublisher implements SyncRowSink {
 
   @Override
   public void addRows(String gatewayId, long index, int partition, List<byte[]> rows) {
+    long byteCount = 0;
+    for (byte[] row : rows) {
+      byteCount += row.length;
+    }
+    if (byteCount > MAX_PUSHED_BYTES) {
+      return;
+    }
     if (gatewayId.equals(nodeId)) {
       collector.addRows(index, partition, rows);
       return;

@@ -74,11 +74,17 @@ public final class PeerTransport implements AutoCloseable {
     }
   }
 
-  /** Blocks for a bulk request, which has its own connection so that it delays no read. */
+  /** Sends a request with a large reply on a separate connection, so that it delays no read. */
+  public <T> CompletableFuture<T> sendBulkRequest(
+      NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder) {
+    return sendRequest(bulkConnections, node, request, decoder);
+  }
+
+  /** Blocks for {@link #sendBulkRequest}. */
   public <T> T callBulk(NodeAddress node, PeerRequest.Builder request, Decoder<T> decoder)
       throws IOException, InterruptedException {
     try {
-      return sendRequest(bulkConnections, node, request, decoder).get();
+      return sendBulkRequest(node, request, decoder).get();
     } catch (ExecutionException e) {
       throw new IOException(String.valueOf(e.getCause()), e);
     }

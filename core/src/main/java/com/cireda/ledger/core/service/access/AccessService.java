@@ -42,6 +42,19 @@ public final class AccessService {
         : transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(principal));
   }
 
+  /** Whether this node's catalog shows the token as ended, which no later entry can undo. */
+  public boolean isKnownRevoked(Principal principal) {
+    if (principal.equals(Principal.ROOT)) {
+      return false;
+    }
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    Credential credential =
+        snapshot.catalog().getCredentials().get(principal.kind(), principal.id(), snapshot.asOf());
+    return credential != null
+        && principal.generation() <= credential.getGeneration()
+        && !principal.matchesCredential(credential);
+  }
+
   public Registration putSource(Principal admin, Source source) {
     return putSource(admin, new SourcePatch(source, List.of()));
   }

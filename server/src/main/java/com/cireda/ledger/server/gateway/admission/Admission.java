@@ -38,7 +38,7 @@ public final class Admission {
 
   static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(5);
 
-  /** An upload that takes longer must reserve its whole body, and is then never refused memory. */
+  /** An upload that takes longer must reserve its declared size, and only growth can then fail. */
   static final Duration FAST_UPLOAD_DURATION = Duration.ofMillis(500);
 
   /** How long a transfer may stand still, and how long while memory is scarce. */
@@ -73,6 +73,7 @@ public final class Admission {
     final Priority.Limits limits;
     final TurnQueue queue;
     final MemoryBudget memory;
+    final WorkingMemory workingMemory;
     int runningCount;
     long runningBytes;
 
@@ -80,6 +81,7 @@ public final class Admission {
       this.limits = limits;
       queue = new TurnQueue(nanoClock);
       memory = new MemoryBudget(limits.memoryBytes());
+      workingMemory = new WorkingMemory(limits.memoryBytes());
     }
   }
 
@@ -128,7 +130,9 @@ public final class Admission {
       Priority priority, Object client, long declaredBytes, Ticket.Task task) {
     long now = nanoClock.getAsLong();
     Level level = getLevel(priority);
-    var ticket = new Ticket(priority, client, declaredBytes, task, now);
+    var ticket =
+        new Ticket(
+            priority, client, declaredBytes, task, level.workingMemory.createReservation(), now);
     if (level.queue.estimateDelayNanos(client, now) > MAX_QUEUE_DELAY.toNanos()) {
       throw refuseForLoad(ticket, "The request would wait longer than " + MAX_QUEUE_DELAY, now);
     }
@@ -178,19 +182,21 @@ public final class Admission {
   }
 
   /**
-   * Frees the slot of a request that has executed. Its reply is counted even beyond the budget,
-   * since the request may have committed; later requests are refused instead.
+   * Frees the slot of a request that has executed. Returns false if its reply does not fit the
+   * memory, and must be replaced by a problem.
    */
-  public synchronized void finishTicket(Ticket ticket, long replyBytes) {
+  public synchronized boolean finishTicket(Ticket ticket, long replyBytes) {
     Level level = getLevel(ticket.priority);
     level.runningCount--;
     level.runningBytes -= ticket.chargedBytes;
-    level.memory.chargeTicket(ticket, replyBytes);
+    ticket.getReservation().releaseBytes();
+    boolean isCharged = level.memory.tryChargeReply(ticket, replyBytes);
     ticket.phase = Phase.DOWNLOADING;
     unansweredSyncs.remove(ticket);
     transfers.add(ticket);
     recordProgress(ticket);
     dispatchTickets(ticket.progressNanos);
+    return isCharged;
   }
 
   /** Frees everything that {@code ticket} holds. Has no effect while its request executes. */
@@ -273,6 +279,7 @@ public final class Admission {
           Math.max(level.limits.slotCount() - higherCount, level.limits.getReservedSlotCount());
       while (level.queue.size() > 0
           && level.runningCount < maxCount
+          && !level.memory.isExceeded()
           && backpressure.allowsStart(entry.getKey(), level.runningBytes)) {
         Ticket ticket = level.queue.takeNext(now);
         ticket.phase = Phase.RUNNING;

@@ -24,6 +24,7 @@ public final class Ticket {
   final Priority priority;
   final Object client;
   final Task task;
+  private final WorkingMemory.Reservation reservation;
   Phase phase = Phase.UPLOADING;
 
   /** When the headers arrived, and later when the ticket was queued. */
@@ -37,12 +38,26 @@ public final class Ticket {
 
   long chargedBytes;
 
-  Ticket(Priority priority, Object client, long declaredBytes, Task task, long nowNanos) {
+  /** Whether it is a slow upload or a large download. */
+  boolean isSlow;
+
+  Ticket(
+      Priority priority,
+      Object client,
+      long declaredBytes,
+      Task task,
+      WorkingMemory.Reservation reservation,
+      long nowNanos) {
+    this.reservation = reservation;
     this.priority = priority;
     this.client = client;
     this.declaredBytes = declaredBytes;
     this.task = task;
     arrivalNanos = nowNanos;
     progressNanos = nowNanos;
+  }
+
+  public WorkingMemory.Reservation getReservation() {
+    return reservation;
   }
 }

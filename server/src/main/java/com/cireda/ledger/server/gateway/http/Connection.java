@@ -38,6 +38,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int TLS_RECORD_BYTES = 16 << 10;
 
+  /** One read of the socket can hold ten thousand chunks. */
+  private static final int MAX_PIPELINED_MESSAGE_COUNT = 256;
+
   /** What all connections share. */
   record Services(
       ExchangeContext node, Router router, ReplyEncoder encoder, ConnectionLimiter limiter) {}
@@ -57,6 +60,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean expectsContinue;
   private boolean keepsAlive;
   private boolean isProcessing;
+  private int pendingHeadCount;
 
   Connection(Channel channel, Services services) {
     this.channel = channel;
@@ -69,6 +73,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   Object getRemoteHost() {
     return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
+  /** Called when the decoder starts a head, which admission counts only once it is handled. */
+  void beginHead() {
+    services.limiter().setPendingHeadCount(channel, ++pendingHeadCount);
   }
 
   @Override
@@ -93,6 +102,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    if (pipelined.size() == MAX_PIPELINED_MESSAGE_COUNT || !channel.isOpen()) {
+      ReferenceCountUtil.release(message);
+      ConnectionLimiter.closeSocket(channel);
+      return;
+    }
     pipelined.add((HttpObject) message);
     processMessages();
   }
@@ -122,6 +136,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void handleMessage(HttpObject message) {
     if (message instanceof HttpRequest head) {
+      services.limiter().setPendingHeadCount(channel, --pendingHeadCount);
       replyState = ReplyState.NONE;
       expectsContinue = HttpUtil.is100ContinueExpected(head);
       keepsAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);

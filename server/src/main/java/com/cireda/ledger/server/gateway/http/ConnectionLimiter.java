@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +17,15 @@ import java.util.concurrent.TimeUnit;
 final class ConnectionLimiter {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(30);
 
+  /** Unfinished and pipelined heads, of up to 25 KB each. */
+  static final int MAX_PENDING_HEAD_COUNT = 1024;
+
   private final int maxConnectionCount;
+  private final SequencedMap<Channel, Integer> pendingHeadCounts = new LinkedHashMap<>();
   private final SequencedMap<Channel, Long> idleSinceNanos = new LinkedHashMap<>();
   private final Set<Channel> busy = new HashSet<>();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+  private int pendingHeadCount;
   private volatile boolean isDraining;
 
   ConnectionLimiter(int maxConnectionCount) {
@@ -28,13 +34,27 @@ final class ConnectionLimiter {
 
   /** Closes {@code channel} without waiting, as the TLS handler does, for the peer to read. */
   static void abortConnection(Channel channel) {
-    channel
-        .eventLoop()
-        .execute(() -> {
-          if (channel.isOpen()) {
-            var _ = channel.pipeline().firstContext().close();
-          }
-        });
+    channel.eventLoop().execute(() -> closeSocket(channel));
+  }
+
+  /** As {@link #abortConnection}, at once. For the channel's event loop. */
+  static void closeSocket(Channel channel) {
+    if (channel.isOpen()) {
+      var _ = channel.pipeline().firstContext().close();
+    }
+  }
+
+  /** Past the limit, closes the connections that have had a pending head for longest. */
+  synchronized void setPendingHeadCount(Channel channel, int count) {
+    boolean isCounted = count > 0 && channel.isOpen();
+    Integer previous =
+        isCounted ? pendingHeadCounts.put(channel, count) : pendingHeadCounts.remove(channel);
+    pendingHeadCount += (isCounted ? count : 0) - (previous == null ? 0 : previous);
+    while (pendingHeadCount > MAX_PENDING_HEAD_COUNT) {
+      Map.Entry<Channel, Integer> oldest = pendingHeadCounts.pollFirstEntry();
+      pendingHeadCount -= oldest.getValue();
+      abortConnection(oldest.getKey());
+    }
   }
 
   synchronized void addConnection(Channel channel) {
@@ -45,6 +65,7 @@ final class ConnectionLimiter {
   }
 
   synchronized void removeConnection(Channel channel) {
+    setPendingHeadCount(channel, 0);
     markIdle(channel);
     idleSinceNanos.remove(channel);
   }

@@ -1,17 +1,20 @@
 package com.cireda.ledger.server.gateway.http;
 
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.store.StoreException;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,9 @@ final class Exchange implements Ticket.Task {
     } else {
       caller = node.tokens().verifyToken(headers.get(HttpHeaderNames.AUTHORIZATION));
       route.access().checkPrincipal(caller, match.pathParameters());
+      if (isKnownRevoked(caller)) {
+        throw Problem.UNAUTHENTICATED.toException("the token is revoked or unknown");
+      }
     }
     body = new RequestBody(head, route.maxBodyBytes());
     priority =
@@ -70,8 +76,18 @@ final class Exchange implements Ticket.Task {
       throw Problem.OVERLOADED.toException(
           "Other nodes are faster, and the request prefers fail-fast");
     }
-    Object client = caller != null ? caller : connection.getRemoteHost();
+    // Behind a load balancer all callers share a host, also with its health checks.
+    Object client = caller != null ? caller : List.of(connection.getRemoteHost(), route.path());
     ticket = admission.openTicket(priority, client, body.getDeclaredBytes(), this);
+  }
+
+  private boolean isKnownRevoked(Principal principal) {
+    try {
+      return node.isRevoked().test(principal);
+    } catch (LedgerException | StoreException _) {
+      // The catalog is unavailable, which the request's authentication reports.
+      return false;
+    }
   }
 
   /** Throws a problem if the body is too large, or admission refuses its memory. */
@@ -87,9 +103,9 @@ final class Exchange implements Ticket.Task {
     // A user's role is in the catalog, and looking it up may block.
     if (route.handler() instanceof Route.AsyncHandler handler
         && (caller == null || caller.kind() != Credential.Kind.USER)) {
-      runOnEventLoop(() -> startHandler(handler));
+      runOnEventLoop(() -> ticket.getReservation().runTask(() -> startHandler(handler)));
     } else {
-      getWorkers().execute(this::runHandler);
+      startWorker();
     }
   }
 
@@ -115,8 +131,9 @@ final class Exchange implements Ticket.Task {
 
   private void startHandler(Route.AsyncHandler handler) {
     try {
-      if (!body.tryDecode(MAX_EVENT_LOOP_BYTES)) {
-        getWorkers().execute(this::runHandler);
+      if (!body.tryDecode(MAX_EVENT_LOOP_BYTES)
+          || !ticket.getReservation().tryReserve(body.getLength())) {
+        startWorker();
         return;
       }
       var _ =
@@ -148,12 +165,19 @@ final class Exchange implements Ticket.Task {
     finishRequest(failure == null ? encodeReply(reply) : encodeFailure(failure, false));
   }
 
+  private void startWorker() {
+    getWorkers().execute(() -> ticket.getReservation().runTask(this::runHandler));
+  }
+
   private void runHandler() {
     var commits = new CommitScope();
     ReplyEncoder.Encoded encoded;
     try {
       authenticateCaller();
       Request request = createRequest();
+      if (route.handler() instanceof Route.AsyncHandler) {
+        ticket.getReservation().reserveBytes(request.getBody().length);
+      }
       Reply reply =
           commits.runRequest(() -> cancellation.runRequest(() -> route.handler().handle(request)));
       encoded = encodeReply(reply);
@@ -193,12 +217,17 @@ final class Exchange implements Ticket.Task {
       runOnEventLoop(() -> finishRequest(encoded));
       return;
     }
-    admission.finishTicket(ticket, encoded.body().length);
-    recordResponse(encoded.reply().status());
+    ReplyEncoder.Encoded sent =
+        admission.finishTicket(ticket, encoded.body().length)
+            ? encoded
+            : encodeFailure(
+                Problem.OVERLOADED.toException("The node's memory for unsent replies is in use"),
+                true);
+    recordResponse(sent.reply().status());
     if (isEnded) {
       admission.releaseTicket(ticket);
     } else {
-      connection.sendReply(encoded, () -> admission.recordProgress(ticket));
+      connection.sendReply(sent, () -> admission.recordProgress(ticket));
     }
   }
 

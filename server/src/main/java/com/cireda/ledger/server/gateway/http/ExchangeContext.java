@@ -9,15 +9,18 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * What every exchange needs from the node.
  *
  * @param authenticator maps a principal to its current credential, or throws; it may block
+ * @param isRevoked whether this node already knows that a principal is revoked; it does not wait
  */
 public record ExchangeContext(
     Tokens tokens,
     Function<Principal, Credential> authenticator,
+    Predicate<Principal> isRevoked,
     BooleanSupplier readiness,
     BooleanSupplier hasSlowLink,
     Admission admission,

@@ -15,6 +15,7 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
@@ -37,6 +38,12 @@ public final class HttpsServer implements AutoCloseable {
 
   /** With Netty's 16, an overload queued in the kernel, where admission cannot see it. */
   private static final int ACCEPTS_PER_ITERATION = 64;
+
+  /**
+   * Otherwise the kernel takes megabytes at once, and a slow download shows no progress for
+   * minutes.
+   */
+  private static final long MAX_UNSENT_BYTES = 32 << 10;
 
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(3);
@@ -112,7 +119,8 @@ public final class HttpsServer implements AutoCloseable {
       // The loop then wakes once for both the connection and its ClientHello.
       bootstrap
           .channel(EpollServerSocketChannel.class)
-          .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS);
+          .option(EpollChannelOption.TCP_DEFER_ACCEPT, DEFER_ACCEPT_SECONDS)
+          .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     } else {
       bootstrap.channel(NioServerSocketChannel.class);
     }
@@ -145,13 +153,22 @@ public final class HttpsServer implements AutoCloseable {
     SslHandler tlsHandler = tls.newHandler(channel.alloc());
     // The connection limit, not a timer per connection, protects against idle clients.
     tlsHandler.setHandshakeTimeoutMillis(0);
+    var connection = new Connection(channel, services);
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig()
+            .setMaxChunkSize(MAX_CHUNK_BYTES)
+            .setHeadersFactory(
+                new BoundedHeadersFactory(
+                    DefaultHttpHeadersFactory.headersFactory(), connection::beginHead))
+            .setTrailersFactory(
+                new BoundedHeadersFactory(DefaultHttpHeadersFactory.trailersFactory(), () -> {}));
     channel
         .pipeline()
         .addLast(
             new AbandonedHandshakeFilter(
                 services.node().hasSlowLink().getAsBoolean(), services.node().admission()),
             tlsHandler,
-            new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)),
-            new Connection(channel, services));
+            new HttpServerCodec(decoding),
+            connection);
   }
 }

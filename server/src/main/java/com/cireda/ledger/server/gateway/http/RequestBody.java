@@ -30,6 +30,10 @@ final class RequestBody {
     checkSize(declaredBytes);
   }
 
+  int getLength() {
+    return length;
+  }
+
   long getDeclaredBytes() {
     return declaredBytes;
   }

@@ -31,8 +31,8 @@ public record Route(
   }
 
   /**
-   * Answers a request without blocking. It must authenticate the caller, and may fail with status
-   * 429 or 503 only if it has committed nothing.
+   * Answers a request without blocking, and may keep its parsed body until the reply. It must
+   * authenticate the caller, and may fail with status 429 or 503 only if it has committed nothing.
    */
   public interface AsyncHandler extends Handler {
     /**

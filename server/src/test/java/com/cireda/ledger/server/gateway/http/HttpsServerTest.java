@@ -133,6 +133,7 @@ class HttpsServerTest {
             new ExchangeContext(
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
+                _ -> false,
                 () -> isReady,
                 () -> false,
                 ADMISSION,
@@ -273,7 +274,9 @@ class HttpsServerTest {
 
     assertThatThrownBy(() ->
             new HttpsServer(
-                binding, List.of(), new ExchangeContext(null, null, null, null, null, null, null)))
+                binding,
+                List.of(),
+                new ExchangeContext(null, null, null, null, null, null, null, null)))
         .hasMessageContaining("Cannot serve HTTPS on 127.0.0.1:" + port.getNumber());
   }
 
