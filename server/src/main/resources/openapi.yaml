@@ -1168,6 +1168,7 @@ components:
         detail: {type: string}
         field: {type: string, description: "The field at fault, such as observations[3].validFrom."}
         acknowledgedThrough: {type: integer, description: "With sequenceGap and sequenceReused."}
+        waitingFor: {type: array, items: {type: string}, description: "As in the status, when the node cannot check a user's token."}
     Commit:
       type: object
       required: [systemTime]
@@ -1689,7 +1690,7 @@ components:
       type: object
       properties:
         changes: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/FactChange"}}
-        changesOmitted: {type: integer}
+        changesOmitted: {type: integer, description: "The changes after the 20th, or all once a sync's reply has listed 2 MiB of facts."}
         changesUnknown: {type: boolean, description: "The request had read 128 MiB of charts, so `changes` is empty. A smaller page of reviews lists them."}
     FactChange:
       type: object

@@ -16,6 +16,11 @@ import org.slf4j.LoggerFactory;
 final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(RpcServerHandler.class);
 
+  /** Past this backlog of a connection, only small replies are added to it. */
+  private static final int MAX_UNSENT_BYTES = 32 << 20;
+
+  private static final int MAX_SMALL_REPLY_BYTES = 64 << 10;
+
   private final RpcHandler handler;
   private final String expectedHello;
   private final Consumer<String> helloListener;
@@ -40,6 +45,7 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
     Channel channel = context.channel();
     var _ =
         dispatchCall(methodCode, body)
+            .thenApply(reply -> checkBacklog(channel, reply))
             .whenComplete((reply, failure) -> {
               if (callId != Frames.ONE_WAY_ID && channel.isActive()) {
                 var _ =
@@ -61,6 +67,14 @@ final class RpcServerHandler extends SimpleChannelInboundHandler<ByteBuf> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", context.channel().remoteAddress(), cause);
     var _ = context.close();
+  }
+
+  private static byte[] checkBacklog(Channel channel, byte[] reply) {
+    if (reply.length > MAX_SMALL_REPLY_BYTES && channel.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+      throw new IllegalStateException(
+          "the connection has over " + MAX_UNSENT_BYTES + " unsent bytes");
+    }
+    return reply;
   }
 
   private CompletableFuture<byte[]> dispatchCall(int methodCode, byte[] body) {

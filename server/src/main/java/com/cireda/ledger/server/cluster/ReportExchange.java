@@ -85,6 +85,7 @@ public final class ReportExchange implements AutoCloseable {
           replica.getStoreId(),
           StoreReport.newBuilder()
               .setServing(receiving && replica.isServing())
+              .setStalled(replica instanceof PartitionReplica importer && importer.isStalled())
               .setFlushedIndex(replica.getStore().getFlushedIndex())
               .putAllDigests(replica.getDigests().getLatest())
               .build());

@@ -61,7 +61,7 @@ public final class Gateway implements AutoCloseable {
                 config, runtime, ledger, versionCache, tokens, meters, admission),
             new ExchangeContext(
                 tokens,
-                ledger.getAccess()::authenticatePrincipal,
+                new CallerConfirmation(ledger.getAccess(), runtime)::authenticatePrincipal,
                 ledger.getAccess()::isKnownRevoked,
                 runtime::isReady,
                 () -> runtime.hasSlowLink() && (!runtime.isReady() || admission.isBehindPeers()),

@@ -41,6 +41,7 @@ final class RoutingTable {
       PrometheusMeterRegistry meters,
       Admission admission) {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
+    var confirmation = new CallerConfirmation(ledger.getAccess(), runtime);
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
@@ -55,8 +56,9 @@ final class RoutingTable {
             new RuleRoutes(ledger).getRoutes(),
             new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),
-            new NodeRoutes(ledger, runtime, meters, admission).getRoutes(),
-            new OperationsRoutes(runtime.getMembership(), runtime.getBackups()).getRoutes(),
+            confirmation.wrapRoutes(new NodeRoutes(ledger, runtime, meters, admission).getRoutes()),
+            confirmation.wrapRoutes(
+                new OperationsRoutes(runtime.getMembership(), runtime.getBackups()).getRoutes()),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)
         .toList();

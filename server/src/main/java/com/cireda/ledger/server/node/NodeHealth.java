@@ -14,12 +14,15 @@ import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.transport.wire.StoreReport;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.StoreException;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
@@ -147,6 +150,14 @@ final class NodeHealth {
         problems.add(
             "node %s, which serves %d of its %d replicas"
                 .formatted(member.id(), member.servingReplicaCount(), member.replicaCount()));
+      }
+      Set<Integer> stalled =
+          Maps.filterValues(reports.getLast(member.id()).getStoresMap(), StoreReport::getStalled)
+              .keySet();
+      if (member.reachable() && !stalled.isEmpty()) {
+        problems.add(
+            "node %s, which waits for the facts of a link change in %s"
+                .formatted(member.id(), PartitionNames.formatRanges(stalled)));
       }
     }
     List<Integer> unserved =

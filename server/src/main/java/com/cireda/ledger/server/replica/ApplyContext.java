@@ -5,6 +5,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -25,5 +26,11 @@ public record ApplyContext(
   @FunctionalInterface
   public interface ImportReader {
     List<List<Row>> readRows(long index, List<? extends Read> reads);
+
+    /** Passes the rows to {@code consumer}, until whose return their memory is reserved. */
+    default void importRows(
+        long index, List<? extends Read> reads, Consumer<List<List<Row>>> consumer) {
+      consumer.accept(readRows(index, reads));
+    }
   }
 }

@@ -14,6 +14,7 @@ import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.replica.IndexWaiters.Waiter;
 import com.cireda.ledger.store.Store;
 import com.cireda.ledger.store.WriteSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -209,18 +210,35 @@ public final class PartitionReplica extends Replica {
 
     @Override
     public CompletionStage<List<List<Row>>> readImports(long index, List<Read> reads) {
-      return CompletableFuture.supplyAsync(
-          () -> {
-            while (!isStopped()) {
-              try {
-                return context.importReader().readRows(index, reads);
-              } catch (LedgerException _) {
-                // No replica of a source partition has reached the index yet.
-              }
-            }
-            throw new CancellationException("the replica has stopped");
-          },
-          Thread::startVirtualThread);
+      var imported = new CompletableFuture<List<List<Row>>>();
+      Thread.startVirtualThread(() -> {
+        while (!isStopped() && !imported.isDone()) {
+          try {
+            context
+                .importReader()
+                .importRows(
+                    index,
+                    reads,
+                    rows -> {
+                      imported.complete(rows);
+                      awaitCommit(index + 1);
+                    });
+          } catch (LedgerException _) {
+            // No replica of a source partition has reached the index yet.
+          } catch (RuntimeException | Error e) {
+            imported.completeExceptionally(e);
+          }
+        }
+        imported.completeExceptionally(new CancellationException("the replica has stopped"));
+      });
+      return imported;
+    }
+
+    /** Also returns when the replica stops. */
+    private void awaitCommit(long index) {
+      var waiter = new Waiter(index, new CountDownLatch(1));
+      addWaiter(waiter);
+      Uninterruptibles.awaitUninterruptibly(waiter.latch());
     }
 
     @Override

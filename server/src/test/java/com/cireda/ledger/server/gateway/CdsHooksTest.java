@@ -4,11 +4,14 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @ExtendWith(TestNode.Resolver.class)
 class CdsHooksTest {
@@ -124,6 +127,37 @@ class CdsHooksTest {
     node.tryPost(SERVICE, ADMIN, call).assertProblem(412, "patientUnavailable");
     node.tryPost("/cds/k13-lab" + SERVICE, ADMIN, described)
         .assertProblem(412, "patientUnavailable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"guesser", "cds-guesser"})
+  void deviceLearnsNothingAboutAMemberOutsideItsCaseload(String deviceId) {
+    String memberId = new TestPatient(node, "target-of-" + deviceId).memberId;
+    String token = node.putDevice(deviceId, deviceId);
+    String unknownReply = node.tryPost(SERVICE, token, formatCall("nobody")).http().body();
+    assertThat(List.of("{'birthDate': '1948'}", "{'birthDate': '1949'}", "{'gender': 'male'}"))
+        .map(patient -> node.tryPost(SERVICE, token, formatCall(memberId, patient)).http().body())
+        .containsOnly(unknownReply);
+  }
+
+  @Test
+  void comparesAPatientThatIsPrefetchedInABundle() {
+    new TestPatient(node, "bundled");
+    String entry = "{'resource': {'resourceType': 'Patient', 'birthDate': '%s'}}";
+    String call = formatCall("bundled", "{'resourceType': 'Bundle', 'entry': [%s]}");
+    node.post(SERVICE, ADMIN, call.formatted(entry.formatted("1948-03-05")));
+    for (String entries :
+        List.of(
+            entry.formatted("1961-09-17"),
+            entry.formatted("1948-03-05") + ", " + entry.formatted("1961-09-17"))) {
+      node.tryPost(SERVICE, ADMIN, call.formatted(entries))
+          .assertProblem(412, "patientUnavailable");
+    }
+  }
+
+  private static String formatCall(String patientId, String patient) {
+    return formatCall(patientId)
+        .replace("'context'", "'prefetch': {'patient': " + patient + "}, 'context'");
   }
 
   private static String formatCall(String patientId) {

@@ -121,6 +121,22 @@ class SyncExplanationTest {
   }
 
   @Test
+  void conflictOnAnEarlierCliniciansPackageHasNoClinicalContent() {
+    var patient = new TestPatient(node, "successor-hidden");
+    var tablet = new TestTablet(node, patient);
+    JsonNode payload = tablet.downloadPayload();
+    String token = node.putDevice(tablet.deviceId, "stranger");
+    patient.reportEgfr(2, 40);
+    Response reply =
+        node.post(
+            "/v1/devices/" + tablet.deviceId + "/sync",
+            token,
+            formatHeld(payload, patient.formatAcceptance(1, payload)));
+    assertThat(reply.getText("/results/0/reason")).isEqualTo("superseded");
+    assertThat(reply.http().body()).doesNotContain("summary", "severity", "causes", "changes");
+  }
+
+  @Test
   void misspelledFieldIsSavedAndReported() {
     var patient = new TestPatient(node, "misspelled");
     var tablet = new TestTablet(node, patient);

@@ -42,6 +42,13 @@ public final class AccessService {
         : transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(principal));
   }
 
+  /** Checks the token against every acknowledged revocation, for a request that uses no service. */
+  public void confirmPrincipal(Principal principal) {
+    if (!principal.equals(Principal.ROOT)) {
+      transactions.beginRead(principal, OptionalLong.empty());
+    }
+  }
+
   /** Whether this node's catalog shows the token as ended, which no later entry can undo. */
   public boolean isKnownRevoked(Principal principal) {
     if (principal.equals(Principal.ROOT)) {
@@ -144,9 +151,9 @@ public final class AccessService {
         .systemTime();
   }
 
-  /** Returns the key generations as this node last saw them. */
+  /** Returns the key generations after every acknowledged rotation. */
   public SigningKeys getSigningKeys() {
-    Snapshot snapshot = transactions.getLocalSnapshot();
+    Snapshot snapshot = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
     return snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf());
   }
 

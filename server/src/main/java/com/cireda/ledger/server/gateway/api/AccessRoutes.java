@@ -115,7 +115,7 @@ public final class AccessRoutes {
                 .setRevokeBefore(
                     body.findLong("revokeBefore", 0, Integer.MAX_VALUE).orElse(0L).intValue())
                 .build());
-    return Replies.ofCommit(ledger.getAccess().rotateSigningKeys(request.getCaller(), requested));
+    return Replies.ofCommit(getAccess(request).rotateSigningKeys(request.getCaller(), requested));
   }
 
   private Reply listAudit(Request request) {

@@ -32,16 +32,18 @@ public final class RuleRoutes {
   public List<Route> getRoutes() {
     return List.of(
         Route.get("/v1/rules", Access.ANY_USER, this::getActive),
-        Route.get(
-            "/v1/rules/bundled",
-            Access.ANY_USER,
-            _ -> Reply.ofJson(json -> json.put("bundle", RuleBundles.readBundledSource()))),
+        Route.get("/v1/rules/bundled", Access.ANY_USER, this::getBundled),
         Route.post("/v1/rules/upgrade", Access.ADMIN, this::upgradeBundle),
         Route.post("/v1/rules/validate", Access.ADMIN, this::validateBundle),
         // A preview evaluates up to 50,000 members on this node, so it runs as bulk work.
         Route.post("/v1/rules/preview", Access.ADMIN, this::previewBundle)
             .withPriority(Priority.BACKFILL),
         Route.post("/v1/rules/activate", Access.ADMIN, this::activateBundle));
+  }
+
+  private Reply getBundled(Request request) {
+    ledger.getAccess().confirmPrincipal(request.getCaller());
+    return Reply.ofJson(json -> json.put("bundle", RuleBundles.readBundledSource()));
   }
 
   private Reply getActive(Request request) {

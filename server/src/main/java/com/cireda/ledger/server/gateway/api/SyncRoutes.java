@@ -46,7 +46,8 @@ public final class SyncRoutes {
             .withMaxBodyBytes(MAX_SYNC_BYTES),
         Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess)
             .withPriority(Priority.SYNC),
-        Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet()).requireReadyNode());
+        Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet())
+            .withPriority(Priority.INTERACTIVE));
   }
 
   private CompletableFuture<Reply> startSync(Request request, Executor eventLoop) {

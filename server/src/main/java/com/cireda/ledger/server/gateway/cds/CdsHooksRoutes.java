@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.cds;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
@@ -21,9 +22,14 @@ import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,40 +91,53 @@ public final class CdsHooksRoutes {
   }
 
   private Reply viewPatient(Request request, @Nullable String sourceId) {
+    boolean isDevice = request.getCaller().kind() == Credential.Kind.DEVICE;
+    Principal caller = isDevice ? getDevice(request) : request.getCaller();
     Call call = request.decodeBody(CdsHooksRoutes::readCall);
-    String memberId =
-        PatientResolver.resolveMember(
-                ledger.getPatients().findMembers(request.getCaller(), call.patientId()),
-                sourceId,
-                call.patient())
-            .getMemberId();
-    if (request.getCaller().kind() != Credential.Kind.DEVICE) {
-      Advice advice = readAdvice(request.getCaller(), memberId);
+    Map<String, Member> candidates = ledger.getPatients().findMembers(caller, call.patientId());
+    Set<String> candidateIds =
+        candidates.values().stream().map(Member::getMemberId).collect(Collectors.toSet());
+    Supplier<Member> resolver =
+        () -> PatientResolver.resolveMember(candidates, sourceId, call.patient());
+    if (!isDevice) {
+      Member member = resolver.get();
+      Advice advice =
+          ledger.getReads().getAdvice(caller, member.getMemberId(), OptionalLong.empty()).value();
+      PatientResolver.checkSameIdentity(member, advice.member());
       return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
     }
-    PackageView issued =
-        ledger
-            .getSync()
-            .syncDevice(getDevice(request), new SyncService.Request(List.of(), List.of(), true))
-            .packages()
-            .stream()
-            .filter(view -> view.advice().member().getMemberId().equals(memberId))
-            .findAny()
-            .orElseThrow(() ->
-                Problem.PATIENT_UNAVAILABLE.toException(
-                    "The device's clinician has no current visit with context.patientId"));
+    PackageView issued = issuePackage(caller, candidateIds, resolver);
     return Reply.ofJson(
         json -> Cards.writeCards(json, issued.advice(), issued.issued().getPackageId()));
   }
 
-  private Advice readAdvice(Principal user, String memberId) {
-    Advice advice = ledger.getReads().getAdvice(user, memberId, OptionalLong.empty()).value();
-    // A merge may have followed the lookup.
-    if (!advice.member().getMergedInto().isEmpty()) {
-      throw Problem.PATIENT_UNAVAILABLE.toException(
-          "context.patientId was merged into '" + advice.member().getMergedInto() + "'");
+  /** Every refusal is the same, so that it says nothing about a member outside the caseload. */
+  private PackageView issuePackage(
+      Principal device, Set<String> candidateIds, Supplier<Member> resolver) {
+    List<PackageView> packages =
+        ledger
+            .getSync()
+            .syncDevice(
+                device,
+                new SyncService.Request(List.of(), List.of(), true),
+                ids -> ids.removeIf(id -> !candidateIds.contains(id.memberId())))
+            .packages();
+    ProblemException refusal =
+        Problem.PATIENT_UNAVAILABLE.toException(
+            "context.patientId and prefetch.patient do not identify one member with whom the device's clinician has a current visit");
+    Member member;
+    try {
+      member = resolver.get();
+    } catch (ProblemException _) {
+      throw refusal;
     }
-    return advice;
+    PackageView issued =
+        packages.stream()
+            .filter(view -> view.advice().member().getMemberId().equals(member.getMemberId()))
+            .findAny()
+            .orElseThrow(() -> refusal);
+    PatientResolver.checkSameIdentity(member, issued.advice().member());
+    return issued;
   }
 
   private Reply recordFeedback(Request request) {

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the member that a caller's patient id names, or refuses with a 412 problem. */
 final class PatientResolver {
+  private static final int MAX_ENTRY_COUNT = 1000;
+
   private PatientResolver() {}
 
   /**
@@ -52,11 +54,52 @@ final class PatientResolver {
             : "prefetch.patient contradicts the member that context.patientId names");
   }
 
-  /** Reads a FHIR Patient. Any other resource, such as an error, describes nobody. */
+  /** Refuses if a merge or split came between the look-up and the read of the recommendations. */
+  static void checkSameIdentity(Member resolved, Member read) {
+    if (read.getIdentityVersion() != resolved.getIdentityVersion()
+        || !read.getMergedInto().isEmpty()) {
+      throw Problem.PATIENT_UNAVAILABLE.toException(
+          "The member of context.patientId was merged or split during the call; repeat it");
+    }
+  }
+
+  /** Reads a FHIR Patient, also from a Bundle. An OperationOutcome describes nobody. */
   static Demographics readPatient(JsonFields patient) {
+    String type =
+        patient
+            .ignoreUnknownFields()
+            .find(
+                "resourceType",
+                text -> Texts.checkChoice(text, "Patient", "Bundle", "OperationOutcome"))
+            .orElse("Patient");
+    if (type.equals("Bundle")) {
+      return readBundle(patient);
+    }
     return Demographics.newBuilder()
-        .setBirthDate(patient.ignoreUnknownFields().find("birthDate", Texts::checkLabel).orElse(""))
+        .setBirthDate(patient.find("birthDate", Texts::checkLabel).orElse(""))
         .setSex(patient.find("gender", Texts::checkLabel).orElse(""))
         .build();
+  }
+
+  private static Demographics readBundle(JsonFields bundle) {
+    List<Demographics> patients =
+        bundle
+            .findObjects(
+                "entry",
+                MAX_ENTRY_COUNT,
+                entry ->
+                    entry
+                        .ignoreUnknownFields()
+                        .findObject("resource", PatientResolver::readPatient))
+            .orElse(List.of())
+            .stream()
+            .flatMap(Optional::stream)
+            .filter(patient -> !patient.equals(Demographics.getDefaultInstance()))
+            .distinct()
+            .toList();
+    if (patients.size() > 1) {
+      throw Problem.PATIENT_UNAVAILABLE.toException("prefetch.patient describes several patients");
+    }
+    return patients.isEmpty() ? Demographics.getDefaultInstance() : patients.getFirst();
   }
 }

@@ -82,6 +82,10 @@ public record Route(
         method, path, access, newPriority, maxBodyBytes, newPriority != Priority.STATUS, handler);
   }
 
+  public Route withHandler(Handler newHandler) {
+    return new Route(method, path, access, priority, maxBodyBytes, needsReadyNode, newHandler);
+  }
+
   public Route withMaxBodyBytes(int byteCount) {
     return new Route(method, path, access, priority, byteCount, needsReadyNode, handler);
   }

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -342,6 +343,59 @@ class AdmissionTest {
     assertThat(Priority.values())
         .extracting(admission::getOccupancy)
         .containsOnly(new Admission.Occupancy(0, 0, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadsThatOpenTogetherStayWithinTheirClientsShare(boolean isChunked) {
+    List<TestRequest> uploads =
+        Stream.generate(() -> new TestRequest(Priority.SYNC, "a", isChunked ? 0 : 2 << 20))
+            .limit(64)
+            .toList();
+    advanceClock(Duration.ofSeconds(1));
+    uploads.forEach(upload -> growUpload(upload, 2 << 20));
+    assertThat(admission.getOccupancy(Priority.SYNC).bytes())
+        .isBetween(MEMORY_BYTES / 4L, MEMORY_BYTES / 2L + (2 << 20));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowChunkedUploadsLeaveAQuarterOfTheMemory(boolean growsLate) {
+    List<TestRequest> uploads =
+        IntStream.range(0, 64)
+            .mapToObj(client -> new TestRequest(Priority.SYNC, client, 0))
+            .toList();
+    advanceClock(Duration.ofSeconds(growsLate ? 1 : 0));
+    uploads.forEach(upload -> growUpload(upload, 2 << 20));
+    advanceClock(Duration.ofSeconds(1));
+    assertThat(admission.getOccupancy(Priority.SYNC).bytes())
+        .isBetween(MEMORY_BYTES / 2L, MEMORY_BYTES / 4L * 3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500000, 0.52", "1, 7000000, 0.6", "400, 7000000, 0.8", "400, 500000, 1.5"})
+  void unreadRepliesStayWithinTheMemory(int clientCount, int replyBytes, double maxShare) {
+    List<TestRequest> requests =
+        IntStream.range(0, 400)
+            .mapToObj(index -> new TestRequest(Priority.SYNC, index % clientCount, 0))
+            .toList();
+    requests.forEach(request -> admission.enqueueTicket(request.ticket));
+    while (!running.isEmpty()) {
+      Ticket ticket = running.remove().ticket;
+      if (!admission.finishTicket(ticket, replyBytes)) {
+        admission.releaseTicket(ticket);
+      }
+    }
+    assertThat((double) admission.getOccupancy(Priority.SYNC).bytes() / MEMORY_BYTES)
+        .isBetween(0.4, maxShare);
+  }
+
+  private void growUpload(TestRequest upload, int byteCount) {
+    try {
+      admission.reserveBytes(upload.ticket, byteCount);
+    } catch (ProblemException _) {
+      admission.releaseTicket(upload.ticket);
+    }
   }
 
   private TestRequest sendRequest(Priority priority, Object client) {

@@ -14,6 +14,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.admission.Priority;
+import com.cireda.ledger.server.gateway.admission.Ticket;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -65,6 +67,7 @@ class HttpsServerTest {
   private static final CompletableFuture<Throwable> CANCELLATION = new CompletableFuture<>();
   private static volatile boolean isAccepting = true;
   private static volatile boolean isReady = true;
+  private static volatile boolean isRevoked;
   private static final Admission ADMISSION =
       new Admission(
           priority -> new Priority.Limits(1, priority == Priority.STATUS ? 1 << 20 : 150_000),
@@ -94,6 +97,17 @@ class HttpsServerTest {
         List.of(
             Route.postAsync(
                 "/store", Access.PUBLIC, (_, _) -> CompletableFuture.failedFuture(storeFailure)),
+            Route.postAsync(
+                "/reserve",
+                Access.PUBLIC,
+                (_, _) -> {
+                  // The other request needs the only permit for large requests.
+                  Ticket other = ADMISSION.openTicket(Priority.STATUS, "other", 0, null);
+                  ADMISSION.releaseTicket(other);
+                  boolean isReserved = !other.getReservation().tryReserve(1 << 20);
+                  return CompletableFuture.completedFuture(
+                      Reply.ofJson(json -> json.put("isReserved", isReserved)));
+                }),
             Route.post("/echo", Access.ADMIN, echo).withMaxBodyBytes(MAX_BODY_BYTES),
             Route.get(
                 "/items/{id}",
@@ -133,7 +147,7 @@ class HttpsServerTest {
             new ExchangeContext(
                 new Tokens(new ClusterSecret("secret"), "admin-token"),
                 _ -> Credential.newBuilder().setRole(Credential.Role.ADMIN).build(),
-                _ -> false,
+                _ -> isRevoked,
                 () -> isReady,
                 () -> false,
                 ADMISSION,
@@ -158,6 +172,7 @@ class HttpsServerTest {
         () -> getOccupancy().equals(new Admission.Occupancy(0, 0, 0)));
     isAccepting = true;
     isReady = true;
+    isRevoked = false;
   }
 
   @ParameterizedTest
@@ -416,6 +431,46 @@ class HttpsServerTest {
     assertThat(stalled.readResponse().status())
         .as("an executed request is never refused")
         .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 300_000})
+  void asynchronousHandlerReservesItsParsedBody(int byteCount) throws IOException {
+    RawConnection connection =
+        openConnection()
+            .sendHead("POST /reserve", "Content-Length: " + byteCount)
+            .sendBytes(createBody(byteCount));
+    assertThat(connection.readResponse().parseJson().required("isReserved").asBoolean()).isTrue();
+  }
+
+  @Test
+  void refusesRevokedTokenBeforeItsBody() throws IOException {
+    isRevoked = true;
+    RawConnection connection =
+        openConnection()
+            .sendHead(
+                "POST /echo", AUTHORIZATION, "Transfer-Encoding: chunked", "Expect: 100-continue");
+    assertProblem(connection.readResponse(), 401, "unauthenticated");
+  }
+
+  @Test
+  void boundsTheNumberOfHeaderAndTrailerFields() throws IOException {
+    String[] fields =
+        Collections.nCopies(BoundedHeadersFactory.MAX_FIELD_COUNT, "a:").toArray(String[]::new);
+    assertProblem(
+        openConnection()
+            .sendHead("GET /unknown", Arrays.copyOf(fields, fields.length - 1))
+            .readResponse(),
+        404,
+        "notFound");
+    assertProblem(
+        openConnection().sendHead("GET /unknown", fields).readResponse(), 400, "invalidRequest");
+    RawConnection connection =
+        openConnection()
+            .sendHead("POST /echo", AUTHORIZATION, "Transfer-Encoding: chunked")
+            .sendBytes(("0\r\n" + "a:\r\n".repeat(fields.length + 1) + "\r\n").getBytes(UTF_8));
+    assertThat(connection.readResponse().parseJson().get("detail").asText())
+        .contains("header fields");
   }
 
   private static void waitUntilStalledTransferIsAborted() {

@@ -8,10 +8,13 @@ import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.compact.CompactCodec;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.storage.ByteSpan;
+import com.cireda.ledger.core.storage.WireWriter;
 import com.cireda.ledger.protocol.Wire;
 import com.cireda.ledger.server.gateway.format.SyncJson;
 import com.cireda.ledger.server.gateway.problem.ProblemException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
 import java.time.Instant;
@@ -86,6 +89,27 @@ class CompactRequestTest {
     SyncService.Request decoded = decodeRequest(CompactCodec.encodeRequest(request, List.of()));
     assertThat(decoded).isEqualTo(SyncJson.decodeRequest(Json.encode(request)));
     assertThat(decoded.actions()).noneMatch(action -> action.getInvalidCause().isEmpty());
+  }
+
+  @Test
+  void onlyTheLastValueOfARepeatedFieldIsChecked() throws IOException {
+    Wire.SyncRequest request =
+        Wire.SyncRequest.parseFrom(CompactCodec.encodeRequest(REQUEST, List.of()));
+    ByteString invalidIds =
+        ByteString.copyFrom(
+            Collections.nCopies(
+                1000, Wire.Citation.newBuilder().setMemberId("..").build().toByteString()));
+    var body = new WireWriter(0);
+    body.appendBytes(ByteSpan.of(request.toBuilder().clearCitations().build().toByteArray()));
+    for (ByteString citation :
+        List.of(
+            invalidIds.concat(request.getCitations(0).toByteString()),
+            request.getCitations(1).toByteString().concat(invalidIds))) {
+      body.putBytes(Wire.SyncRequest.CITATIONS_FIELD_NUMBER, ByteSpan.of(citation.toByteArray()));
+    }
+    assertThat(decodeRequest(body.toByteArray()).actions())
+        .map(action -> action.getInvalidCause())
+        .containsExactly("", "memberId cannot be \"..\"", "");
   }
 
   @Test

@@ -1,0 +1,256 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.ExtraField;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.StandingVersions;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.QueueItem;
+import com.cireda.ledger.core.view.Recall;
+import com.cireda.ledger.core.view.SyncReply;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.reflect.Reflection;
+import java.util.Collection;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Requests over many large rows read only a few of them at a time, and bound their replies. */
+class LargeRowTest {
+  private static final long START_TIME = TimeUnit.DAYS.toMicros(20_000);
+  private static final int MEMBER_COUNT = 16;
+  private static final String MEGABYTE = "x".repeat(1 << 20);
+
+  private final Random random = new Random(0);
+  private final Cluster gateway =
+      new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME)
+          .connectGateway(_ -> {});
+  private final Cluster measured =
+      Reflection.newProxy(
+          Cluster.class,
+          (_, method, arguments) -> {
+            Object result = method.invoke(gateway, arguments);
+            if (method.getName().equals("readRows")) {
+              recordAnswers((List<?>) result);
+            }
+            return result;
+          });
+  private final Ledger ledger = new Ledger(measured);
+  private Principal clinic;
+  private Principal device;
+  private List<PackageView> packages;
+  private long maxReadBytes;
+
+  @BeforeEach
+  void setUp() {
+    ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
+    var source = Source.newBuilder().setSourceId("clinic").setKind(Source.Kind.CLINIC);
+    clinic = ledger.getAccess().putSource(ROOT, source.build()).principal();
+    device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
+    for (int index = 0; index < MEMBER_COUNT; index++) {
+      String id = "m" + index;
+      var identifier = Identifier.newBuilder().setSourceId("clinic").setPatientId(id);
+      ledger
+          .getSetup()
+          .enrollMembers(
+              ROOT,
+              List.of(Member.newBuilder().setMemberId(id).addIdentifiers(identifier).build()));
+      ingestFact(id, Fact.Type.ALLERGY, 1, "");
+      ingestFact(id, Fact.Type.MEDICATION_ORDER, 1, "");
+      ledger.getSetup().grantUnscheduledAccess(device, id, "Visit");
+    }
+    packages = syncDevice(List.of(), List.of()).packages();
+  }
+
+  @AfterEach
+  void assertReadsWereBounded() {
+    assertThat(maxReadBytes).isLessThan(4 << 20);
+  }
+
+  @Test
+  void loaderStreamsEventsWithLargeActions() {
+    saveLargeActions();
+    assertThat(new StandingVersions(measured).readNextDevice(_ -> true))
+        .toIterable()
+        .hasSize(MEMBER_COUNT);
+  }
+
+  @Test
+  void loaderStreamsLargeVersions() {
+    enlargeEvidence();
+    syncDevice(List.of(), List.of());
+    assertThat(new StandingVersions(measured).readNextDevice(_ -> true))
+        .toIterable()
+        .hasSize(MEMBER_COUNT);
+  }
+
+  @Test
+  void syncOmitsTheLatestVisitsPastItsByteLimit() {
+    enlargeEvidence();
+    SyncReply reply = syncDevice(List.of(), List.of());
+    assertThat(reply.packages()).hasSize(12);
+    assertThat(reply.visitsOmittedFrom())
+        .hasValue(packages.get(12).issued().getVisits(0).getStart());
+  }
+
+  @Test
+  void resendStreamsTheSavedActionsAndKeepsNoneOfTheirContent() {
+    List<Action> saved = saveLargeActions();
+    List<Action> resent =
+        saved.stream().map(action -> action.toBuilder().clearExtraFields().build()).toList();
+    assertThat(syncDevice(resent, List.of()).results())
+        .hasSize(MEMBER_COUNT)
+        .allMatch(result ->
+            result.getDetail().endsWith(": photo") && result.action().getSerializedSize() < 1000);
+    List<Action> reused =
+        resent.stream().map(action -> action.toBuilder().setNote("Other").build()).toList();
+    assertThatThrownBy(() -> syncDevice(reused, List.of()))
+        .hasMessage("sequence 1 is already saved with other content");
+  }
+
+  @Test
+  void heldPackagesOfOneSyncShareARead() {
+    String packageId =
+        syncDevice(List.of(createLargeAction(1, packages.getFirst())), List.of())
+            .packages()
+            .getFirst()
+            .issued()
+            .getPackageId();
+    var merge =
+        IdentityChange.newBuilder()
+            .setChangeId("merge")
+            .setFromMemberId("m1")
+            .setIntoMemberId("m0");
+    ledger.getIdentity().commitChange(ROOT, merge.build());
+    List<HeldPackage> held =
+        IntStream.range(0, 200)
+            .mapToObj(number -> new HeldPackage("m0", packageId.replaceFirst("-0$", "-" + number)))
+            .toList();
+    assertThat(syncDevice(List.of(), held).recalls())
+        .map(Recall::held)
+        .containsExactly(held.getFirst());
+  }
+
+  @Test
+  void conflictsCountTheirChangesPastTheLimitAndReviewPagesListThemAll() {
+    enlargeEvidence();
+    List<Action> actions =
+        IntStream.range(0, MEMBER_COUNT)
+            .mapToObj(index -> createAction(index + 1, packages.get(index / 2)).build())
+            .toList();
+    Collection<Explanation> explanations = syncDevice(actions, List.of()).explanations().values();
+    assertThat(explanations)
+        .hasSize(MEMBER_COUNT)
+        .allMatch(item -> item.changes().size() + item.omittedCount() == 2);
+    assertThat(explanations.stream().mapToInt(item -> item.changes().size()).sum()).isEqualTo(4);
+
+    int reviewCount = 0;
+    for (String cursor = ""; cursor != null; ) {
+      Page<QueueItem> page =
+          ledger
+              .getReviews()
+              .listReviews(ROOT, "", true, new PageRequest(OptionalLong.empty(), cursor, 200));
+      List<ExplainedReview> reviews =
+          Lists.newArrayList(Iterables.filter(page.items(), ExplainedReview.class));
+      assertThat(reviews)
+          .map(review -> review.explanation().changes().size())
+          .hasSizeLessThanOrEqualTo(2)
+          .doesNotContain(0);
+      reviewCount += reviews.size();
+      cursor = page.nextCursor();
+    }
+    assertThat(reviewCount).isEqualTo(MEMBER_COUNT);
+  }
+
+  private void recordAnswers(List<?> answers) {
+    long byteCount =
+        answers.stream()
+            .flatMap(rows -> ((List<?>) rows).stream())
+            .mapToLong(row -> ((Row) row).value().length)
+            .sum();
+    maxReadBytes = Math.max(maxReadBytes, byteCount);
+  }
+
+  private List<Action> saveLargeActions() {
+    List<Action> actions =
+        IntStream.range(0, MEMBER_COUNT)
+            .mapToObj(index -> createLargeAction(index + 1, packages.get(index)))
+            .toList();
+    actions.forEach(action ->
+        ledger
+            .getSync()
+            .syncDevice(device, new SyncService.Request(List.of(action), List.of(), false)));
+    return actions;
+  }
+
+  private void enlargeEvidence() {
+    IntStream.range(0, MEMBER_COUNT)
+        .forEach(index -> ingestFact("m" + index, Fact.Type.ALLERGY, 2, MEGABYTE));
+  }
+
+  private SyncReply syncDevice(List<Action> actions, List<HeldPackage> held) {
+    return ledger.getSync().syncDevice(device, new SyncService.Request(actions, held, true));
+  }
+
+  private static Action createLargeAction(long sequence, PackageView view) {
+    return createAction(sequence, view)
+        .addExtraFields(ExtraField.newBuilder().setName("photo").setValue(MEGABYTE))
+        .build();
+  }
+
+  private static Action.Builder createAction(long sequence, PackageView view) {
+    String memberId = view.advice().member().getMemberId();
+    return Action.newBuilder()
+        .setSequence(sequence)
+        .setKind(Action.Kind.ACCEPT)
+        .setMemberId(memberId)
+        .setPackageId(view.issued().getPackageId())
+        .setRecommendationId(memberId + ":drug-allergy")
+        .setRecommendationVersion(1);
+  }
+
+  private void ingestFact(String patientId, Fact.Type type, int revision, String display) {
+    Fact fact =
+        Fact.newBuilder()
+            .setSourceId("clinic")
+            .setPatientId(patientId)
+            .setRecordId(patientId + type)
+            .setRevision(revision)
+            .setType(type)
+            .setDisplay(display)
+            .setSystem("urn:drugs")
+            .setCode("1")
+            .setValidFrom(START_TIME)
+            .build();
+    var batch =
+        new IngestionService.Batch(
+            "clinic", List.of(fact), OptionalLong.empty(), List.of(), List.of());
+    ledger.getIngestion().ingestBatch(clinic, "clinic", _ -> batch);
+  }
+}

@@ -1,0 +1,62 @@
+package com.cireda.ledger.server.gateway;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.runtime.NodeRuntime;
+import java.util.List;
+
+/**
+ * Authenticates the callers of routes that answer from this node alone. Its catalog may lack a
+ * revocation, so they are refused unless the log confirms their token.
+ */
+record CallerConfirmation(AccessService access, NodeRuntime runtime) {
+  /** As {@link AccessService#authenticatePrincipal}. */
+  Credential authenticatePrincipal(Principal caller) {
+    try {
+      return access.authenticatePrincipal(caller);
+    } catch (LedgerException e) {
+      throw describeFailure(caller, e);
+    }
+  }
+
+  List<Route> wrapRoutes(List<Route> routes) {
+    return routes.stream()
+        .map(route ->
+            route.access().isPublic()
+                ? route
+                : route.withHandler(request -> {
+                  confirmCaller(request.getCaller());
+                  return route.handler().handle(request);
+                }))
+        .toList();
+  }
+
+  void confirmCaller(Principal caller) {
+    try {
+      // Waiting for the log here would take the slots of the health checks.
+      if (!runtime.isReady() && !caller.equals(Principal.ROOT)) {
+        throw new LedgerException(LedgerException.Code.UNAVAILABLE, "it is not ready");
+      }
+      access.confirmPrincipal(caller);
+    } catch (LedgerException e) {
+      throw describeFailure(caller, e);
+    }
+  }
+
+  private RuntimeException describeFailure(Principal caller, LedgerException failure) {
+    if (failure.getCode() != LedgerException.Code.UNAVAILABLE
+        || caller.kind() != Credential.Kind.USER) {
+      return failure;
+    }
+    List<String> waitingFor = runtime.getStatus().waitingFor();
+    return Problem.NOT_READY
+        .toException(
+            "This node cannot check a user's token (%s), and accepts only adminToken. It waits for %s"
+                .formatted(failure.getMessage(), waitingFor))
+        .withProperty("waitingFor", waitingFor);
+  }
+}

@@ -1,0 +1,75 @@
+package com.cireda.ledger.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.server.gateway.problem.ProblemException;
+import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.server.runtime.NodeStatus;
+import com.google.common.reflect.Reflection;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node that cannot reach the log does not know of the latest revocations. */
+class CallerConfirmationTest {
+  private final AccessService access =
+      new Ledger(
+              Reflection.newProxy(
+                  Cluster.class,
+                  (_, method, _) -> {
+                    assertThat(method.getName())
+                        .as("the first call to the cluster")
+                        .isEqualTo("commitBarrier");
+                    throw new LedgerException(LedgerException.Code.UNAVAILABLE, "no leader");
+                  }))
+          .getAccess();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsOnlyTheAdminTokenAndSaysWhatItWaitsFor(boolean isReady) {
+    var status =
+        new NodeStatus(
+            "n1",
+            isReady,
+            List.of("a quorum"),
+            false,
+            "",
+            3,
+            0,
+            0,
+            0,
+            0,
+            0,
+            new TreeMap<>(),
+            List.of());
+    var confirmation =
+        new CallerConfirmation(
+            access,
+            Reflection.newProxy(
+                NodeRuntime.class,
+                (_, method, _) -> method.getName().equals("isReady") ? isReady : status));
+    confirmation.confirmCaller(Principal.ROOT);
+    assertThatThrownBy(
+            () -> confirmation.confirmCaller(new Principal(Credential.Kind.USER, "ann", 1)))
+        .isInstanceOfSatisfying(
+            ProblemException.class,
+            problem -> {
+              assertThat(problem.getStatus()).isEqualTo(503);
+              assertThat(problem.getExtensions()).containsEntry("waitingFor", status.waitingFor());
+            });
+  }
+
+  @Test
+  void publishesNoKeys() {
+    assertThatThrownBy(access::getSigningKeys).isInstanceOf(LedgerException.class);
+  }
+}
