@@ -14,9 +14,13 @@ public record HistoryId(String value) {
   private static final Pattern PATTERN = Pattern.compile("[A-Za-z0-9-]{1,64}(\\.2)?");
 
   public HistoryId {
-    if (!PATTERN.matcher(value).matches()) {
+    if (!isValid(value)) {
       throw new IllegalArgumentException("historyId must match " + PATTERN + ": " + value);
     }
+  }
+
+  public static boolean isValid(String value) {
+    return PATTERN.matcher(value).matches();
   }
 
   public static HistoryId generate() {

@@ -23,6 +23,9 @@ public final class ClusterClock {
   /** How long the clock runs after the last update that had a majority of samples. */
   private static final long HOLDOVER_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** How far right clocks may differ. */
+  private static final long TOLERATED_SKEW_MICROS = TimeUnit.SECONDS.toMicros(2);
+
   private record Estimate(long monotonicOffsetMicros, long updatedNanos) {}
 
   private final Clock localClock;
@@ -74,8 +77,17 @@ public final class ClusterClock {
     if (offsets.size() < majority) {
       return;
     }
-    long lowerBound = offsets.get(offsets.size() - majority);
     long upperBound = offsets.get(majority - 1);
+    long lowerBound = offsets.get(offsets.size() - majority);
+    // Of two clocks that disagree, one that is behind a time in the log cannot be the right one.
+    List<Long> plausibleOffsets =
+        listPlausibleIds(reports).stream()
+            .filter(nodeId -> voters.stream().anyMatch(voter -> voter.getNodeId().equals(nodeId)))
+            .map(offsetsByNodeId::get)
+            .toList();
+    if (!plausibleOffsets.isEmpty()) {
+      lowerBound = Math.clamp(Collections.min(plausibleOffsets), lowerBound, upperBound);
+    }
     Estimate previous = estimate;
     // Without an earlier estimate the lower bound is taken, because a jump ahead cannot be undone.
     long offset =
@@ -87,5 +99,24 @@ public final class ClusterClock {
     offsetsByNodeId.forEach(
         (nodeId, sample) -> measured.put(nodeId, Duration.of(sample - offset, ChronoUnit.MICROS)));
     skews = Collections.unmodifiableMap(measured);
+  }
+
+  /**
+   * Lists the nodes whose clocks can have reached the log's time, whatever delayed their replies.
+   */
+  private static List<String> listPlausibleIds(List<StatusReport> reports) {
+    long loggedMicros =
+        reports.stream()
+            .mapToLong(report -> report.status().getLoggedClockMicros())
+            .max()
+            .orElse(0);
+    long nowNanos = System.nanoTime();
+    return reports.stream()
+        .filter(report ->
+            report.status().getClockMicros()
+                    + TimeUnit.NANOSECONDS.toMicros(nowNanos - report.requestedNanos())
+                >= loggedMicros - TOLERATED_SKEW_MICROS)
+        .map(report -> report.status().getNodeId())
+        .toList();
   }
 }

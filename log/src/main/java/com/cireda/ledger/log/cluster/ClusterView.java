@@ -101,7 +101,10 @@ public final class ClusterView implements NodeMonitor {
   /** Records this node's own status, and polls the others if that is due. One thread calls this. */
   public void refreshReports(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    recordReport(new StatusReport(self, addMeasurements(ownStatus).build(), nowNanos, nowNanos));
+    // Read again, because the reading must lie between the report's two times.
+    NodeStatus measured =
+        addMeasurements(ownStatus).setClockMicros(clock.readLocalMicros()).build();
+    recordReport(new StatusReport(self, measured, nowNanos, System.nanoTime()));
     updateHealth(nowNanos);
     clock.updateEstimate(knownVoters.getVoterSet().getCurrentList(), listReports(), nowNanos);
     StatusReport current = leader;
@@ -127,9 +130,7 @@ public final class ClusterView implements NodeMonitor {
     if (reply.getAttachmentVersion() == request.getAttachmentVersion()) {
       reply.clearAttachment();
     }
-    callerIncarnations
-        .recordPoll(request, Protos.listMembers(ownStatus.getVoters()))
-        .ifPresent(reply::setPreviousCallerIncarnation);
+    callerIncarnations.recordPoll(request, Protos.listMembers(ownStatus.getVoters()), reply);
     return reply.build();
   }
 
@@ -236,7 +237,8 @@ public final class ClusterView implements NodeMonitor {
 
   private NodeStatus.Builder addMeasurements(NodeStatus ownStatus) {
     long nowNanos = System.nanoTime();
-    NodeStatus.Builder status = ownStatus.toBuilder().setIncarnation(incarnation);
+    NodeStatus.Builder status =
+        ownStatus.toBuilder().setIncarnation(incarnation).setMonotonicNanos(nowNanos);
     for (PeerAddress voter : ownStatus.getVoters().getCurrentList()) {
       status.putRoundTripNanos(
           voter.getNodeId(), getContact(voter.getNodeId()).roundTrip.getPeakNanos(nowNanos));

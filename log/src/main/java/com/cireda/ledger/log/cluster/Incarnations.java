@@ -1,37 +1,40 @@
 package com.cireda.ledger.log.cluster;
 
 import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.StatusRequest;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.SequencedMap;
 
 /**
  * The processes of each other node that have polled this process, in the order of their first
  * polls.
  */
 final class Incarnations {
-  private final Map<String, List<Long>> incarnationsByNodeId = new HashMap<>();
+  private final Map<String, SequencedMap<Long, Long>> firstPollNanosByNodeId = new HashMap<>();
   private List<Peer> voters = List.of();
 
   /**
-   * Returns the caller's previous incarnation, if this node has seen it since the voters last
-   * changed. Among other voters, an incarnation could have recovered without polling this node.
+   * Adds the caller's previous incarnation to {@code reply}, if this node has seen it since the
+   * voters last changed. Among other voters, an incarnation could have recovered without polling
+   * this node.
    */
-  synchronized OptionalLong recordPoll(StatusRequest request, List<Peer> currentVoters) {
+  synchronized void recordPoll(
+      StatusRequest request, List<Peer> currentVoters, NodeStatus.Builder reply) {
     if (!currentVoters.equals(voters)) {
       voters = currentVoters;
-      incarnationsByNodeId.clear();
+      firstPollNanosByNodeId.clear();
     }
-    List<Long> seen =
-        incarnationsByNodeId.computeIfAbsent(request.getNodeId(), _ -> new ArrayList<>());
-    if (!seen.contains(request.getIncarnation())) {
-      seen.add(request.getIncarnation());
+    SequencedMap<Long, Long> firstPollNanos =
+        firstPollNanosByNodeId.computeIfAbsent(request.getNodeId(), _ -> new LinkedHashMap<>());
+    reply.setFirstPollMonotonicNanos(
+        firstPollNanos.computeIfAbsent(request.getIncarnation(), _ -> System.nanoTime()));
+    List<Long> seen = List.copyOf(firstPollNanos.keySet());
+    if (seen.size() > 1 && seen.getLast() == request.getIncarnation()) {
+      reply.setPreviousCallerIncarnation(seen.get(seen.size() - 2));
     }
-    return seen.size() > 1 && seen.getLast() == request.getIncarnation()
-        ? OptionalLong.of(seen.get(seen.size() - 2))
-        : OptionalLong.empty();
   }
 }

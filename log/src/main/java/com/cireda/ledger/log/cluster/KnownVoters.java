@@ -1,13 +1,12 @@
 package com.cireda.ledger.log.cluster;
 
-import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.slf4j.Logger;
@@ -24,14 +23,28 @@ public final class KnownVoters {
   public KnownVoters(Path file, List<Peer> initialVoters) throws IOException {
     this.file = file;
     voters = VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(initialVoters)).build();
-    if (Files.exists(file)) {
-      try {
-        offerVoterSet(VoterSet.parseFrom(Files.readAllBytes(file)));
-      } catch (InvalidProtocolBufferException e) {
-        LOG.warn("{} is corrupt; starting from the initial voters", file);
-      }
-    }
     savedVoters = voters;
+    ChecksummedFile stored = ChecksummedFile.readFile(file);
+    if (stored.isVerified()) {
+      offerVoterSet(VoterSet.parseFrom(stored.getContent()));
+      savedVoters = voters;
+    } else if (stored.getState() != ChecksummedFile.State.MISSING) {
+      offerVoterSet(parseUnverified(stored));
+    }
+  }
+
+  /**
+   * A wrong position would spread to all nodes and outrank every real set, so it gets the lowest.
+   */
+  private VoterSet parseUnverified(ChecksummedFile stored) {
+    LOG.info("{} has no valid checksum; the voters' logs will replace it", file);
+    try {
+      return VoterSet.parseFrom(stored.getContent()).toBuilder()
+          .setSeenAt(Protos.toPosition(1, 0))
+          .build();
+    } catch (InvalidProtocolBufferException _) {
+      return VoterSet.getDefaultInstance();
+    }
   }
 
   public VoterSet getVoterSet() {
@@ -64,7 +77,7 @@ public final class KnownVoters {
     VoterSet latest = voters;
     if (latest.getSeenAt().getTerm() != savedVoters.getSeenAt().getTerm()
         || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {
-      DurableFiles.writeAtomically(file, latest.toByteArray());
+      ChecksummedFile.writeFile(file, latest.toByteArray());
       savedVoters = latest;
     }
   }

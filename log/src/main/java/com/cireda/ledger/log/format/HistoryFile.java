@@ -1,14 +1,16 @@
 package com.cireda.ledger.log.format;
 
-import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.log.HistoryId;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The file that names the history of the data in its directory. */
 public final class HistoryFile {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
   private static final String FILE_NAME = "history";
 
   private HistoryFile() {}
@@ -17,15 +19,20 @@ public final class HistoryFile {
    * Returns the history of {@code directory}, which is {@code expected} or its original. A
    * directory without the file, which is new or from release 0.1.0, has the original.
    *
-   * @throws IOException if it has any other history
+   * @throws IOException if it has any other history, or the file is damaged
    */
   public static HistoryId readRelatedHistory(Path directory, HistoryId expected)
       throws IOException {
-    Path file = directory.resolve(FILE_NAME);
-    if (!Files.exists(file)) {
+    ChecksummedFile file = ChecksummedFile.readFile(directory.resolve(FILE_NAME));
+    if (file.getState() == ChecksummedFile.State.MISSING) {
       return expected.getOriginal();
     }
-    String stored = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).strip();
+    if (isDamaged(file)) {
+      throw new IOException(
+          "%s is damaged and has no intact copy; if this node last ran with this data and historyId %s, write that id into the file"
+              .formatted(directory.resolve(FILE_NAME), expected));
+    }
+    String stored = file.getText().strip();
     if (!stored.equals(expected.value()) && !stored.equals(expected.getOriginal().value())) {
       throw new IOException(
           "%s holds history %s, but this node's historyId is %s; the data or the configuration is another cluster's or out of date"
@@ -35,7 +42,23 @@ public final class HistoryFile {
   }
 
   public static void writeHistory(Path directory, HistoryId history) throws IOException {
-    DurableFiles.writeAtomically(
+    ChecksummedFile.writeFile(
         directory.resolve(FILE_NAME), history.value().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Replaces a damaged file in {@code directory} by that of {@code sourceDirectory}, if intact. */
+  public static void repairHistory(Path directory, Path sourceDirectory) throws IOException {
+    String source = ChecksummedFile.readFile(sourceDirectory.resolve(FILE_NAME)).getText().strip();
+    if (isDamaged(ChecksummedFile.readFile(directory.resolve(FILE_NAME)))
+        && HistoryId.isValid(source)) {
+      LOG.warn(
+          "{} is damaged and is copied from {}", directory.resolve(FILE_NAME), sourceDirectory);
+      writeHistory(directory, new HistoryId(source));
+    }
+  }
+
+  private static boolean isDamaged(ChecksummedFile file) {
+    return file.getState() != ChecksummedFile.State.MISSING
+        && !HistoryId.isValid(file.getText().strip());
   }
 }

@@ -59,7 +59,8 @@ public final class RatisLog implements ReplicatedLog {
   private volatile NodeStatus ownStatus;
 
   private RatisLog(
-      LogConfig config, LogDirectory directory, KnownVoters knownVoters, RpcTransport transport) {
+      LogConfig config, LogDirectory directory, KnownVoters knownVoters, RpcTransport transport)
+      throws IOException {
     this.config = config;
     this.directory = directory;
     this.transport = transport;
@@ -244,7 +245,7 @@ public final class RatisLog implements ReplicatedLog {
             () -> {
               try {
                 task.run();
-              } catch (RuntimeException e) {
+              } catch (RuntimeException | Error e) {
                 LOG.error("A periodic task of the log failed and will run again", e);
               }
             },

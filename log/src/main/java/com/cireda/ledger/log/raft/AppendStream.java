@@ -161,10 +161,7 @@ final class AppendStream {
     long endIndex = log.getNextIndex();
     int byteCount = 0;
     for (long index = nextIndex; index < endIndex && byteCount < MAX_BATCH_BYTES; index++) {
-      LogEntryProto entry = log.get(index);
-      if (entry == null) {
-        throw new IOException("entry " + index + " was truncated before it was sent");
-      }
+      LogEntryProto entry = appender.loadEntry(index);
       entries.add(entry);
       byteCount += entry.getSerializedSize();
     }

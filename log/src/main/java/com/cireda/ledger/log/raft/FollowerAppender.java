@@ -6,9 +6,12 @@ import com.cireda.ledger.io.rpc.RpcConnection;
 import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.format.LogMethod;
+import com.cireda.ledger.log.state.CommittedLog;
+import com.cireda.ledger.log.state.SnapshotFile;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.UUID;
@@ -21,6 +24,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -80,6 +84,20 @@ final class FollowerAppender extends LogAppenderBase {
 
   long getHeartbeatIntervalMillis() {
     return getServer().properties().minRpcTimeoutMs() / 8;
+  }
+
+  LogEntryProto loadEntry(long index) throws IOException {
+    try {
+      return CommittedLog.loadEntry(getRaftLog(), index, this::reportStorageFailure);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading entry " + index);
+    }
+  }
+
+  /** Ends the session, so that the files are checked and another voter feeds the follower. */
+  private void reportStorageFailure(Throwable cause) {
+    getServer().getStateMachine().event().notifyLogFailed(cause, null);
   }
 
   boolean isLeading() {
@@ -181,6 +199,15 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void installSnapshot(RpcConnection connection) throws IOException {
     SnapshotInfo snapshot = getServer().getStateMachine().getLatestSnapshot();
+    try {
+      var _ = SnapshotFile.from(snapshot).requireState();
+    } catch (IOException e) {
+      // A truncation may have deleted the file, and the end of a term interrupts this thread.
+      if (isLeading() && snapshot.equals(getServer().getStateMachine().getLatestSnapshot())) {
+        reportStorageFailure(e);
+      }
+      throw e;
+    }
     LOGGER.info("Installing the snapshot at index {} on {}", snapshot.getIndex(), getFollowerId());
     for (InstallSnapshotRequestProto request :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {

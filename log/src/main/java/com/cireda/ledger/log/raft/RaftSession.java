@@ -32,7 +32,6 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -77,9 +76,7 @@ public final class RaftSession implements AutoCloseable {
       LongConsumer commitListener)
       throws IOException {
     Consumer<Throwable> failureListener = cause -> failure.compareAndSet(null, cause);
-    RaftGroupId groupId =
-        RaftGroupId.valueOf(
-            UUID.nameUUIDFromBytes(config.clusterId().getBytes(StandardCharsets.UTF_8)));
+    RaftGroupId groupId = RaftGroupId.valueOf(getGroupId(config));
     stateMachine = new LogStateMachine(seed.initialState(), failureListener, commitListener);
     Parameters parameters = new Parameters();
     parameters.put(
@@ -99,14 +96,7 @@ public final class RaftSession implements AutoCloseable {
     try {
       server.start();
       division = server.getDivision(groupId);
-      RaftLog log = division.getRaftLog();
-      if (log.getStartIndex() > log.getSnapshotIndex() + 1) {
-        throw new IOException("the entries before index " + log.getStartIndex() + " are missing");
-      }
-      TermIndex lastInLog = log.getLastEntryTermIndex();
-      if (lastInLog != null && lastInLog.getIndex() < log.getSnapshotIndex()) {
-        throw new IOException("the entries after index " + lastInLog.getIndex() + " are missing");
-      }
+
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -125,6 +115,11 @@ public final class RaftSession implements AutoCloseable {
     tickIntervalNanos = config.electionTimeout().toNanos() / 3;
   }
 
+  /** Returns the id of the Raft group, which names its directory. */
+  public static UUID getGroupId(LogConfig config) {
+    return UUID.nameUUIDFromBytes(config.clusterId().getBytes(StandardCharsets.UTF_8));
+  }
+
   /** How long after a voter's restart a candidate may still count a vote that it cast before. */
   public static Duration getVoteLifetime(LogConfig config) {
     return RaftSettings.getMaxElectionTimeout(config);
@@ -134,7 +129,12 @@ public final class RaftSession implements AutoCloseable {
     return committedLog;
   }
 
-  public RaftInbox getInbox() {
+  /** Throws after a failure, when the term and the vote in memory may not be on the disk. */
+  public RaftInbox getInbox() throws IOException {
+    Throwable cause = failure.get();
+    if (cause != null) {
+      throw new IOException("this node's copy of the log has failed", cause);
+    }
     return inbox;
   }
 
@@ -152,6 +152,10 @@ public final class RaftSession implements AutoCloseable {
 
   /** One thread calls this periodically. */
   public void performPeriodicDuties() {
+    RatisInternals.findTerminatedRoleThread(division)
+        .ifPresent(thread ->
+            failure.compareAndSet(
+                null, new IOException("thread " + thread.getName() + " has failed")));
     leadership.checkQuorum();
     sequencer.tickIfIdle(tickIntervalNanos);
     sampleSyncDelay();
@@ -222,6 +226,7 @@ public final class RaftSession implements AutoCloseable {
         .setLastEntry(lastEntry)
         .setAppliedIndex(committedLog.getLastIndex())
         .setFirstRetainedIndex(committedLog.getFirstIndex())
+        .setLoggedClockMicros(stateMachine.getLoggedClockMicros())
         .setLeader(leadership.isAccepting())
         .setSyncNanos(syncDelay.getPeakNanos(System.nanoTime()))
         .setVotersCommitted(voters.getLogEntryIndex() <= committedLog.getLastIndex())

@@ -3,10 +3,13 @@ package com.cireda.ledger.log.raft;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.AwaitToRun;
@@ -61,6 +64,43 @@ final class RatisInternals {
               }
             }
           });
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of Ratis lacks an expected field", e);
+    }
+  }
+
+  /**
+   * Returns the thread of the server's current role if an exception has ended it. Ratis only logs
+   * that, and then stays a candidate that never stands or a leader that never commits.
+   */
+  static Optional<Thread> findTerminatedRoleThread(RaftServer.Division division) {
+    if (readTerminatedRoleThread(division).isEmpty()) {
+      return Optional.empty();
+    }
+    // A change of role, which also ends the thread, holds this lock.
+    synchronized (division) {
+      return readTerminatedRoleThread(division);
+    }
+  }
+
+  private static Optional<Thread> readTerminatedRoleThread(RaftServer.Division division) {
+    List<String> path =
+        switch (division.getInfo().getCurrentRole()) {
+          case LEADER -> List.of("role", "leaderState", "processor");
+          case CANDIDATE -> List.of("role", "leaderElection", "daemon");
+          default -> List.of("role", "followerState");
+        };
+    try {
+      Object value = division;
+      for (String name : path) {
+        value = getField(value, name).get(value);
+        value = value instanceof AtomicReference<?> reference ? reference.get() : value;
+        if (value == null) {
+          return Optional.empty();
+        }
+      }
+      return Optional.of((Thread) value)
+          .filter(thread -> thread.getState() == Thread.State.TERMINATED);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("this version of Ratis lacks an expected field", e);
     }

@@ -71,7 +71,7 @@ public final class CommittedLog {
       long index = firstIndex + i;
       LogEntryProto stored = null;
       if (outcome.admitted()) {
-        stored = segment.isEmpty() ? loadEntry(index) : segment.get(i);
+        stored = segment.isEmpty() ? loadEntry(raftLog, index, failureListener) : segment.get(i);
       }
       if (stored != null && stored.hasStateMachineLogEntry()) {
         ByteBuffer parts = partsCache.getParts(index, getPayload(stored));
@@ -112,7 +112,10 @@ public final class CommittedLog {
     return byteCount;
   }
 
-  private LogEntryProto loadEntry(long index) throws IOException, InterruptedException {
+  /** Reads an entry, and passes a failure of the storage to {@code failureListener} too. */
+  public static LogEntryProto loadEntry(
+      RaftLog raftLog, long index, Consumer<Throwable> failureListener)
+      throws IOException, InterruptedException {
     LogEntryProto entry;
     try {
       entry = raftLog.get(index);

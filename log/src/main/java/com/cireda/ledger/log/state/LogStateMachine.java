@@ -1,5 +1,6 @@
 package com.cireda.ledger.log.state;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.format.EntryFormat;
@@ -9,11 +10,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.exceptions.StateMachineException;
@@ -24,7 +27,6 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +45,15 @@ public final class LogStateMachine extends BaseStateMachine {
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.RUNNING;
   private volatile @Nullable Path segmentDirectory;
   private volatile @Nullable DirectorySync directorySync;
+  private volatile @Nullable ConfigurationFiles configurationFiles;
+  private volatile long loggedClockMicros;
   private volatile RaftServer.@Nullable Division division;
 
   /**
    * @param initialState the first snapshot, when this voter creates the cluster
    * @param failureListener notified when the log can no longer be written or read
-   * @param commitListener receives each committed index before any reader or submitter does
+   * @param commitListener receives the committed index before any reader or submitter sees an entry
+   *     up to it
    */
   public LogStateMachine(
       @Nullable LogState initialState,
@@ -66,6 +71,11 @@ public final class LogStateMachine extends BaseStateMachine {
   public CommittedLog createCommittedLog(RaftLog raftLog) {
     return new CommittedLog(
         history, raftLog, Objects.requireNonNull(segmentDirectory), failureListener);
+  }
+
+  /** Returns the last applied entry's system time, without the simulated clock's offset. */
+  public long getLoggedClockMicros() {
+    return loggedClockMicros;
   }
 
   public long countUnappliedEntries() {
@@ -96,6 +106,12 @@ public final class LogStateMachine extends BaseStateMachine {
     snapshots.init(storage);
     segmentDirectory = storage.getStorageDir().getCurrentDir().toPath();
     directorySync = new DirectorySync(segmentDirectory);
+    configurationFiles = new ConfigurationFiles(segmentDirectory);
+    new TermFile(segmentDirectory).attachToStorage(storage, failureListener);
+    // Ratis does not sync the directories that it creates.
+    for (String ancestor : List.of("..", "../..", "../../..")) {
+      DurableFiles.syncPath(segmentDirectory.resolve(ancestor));
+    }
     if (initialState != null) {
       snapshots.saveSnapshot(0, initialState);
     }
@@ -109,13 +125,12 @@ public final class LogStateMachine extends BaseStateMachine {
 
   @Override
   public synchronized void reinitialize() throws IOException {
-    SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
-    if (snapshot != null) {
-      LogState state = snapshots.loadSnapshot(snapshot);
+    LogState state = snapshots.loadLatestSnapshot();
+    if (state != null) {
       machine = new RegisterMachine(state);
       recentSubmissions.reset(state.index());
       history.rebaseOnState(state);
-      setLastAppliedTermIndex(snapshot.getTermIndex());
+      setLastAppliedTermIndex(getLatestSnapshot().getTermIndex());
     }
     lifeCycleState = LifeCycle.State.RUNNING;
   }
@@ -168,6 +183,22 @@ public final class LogStateMachine extends BaseStateMachine {
         machine.decideOutcome(Admission.getDefaultInstance(), 0));
   }
 
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto voters) {
+    try {
+      Objects.requireNonNull(configurationFiles)
+          .writeCopy(
+              LogEntryProto.newBuilder()
+                  .setTerm(term)
+                  .setIndex(index)
+                  .setConfigurationEntry(voters)
+                  .build());
+    } catch (IOException e) {
+      failureListener.accept(e);
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Ratis calls this before each sync of the open segment. */
   @Override
   public CompletableFuture<Void> flush(long logIndex) {
@@ -196,7 +227,13 @@ public final class LogStateMachine extends BaseStateMachine {
     if (index != machine.getIndex() + 1) {
       throw new IllegalStateException("entry " + index + " does not follow " + machine.getIndex());
     }
-    commitListener.accept(index);
+    try {
+      commitListener.accept(Objects.requireNonNull(division).getRaftLog().getLastCommittedIndex());
+    } catch (UncheckedIOException e) {
+      failureListener.accept(e);
+      throw e;
+    }
+    loggedClockMicros = outcome.systemTimeMicros() - outcome.clockOffsetMicros();
     machine.applyOutcome(outcome);
     recentSubmissions.appendOutcome(submissionId, outcome);
     history.appendOutcome(outcome, countUnappliedEntries() <= 1);

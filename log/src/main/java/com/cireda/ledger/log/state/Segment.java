@@ -1,10 +1,9 @@
 package com.cireda.ledger.log.state;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogEntry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -30,17 +29,12 @@ public record Segment(Path file, long firstIndex, OptionalLong lastIndex) {
   private static final Pattern NAME_PATTERN =
       Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
 
-  /** Lists the segments in {@code directory} and below it, in the order of their entries. */
+  /** Lists the segments in {@code directory}, in the order of their entries. */
   public static List<Segment> listSegments(Path directory) throws IOException {
-    // Files.walk would fail on a file that is deleted meanwhile.
-    List<Segment> segments = new ArrayList<>();
-    try (Stream<Path> files = Files.list(directory)) {
-      for (Path file : files.toList()) {
-        segments.addAll(Files.isDirectory(file) ? listSegments(file) : parseName(file).toList());
-      }
-    }
-    segments.sort(Comparator.comparingLong(Segment::firstIndex));
-    return segments;
+    return DurableFiles.listFiles(directory).stream()
+        .flatMap(Segment::parseName)
+        .sorted(Comparator.comparingLong(Segment::firstIndex))
+        .toList();
   }
 
   private static Stream<Segment> parseName(Path file) {

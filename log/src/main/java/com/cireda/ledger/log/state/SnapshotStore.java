@@ -2,54 +2,77 @@ package com.cireda.ledger.log.state;
 
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.LogState;
-import com.cireda.ledger.log.format.Protos;
-import com.cireda.ledger.log.format.proto.StateSnapshot;
-import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import org.apache.ratis.io.MD5Hash;
-import org.apache.ratis.server.storage.FileInfo;
+import java.util.List;
+import java.util.Objects;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
-/** Snapshot files in Ratis's layout, so that Ratis can install them on another voter. */
-final class SnapshotStore extends SimpleStateMachineStorage {
+/**
+ * Snapshot files in Ratis's layout, so that Ratis can install them on another voter. Ratis's own
+ * implementation reports an I/O error as the absence of snapshots.
+ */
+final class SnapshotStore implements StateMachineStorage {
   /** Keeps the previous file, which an installation may still be reading. */
-  private static final SnapshotRetentionPolicy RETENTION =
-      new SnapshotRetentionPolicy() {
-        @Override
-        public int getNumSnapshotsRetained() {
-          return 2;
-        }
-      };
+  private static final int RETAINED_COUNT = 2;
 
-  void saveSnapshot(long term, LogState state) throws IOException {
-    File file = getSnapshotFile(term, state.index());
-    DurableFiles.writeAtomically(file.toPath(), Protos.toSnapshot(state).toByteArray());
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(file);
-    DurableFiles.syncPath(file.getParentFile().toPath());
-    updateLatestSnapshot(
-        new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), term, state.index()));
-    cleanupOldSnapshots(RETENTION);
+  private volatile @Nullable Path directory;
+  private volatile @Nullable SingleFileSnapshotInfo latest;
+
+  @Override
+  public void init(RaftStorage storage) {
+    directory = storage.getStorageDir().getStateMachineDir().toPath();
   }
 
-  LogState loadSnapshot(SingleFileSnapshotInfo snapshot) throws IOException {
-    Path file = snapshot.getFile().getPath();
-    MD5Hash digest = snapshot.getFile().getFileDigest();
-    if (digest != null && !digest.equals(MD5FileUtil.computeMd5ForFile(file.toFile()))) {
-      throw new IOException("checksum mismatch in " + file);
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  @Override
+  public void format() {}
+
+  /** Does nothing, because {@link #saveSnapshot} deletes the old ones. */
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+
+  void saveSnapshot(long term, LogState state) throws IOException {
+    var snapshot =
+        new SnapshotFile(
+            Objects.requireNonNull(directory)
+                .resolve(SimpleStateMachineStorage.getSnapshotFileName(term, state.index())),
+            term,
+            state.index());
+    snapshot.writeState(state);
+    latest = snapshot.toInfo();
+    for (SnapshotFile old : listSnapshots().reversed().stream().skip(RETAINED_COUNT).toList()) {
+      old.deleteFiles();
     }
+  }
+
+  /** Makes the newest file the latest snapshot and returns its state; null if there is none. */
+  @Nullable LogState loadLatestSnapshot() throws IOException {
+    List<SnapshotFile> snapshots = listSnapshots();
+    if (snapshots.isEmpty()) {
+      return null;
+    }
+    SnapshotFile snapshot = snapshots.getLast();
+    LogState state = snapshot.requireState();
     // Ratis does not sync a snapshot that it installs.
-    DurableFiles.syncPath(file);
-    DurableFiles.syncPath(file.resolveSibling("."));
-    DurableFiles.syncPath(file.resolveSibling(".."));
-    LogState state = Protos.toState(StateSnapshot.parseFrom(Files.readAllBytes(file)));
-    if (state.index() != snapshot.getIndex()) {
-      throw new IOException(file + " holds index " + state.index());
-    }
+    DurableFiles.syncPath(snapshot.file());
+    DurableFiles.syncPath(snapshot.file().resolveSibling("."));
+    DurableFiles.syncPath(snapshot.file().resolveSibling(".."));
+    latest = snapshot.toInfo();
     return state;
+  }
+
+  private List<SnapshotFile> listSnapshots() throws IOException {
+    return SnapshotFile.listSnapshots(Objects.requireNonNull(directory));
   }
 }

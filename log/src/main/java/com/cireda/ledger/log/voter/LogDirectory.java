@@ -1,19 +1,25 @@
 package com.cireda.ledger.log.voter;
 
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.file.DirectoryLock;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.HistoryFile;
-import com.cireda.ledger.log.format.proto.CleanStop;
+import com.cireda.ledger.log.raft.RaftSession;
 import com.cireda.ledger.log.state.Segment;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +33,9 @@ public final class LogDirectory implements AutoCloseable {
   private static final int READ_AHEAD_SEGMENT_COUNT = 8;
 
   private static final String RAFT_DIRECTORY = "raft";
-  private static final String CLEAN_STOP_FILE = "clean-stop";
+  private static final String INCOMPLETE_FILE = "incomplete";
+  private static final Pattern IDENTITY_PATTERN =
+      Pattern.compile("format \\d+, cluster .+, node .+");
 
   /** Why a log is set aside, which names the subdirectory. */
   enum Reason {
@@ -39,20 +47,26 @@ public final class LogDirectory implements AutoCloseable {
   private final Path root;
   private final CommitMark commitMark;
   private final DirectoryLock lock;
+  private final String groupName;
+  private volatile boolean isMarkedIncomplete;
 
   public LogDirectory(LogConfig config) throws IOException {
     root = Files.createDirectories(config.directory().toAbsolutePath());
+    groupName = RaftSession.getGroupId(config).toString();
     lock = new DirectoryLock(root);
     try {
       checkIdentity(
+          config.historyId(),
           "format "
               + FORMAT_VERSION
               + ", cluster "
               + config.clusterId()
               + ", node "
               + config.self().nodeId());
+      commitMark = new CommitMark(root);
       adoptHistory(config.historyId());
-      commitMark = new CommitMark(root.resolve("committed"));
+      isMarkedIncomplete = DurableFiles.exists(root.resolve(INCOMPLETE_FILE));
+      DurableFiles.syncPath(root.resolve(".."));
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -62,7 +76,7 @@ public final class LogDirectory implements AutoCloseable {
   /** Whether {@code root} holds the log that the successor {@code history} continues. */
   public static boolean holdsPredecessor(Path root, HistoryId history) throws IOException {
     return !HistoryFile.readRelatedHistory(root, history).equals(history)
-        && Files.exists(root.resolve(RAFT_DIRECTORY));
+        && DurableFiles.exists(root.resolve(RAFT_DIRECTORY));
   }
 
   /**
@@ -72,7 +86,9 @@ public final class LogDirectory implements AutoCloseable {
   public void readSegmentsAhead() {
     try {
       for (Segment segment :
-          Segment.listSegments(getRaftDirectory()).stream()
+          Segment.listSegments(
+                  resolveGroupDirectory(getRaftDirectory()).resolve(StoredLog.SEGMENT_DIRECTORY))
+              .stream()
               .limit(READ_AHEAD_SEGMENT_COUNT)
               .toList()) {
         if (!segment.isOpen()) {
@@ -103,21 +119,35 @@ public final class LogDirectory implements AutoCloseable {
     return commitMark;
   }
 
-  /** Returns an empty record if no process has stopped gracefully. */
-  CleanStop readCleanStop() {
-    try {
-      return CleanStop.parseFrom(Files.readAllBytes(root.resolve(CLEAN_STOP_FILE)));
-    } catch (IOException _) {
-      return CleanStop.getDefaultInstance();
+  /** Returns the subdirectory in which Ratis keeps this cluster's log. */
+  Path resolveGroupDirectory(Path raftDirectory) {
+    return raftDirectory.resolve(groupName);
+  }
+
+  /** Whether damage has removed entries that this voter may have acknowledged. */
+  boolean isMarkedIncomplete() {
+    return isMarkedIncomplete;
+  }
+
+  void markIncomplete() throws IOException {
+    DurableFiles.writeAtomically(root.resolve(INCOMPLETE_FILE), new byte[0]);
+    isMarkedIncomplete = true;
+  }
+
+  /** Records that the log has caught up, or that an operator has accepted its loss. */
+  void markComplete(LongSupplier lastIndex) throws IOException {
+    // Read first, because the log is never behind a mark that its session has raised.
+    long markedIndex = commitMark.getIndex();
+    if (lastIndex.getAsLong() < markedIndex) {
+      commitMark.resetIndex(0);
     }
+    Files.deleteIfExists(root.resolve(INCOMPLETE_FILE));
+    isMarkedIncomplete = false;
   }
 
-  void writeCleanStop(CleanStop stop) throws IOException {
-    DurableFiles.writeAtomically(root.resolve(CLEAN_STOP_FILE), stop.toByteArray());
-  }
-
+  /** Also true on an I/O error, so that this node never wrongly reports an empty log. */
   boolean hasRaftDirectory() {
-    return Files.exists(getRaftDirectory());
+    return !Files.notExists(getRaftDirectory());
   }
 
   boolean hasDamagedCopy() {
@@ -133,6 +163,9 @@ public final class LogDirectory implements AutoCloseable {
   }
 
   void moveRaftDirectoryAside(Reason reason) throws IOException {
+    if (reason != Reason.DAMAGED) {
+      commitMark.resetIndex(0);
+    }
     Path target = createAsidePath(reason);
     Files.move(getRaftDirectory(), target);
     DurableFiles.syncPath(getDirectory(reason));
@@ -141,47 +174,26 @@ public final class LogDirectory implements AutoCloseable {
         "Moved this node's copy of the log to {}; delete it when the cluster is healthy", target);
   }
 
-  /**
-   * Cuts off the damaged end of the open segment, and keeps a copy of that file.
-   *
-   * @param isOnlyCopy whether damage or a missing entry is an error, because nothing can replace it
-   */
-  void repairSegments(boolean isOnlyCopy, boolean isVouched) throws IOException {
-    long lastIndex = 0;
-    for (Segment segment : Segment.listSegments(getRaftDirectory())) {
-      if (!isOnlyCopy && !segment.isOpen()) {
-        continue;
+  void keepDamagedFile(Path file) throws IOException {
+    Files.copy(
+        file, Files.createDirectory(createAsidePath(Reason.DAMAGED)).resolve(file.getFileName()));
+  }
+
+  /** Returns the whole log that was last set aside as damaged, if there is one. */
+  @Nullable Path findLatestDamagedLog() throws IOException {
+    // An operator's deletions free lower numbers, so the names give no order.
+    var logsByTime = new TreeMap<FileTime, Path>();
+    for (Path copy : DurableFiles.listFiles(getDirectory(Reason.DAMAGED))) {
+      if (Files.isDirectory(resolveGroupDirectory(copy))) {
+        logsByTime.put(Files.getLastModifiedTime(resolveGroupDirectory(copy)), copy);
       }
-      SegmentScan scan = SegmentScan.scanSegment(segment);
-      if (scan.damaged() && isOnlyCopy && !(isVouched && segment.isOpen())) {
-        throw new IOException(
-            "%s is damaged from byte %d and has no other copy; %s"
-                .formatted(
-                    scan.file(),
-                    scan.validByteCount(),
-                    segment.isOpen()
-                        ? "vouching for this node's disk discards the rest of that file"
-                        : "restore a backup"));
-      }
-      if (scan.damaged()) {
-        Files.copy(
-            scan.file(),
-            Files.createDirectory(createAsidePath(Reason.DAMAGED))
-                .resolve(scan.file().getFileName()));
-      }
-      if (segment.isOpen()) {
-        scan.repairFile();
-      }
-      lastIndex = scan.lastValidIndex();
     }
-    if (isOnlyCopy && lastIndex < commitMark.getIndex()) {
-      if (!isVouched) {
-        throw new IOException(
-            "the log ends at index %d, but index %d was committed and has no other copy; vouching for this node's disk accepts the loss"
-                .formatted(lastIndex, commitMark.getIndex()));
-      }
-      commitMark.setIndex(lastIndex);
-    }
+    return logsByTime.isEmpty() ? null : logsByTime.lastEntry().getValue();
+  }
+
+  void restoreRaftDirectory(Path copy) throws IOException {
+    Files.move(copy, getRaftDirectory());
+    DurableFiles.syncPath(root);
   }
 
   private Path getDirectory(Reason reason) {
@@ -203,14 +215,21 @@ public final class LogDirectory implements AutoCloseable {
     HistoryFile.writeHistory(root, history);
   }
 
-  private void checkIdentity(String expected) throws IOException {
+  private void checkIdentity(HistoryId history, String expected) throws IOException {
     Path file = root.resolve("identity");
-    if (!Files.exists(file)) {
-      DurableFiles.writeAtomically(file, expected.getBytes(StandardCharsets.UTF_8));
+    ChecksummedFile stored = ChecksummedFile.readFile(file);
+    String actual = stored.getText().strip();
+    if (stored.isVerified() || IDENTITY_PATTERN.matcher(actual).matches()) {
+      if (!actual.equals(expected)) {
+        throw new IOException(file + " names " + actual + "; expected " + expected);
+      }
+    } else if (stored.getState() != ChecksummedFile.State.MISSING) {
+      LOG.warn("{} is damaged and is written again", file);
     }
-    String actual = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
-    if (!actual.equals(expected)) {
-      throw new IOException(file + " names " + actual + "; expected " + expected);
+    // The history identifies the cluster too, and another cluster's directory must stay unchanged.
+    var _ = HistoryFile.readRelatedHistory(root, history);
+    if (!stored.isVerified()) {
+      ChecksummedFile.writeFile(file, expected.getBytes(StandardCharsets.UTF_8));
     }
   }
 

@@ -93,6 +93,7 @@ final class RecoveryPolicy {
    */
   private static boolean isDiskCurrent(NodeStatus own, List<NodeStatus> statuses, CleanStop stop) {
     return Protos.listMembers(own.getVoters()).size() == LogConfig.MIN_REPLICATED_VOTER_COUNT
+        && !own.getIncomplete()
         && own.getLastEntry().getIndex() >= stop.getSyncedIndex()
         && statuses.stream()
             .anyMatch(status ->
@@ -119,17 +120,23 @@ final class RecoveryPolicy {
     VoterSet voters = own.getVoters();
     boolean quorumLost =
         listVoterLists(voters)
-            .anyMatch(
-                list -> countVoters(list, statuses, RecoveryPolicy::isEmpty) > list.size() / 2);
-    if (quorumLost && !hasLeader && statuses.stream().noneMatch(NodeStatus::getVouched)) {
+            .anyMatch(list ->
+                countVoters(list, statuses, RecoveryPolicy::hasLostEntries) > list.size() / 2);
+    boolean lacksCommittedEntries =
+        statuses.stream()
+            .anyMatch(status ->
+                hasLostEntries(status) && status.getCommitMark() > terms.target().getIndex());
+    if ((quorumLost || lacksCommittedEntries)
+        && !hasLeader
+        && statuses.stream().noneMatch(NodeStatus::getVouched)) {
       return new Decision.Wait(
           "the disks of log voters "
               + statuses.stream()
-                  .filter(RecoveryPolicy::isEmpty)
+                  .filter(RecoveryPolicy::hasLostEntries)
                   .map(NodeStatus::getNodeId)
                   .sorted()
                   .toList()
-              + ", which are empty or unreadable and may have held the only copies of acknowledged entries;"
+              + ", which are empty or damaged and may have held the only copies of acknowledged entries;"
               + " or for an operator to vouch for the most complete remaining disk");
     }
     return new Decision.Proceed(terms);
@@ -158,6 +165,10 @@ final class RecoveryPolicy {
 
   private static boolean isEmpty(NodeStatus status) {
     return status.getLastEntry().getIndex() < 0;
+  }
+
+  private static boolean hasLostEntries(NodeStatus status) {
+    return isEmpty(status) || status.getIncomplete();
   }
 
   private static boolean hasQuorum(

@@ -11,7 +11,6 @@ import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.LogMethod;
 import com.cireda.ledger.log.format.Protos;
-import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.ExportRequest;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
@@ -26,9 +25,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -57,6 +55,8 @@ public final class Voter implements AutoCloseable {
   private final ClusterView view;
   private final OptionalInt initialStateHash;
   private final SuccessorFence successorFence;
+  private final GracefulStop gracefulStop;
+  private final LogRepair repair;
   private final Truncator truncator = new Truncator();
   private volatile VoteGate gate = new VoteGate();
   private volatile @Nullable RaftSession session;
@@ -66,20 +66,21 @@ public final class Voter implements AutoCloseable {
   private volatile long retainedBytes;
   private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
 
-  /** How the previous process stopped. It describes the disk only until a session has ended. */
-  private CleanStop cleanStop;
+  private boolean hasSearchedDamagedLogs;
 
   private boolean housekeepingFailing;
   private long recoveryStartNanos = System.nanoTime();
   private long nextStartNanos = System.nanoTime();
 
-  public Voter(LogConfig config, LogDirectory directory, RpcTransport transport, ClusterView view) {
+  public Voter(LogConfig config, LogDirectory directory, RpcTransport transport, ClusterView view)
+      throws IOException {
     this.config = config;
     this.directory = directory;
     this.transport = transport;
     this.view = view;
     this.successorFence = new SuccessorFence(config);
-    this.cleanStop = directory.readCleanStop();
+    this.gracefulStop = new GracefulStop(config, view);
+    this.repair = new LogRepair(directory);
     LogState initialState = config.initialState();
     this.initialStateHash =
         initialState == null ? OptionalInt.empty() : OptionalInt.of(initialState.hashCode());
@@ -106,6 +107,7 @@ public final class Voter implements AutoCloseable {
   public NodeStatus getStatus() {
     VoteGate currentGate = gate;
     RaftSession current = session;
+    long commitMark = directory.getCommitMark().getIndex();
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (current == null) {
       status.setAvailable(!directory.hasRaftDirectory()).setLastEntry(Protos.EMPTY_LOG);
@@ -116,7 +118,7 @@ public final class Voter implements AutoCloseable {
               .getNodeStatus()
               .setAvailable(true)
               .setRecovered(currentGate.isRecovered())
-              .setVouched(vouched);
+              .setVouched(vouched && gracefulStop.findVouchWaitReason() == null);
       status.setTerm(Math.max(status.getTerm(), terms == null ? 0 : terms.minTerm()));
       view.getKnownVoters().offerVoterSet(status.getVoters());
     }
@@ -125,6 +127,11 @@ public final class Voter implements AutoCloseable {
         .setNodeId(config.self().nodeId())
         .setClockMicros(view.getClock().readLocalMicros())
         .setVoters(view.getKnownVoters().getVoterSet())
+        .setCommitMark(commitMark)
+        .setIncomplete(
+            !status.getRecovered()
+                && (directory.isMarkedIncomplete()
+                    || status.getLastEntry().getIndex() < commitMark))
         .setDamaged(!status.getRecovered() && directory.hasDamagedCopy())
         .build();
   }
@@ -251,7 +258,7 @@ public final class Voter implements AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Closing the Raft server failed", e);
       }
-      cleanStop = CleanStop.getDefaultInstance();
+      gracefulStop.markOutdated();
       vouched = false;
     }
     gate = new VoteGate();
@@ -261,21 +268,9 @@ public final class Voter implements AutoCloseable {
   /** Stops for good, after the transport has closed, and records that for the next process. */
   public void closeGracefully() {
     RaftSession current = session;
-    // No report need be current, because closing the transport fails the polls in flight.
-    Optional<NodeStatus> witness =
-        view.listLastReports().stream()
-            .filter(report -> !report.status().getNodeId().equals(config.self().nodeId()))
-            .filter(report -> report.status().getRecovered())
-            .max(Comparator.comparingLong(StatusReport::receivedNanos))
-            .map(StatusReport::status);
-    if (current != null && getStatus().getRecovered() && witness.isPresent()) {
+    if (current != null && getStatus().getRecovered()) {
       try {
-        directory.writeCleanStop(
-            CleanStop.newBuilder()
-                .setIncarnation(view.getIncarnation())
-                .setWitnessId(witness.get().getNodeId())
-                .setSyncedIndex(current.syncStorage())
-                .build());
+        gracefulStop.writeRecord(current.syncStorage());
       } catch (IOException e) {
         LOG.warn("Recording the graceful stop failed: {}", e.toString());
       }
@@ -287,7 +282,11 @@ public final class Voter implements AutoCloseable {
     current.performPeriodicDuties();
     if (!gate.isRecovered()) {
       switch (decideRecovery()) {
-        case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
+        case RecoveryPolicy.Decision.Wait(String reason) ->
+            waitReason =
+                vouched
+                    ? Objects.requireNonNullElse(gracefulStop.findVouchWaitReason(), reason)
+                    : reason;
         case RecoveryPolicy.Decision.Proceed(RecoveryTerms terms) -> {
           gate.offerTerms(terms);
           waitReason = "this node's log to catch up with index " + terms.target().getIndex();
@@ -299,6 +298,10 @@ public final class Voter implements AutoCloseable {
         }
       }
       gate.checkCaughtUp(current.getLastEntry());
+      if (gate.isRecovered()) {
+        directory.markComplete(() -> current.getLastEntry().getIndex());
+        gracefulStop.deleteRecord();
+      }
     }
     if (gate.isRecovered()) {
       waitReason = null;
@@ -318,13 +321,15 @@ public final class Voter implements AutoCloseable {
       waitReason = null;
       return;
     }
-    List<Peer> current = Protos.toPeers(voters.getCurrentList());
-    List<Peer> group =
-        current.stream().anyMatch(peer -> peer.nodeId().equals(config.self().nodeId()))
-            ? current
-            : List.of();
+    List<Peer> group = listSeedVoters();
     switch (decideRecovery()) {
-      case RecoveryPolicy.Decision.Wait(String reason) -> waitReason = reason;
+      case RecoveryPolicy.Decision.Wait(String reason) -> {
+        waitReason = reason;
+        if (!hasSearchedDamagedLogs && !group.isEmpty()) {
+          repair.restoreUsableLog();
+          hasSearchedDamagedLogs = true;
+        }
+      }
       case RecoveryPolicy.Decision.Proceed ignored ->
           startSession(new RaftSession.Seed(group, null));
       case RecoveryPolicy.Decision.CreateCluster(RecoveryTerms terms) -> {
@@ -357,34 +362,64 @@ public final class Voter implements AutoCloseable {
     return view.getKnownVoters().getVoterSet().getCurrentCount() == 1;
   }
 
+  /** Returns the known voters if this node is among them, and otherwise none. */
+  private List<Peer> listSeedVoters() {
+    List<Peer> voters = Protos.toPeers(view.getKnownVoters().getVoterSet().getCurrentList());
+    return voters.stream().anyMatch(peer -> peer.nodeId().equals(config.self().nodeId()))
+        ? voters
+        : List.of();
+  }
+
   private void reopenSession() throws IOException {
-    directory.repairSegments(isOnlyVoter(), vouched);
     requireDiskSpace();
     try {
-      startSession(RaftSession.Seed.NONE);
-    } catch (IOException | RuntimeException e) {
-      Throwable cause = Futures.getRootCause(e);
-      if (cause instanceof FileSystemException || cause instanceof Error || isOnlyVoter()) {
-        throw e; // Not corruption, or no other copy to rebuild from.
+      StoredLog log =
+          StoredLog.readLog(directory.resolveGroupDirectory(directory.getRaftDirectory()));
+      if (isOnlyVoter()) {
+        repair.checkOnlyCopy(log, vouched);
+      } else if (!repair.isIntact(log)) {
+        vouched = false;
+        gracefulStop.deleteRecord();
       }
-      LOG.error(
-          "The log of {} is unreadable and will be rebuilt from the other voters",
-          config.self().nodeId(),
-          e);
-      vouched = false;
-      directory.moveRaftDirectoryAside(LogDirectory.Reason.DAMAGED);
+      // With its own name, a sole voter would elect itself on an empty log.
+      if (repair.repairLog(log) || (isOnlyVoter() && log.getLastIndex() < 0)) {
+        startSession(RaftSession.Seed.NONE);
+      } else if (isOnlyVoter() || log.getLastTerm() == 0) {
+        startSession(new RaftSession.Seed(listSeedVoters(), null));
+      } else {
+        throw new DamagedLogException("no intact file names the log's voters");
+      }
+    } catch (DamagedLogException e) {
+      setDamagedLogAside(String.valueOf(e.getMessage()));
     }
+  }
+
+  private void setDamagedLogAside(String damage) throws IOException {
+    if (isOnlyVoter()) {
+      throw new IOException(damage + " and has no other copy; restore a backup");
+    }
+    LOG.error(
+        "The log of {} will be rebuilt from the other voters: {}", config.self().nodeId(), damage);
+    vouched = false;
+    gracefulStop.deleteRecord();
+    directory.markIncomplete();
+    directory.moveRaftDirectoryAside(LogDirectory.Reason.DAMAGED);
+    hasSearchedDamagedLogs = true;
   }
 
   private void startSession(RaftSession.Seed seed) throws IOException {
     requireDiskSpace();
     Path raftDirectory = Files.createDirectories(directory.getRaftDirectory());
-    LongConsumer commitListener = isOnlyVoter() ? directory.getCommitMark()::raiseIndex : _ -> {};
+    boolean isOnlyCopy = isOnlyVoter();
+    CommitMark commitMark = directory.getCommitMark();
+    commitMark.resetIndex(commitMark.getIndex());
+    LongConsumer commitListener = index -> commitMark.raiseIndex(index, isOnlyCopy);
     var started =
         new RaftSession(config, raftDirectory, seed, transport, view, gate, commitListener);
     startedAsSoleVoter = started.isSoleVoter();
     view.getKnownVoters().offerVoterSet(started.getNodeStatus().getVoters());
     session = started;
+    hasSearchedDamagedLogs = true;
   }
 
   private void requireDiskSpace() throws IOException {
@@ -408,7 +443,7 @@ public final class Voter implements AutoCloseable {
         reports.stream()
             .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos),
         config.historyId(),
-        cleanStop);
+        gracefulStop.getConfirmableStop());
   }
 
   private boolean isReplicationTarget() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -46,6 +47,24 @@ class ClockFaultTest {
       Instant expected = Instant.now().plusMillis(500);
       TestCluster.waitUntil(
           "system time advances", () -> readSystemTime(cluster, leader).isAfter(expected));
+    }
+  }
+
+  @Test
+  void votersThatStartWithOneSlowClockFollowTheOther(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      cluster.getLog(0).submitBarrier().join();
+      cluster.crashNodes(0, 1, 2);
+      cluster.clocks.put(0, Clock.offset(Clock.systemUTC(), Duration.ofMinutes(-30)));
+      cluster.startNodes(0, 1);
+      for (int node = 0; node < 2; node++) {
+        cluster.waitUntilWaitingFor(node, "to vouch");
+        cluster.getLog(node).vouchForDisk();
+      }
+
+      Instant expected = Instant.now().plusMillis(500);
+      TestCluster.waitUntil(
+          "system time advances", () -> readSystemTime(cluster, 0).isAfter(expected));
     }
   }
 

@@ -15,6 +15,8 @@ import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.SubmitException;
+import com.cireda.ledger.log.raft.RaftSession;
+import com.cireda.ledger.log.voter.Voter;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -129,6 +132,30 @@ class FailoverTest {
             () -> follower.getMonitor().getHealth("n" + stalled) == Health.SLOW_DISK);
         assertThat(follower.submitBarrier()).succeedsWithin(TestCluster.TIMEOUT);
       }
+    }
+  }
+
+  @Test
+  void voterWhoseRoleThreadHasEndedStartsAnotherSession(@TempDir Path nodeDirectory)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(nodeDirectory, 3, 3).startAll()) {
+      var voter =
+          (Voter) TestCluster.readField(cluster.getLog((cluster.findLeader() + 1) % 3), "voter");
+      RaftSession session = voter.requireSession();
+      var role =
+          (AtomicReference<?>) TestCluster.readField(session, "division", "role", "followerState");
+
+      TestCluster.waitUntil(
+          "the session has ended",
+          () -> {
+            if (role.get() instanceof Thread thread) {
+              thread.interrupt();
+            }
+            return !session.equals(voter.getSession());
+          });
+
+      cluster.waitUntilHealthy();
+      assertThat(session.findFailure()).contains("FollowerState");
     }
   }
 }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
@@ -124,6 +125,30 @@ class ReturningVoterTest {
       cluster.stopNode(follower);
 
       assertThat(cluster.getDirectory(follower).resolve("clean-stop")).exists();
+    }
+  }
+
+  @Test
+  void vouchWaitsWhileTheWitnessCouldConfirmACopyOfTheDisk() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      cluster.crashNodes(0);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
+      TestCluster.waitUntil(
+          "n1 misses n0",
+          () -> cluster.getLog(1).getMonitor().getHealth("n0") == Health.UNRESPONSIVE);
+      cluster.stopNode(1);
+      cluster.crashNodes(2);
+      cluster.startNodes(0, 1);
+      for (int node = 0; node < 2; node++) {
+        cluster.waitUntilWaitingFor(node, "to vouch");
+        cluster.getLog(node).vouchForDisk();
+      }
+
+      assertNoCommit(cluster.getLog(0));
+      cluster.waitUntilWaitingFor(1, "n2, or for the vouch to take effect");
+
+      cluster.startNodes(2);
+      assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
     }
   }
 
@@ -249,13 +274,18 @@ class ReturningVoterTest {
   }
 
   @Test
-  void singleVoterRestartsAloneButNeedsAnOperatorToDiscardDamage() throws Exception {
+  void singleVoterDropsATornEntryButNeedsAnOperatorToDiscardACommittedOne() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
       Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
       cluster.crashNodes(0);
       cluster.startAll();
       cluster.crashNodes(0);
       appendTornEntry(cluster, 0);
+      assertThat(readTexts(cluster.startAll().getLog(0), 1)).isEqualTo(expected);
+
+      writeEntries(cluster.getLog(0), "damaged", 1);
+      cluster.crashNodes(0);
+      cluster.damageEntry(0, "damaged0");
       cluster.startNodes(0);
       cluster.waitUntilWaitingFor(0, "has no other copy");
       cluster.getLog(0).vouchForDisk();

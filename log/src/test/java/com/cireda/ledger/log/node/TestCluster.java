@@ -12,6 +12,7 @@ import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -130,14 +131,27 @@ final class TestCluster implements AutoCloseable {
     Files.move(directory.resolve("copy-" + node), getDirectory(node));
   }
 
-  /** Returns the node's largest file whose name matches {@code regex}. */
+  /** Returns the node's largest file in use whose name matches {@code regex}. */
   Path findFile(int node, String regex) throws IOException {
     try (Stream<Path> files = Files.walk(getDirectory(node))) {
       return files
+          .filter(file -> !file.startsWith(getDirectory(node).resolve("damaged")))
           .filter(file -> file.getFileName().toString().matches(regex))
           .max(Comparator.comparingLong(file -> file.toFile().length()))
           .orElseThrow();
     }
+  }
+
+  /** Flips a bit of the entry in the open segment that contains {@code text}. */
+  void damageEntry(int node, String text) throws IOException {
+    Path segment = findFile(node, "log_inprogress_\\d+");
+    flipBit(segment, Files.readString(segment, StandardCharsets.ISO_8859_1).indexOf(text));
+  }
+
+  static void flipBit(Path file, int offset) throws IOException {
+    byte[] content = Files.readAllBytes(file);
+    content[offset] ^= 0x40;
+    Files.write(file, content);
   }
 
   ReplicatedLog getLog(int node) {

@@ -47,6 +47,8 @@ final class NodeHistory {
   static ReplicatedLog openLog(NodeConfig config, DataDirectory data) throws IOException {
     HistoryId history = config.resolveHistoryId();
     Path stores = Files.createDirectories(data.getStoresPath());
+    HistoryFile.repairHistory(stores, data.getLogPath());
+    HistoryFile.repairHistory(data.getLogPath(), stores);
     var _ = HistoryFile.readRelatedHistory(stores, history);
     if (RatisLog.holdsPredecessor(data.getLogPath(), history)) {
       LOG.info("Ending history {}, which {} continues", history.getOriginal(), history);

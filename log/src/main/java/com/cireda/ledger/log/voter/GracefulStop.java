@@ -1,0 +1,115 @@
+package com.cireda.ledger.log.voter;
+
+import com.cireda.ledger.io.file.ChecksummedFile;
+import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.cluster.ClusterView;
+import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.CleanStop;
+import com.cireda.ledger.log.format.proto.NodeStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The record of a voter's graceful stop, with which one other voter, the witness, can confirm that
+ * no process has run since. A process that runs on a vouch may never reach the witness. So the
+ * witness confirms only within a lease, and such a vouch takes effect only after that lease.
+ */
+final class GracefulStop {
+  private static final int ELECTION_TIMEOUTS_PER_LEASE = 150;
+
+  private final Path file;
+  private final ClusterView view;
+  private final String selfId;
+  private final Duration lease;
+  private final long startNanos = System.nanoTime();
+  private final CleanStop stored;
+
+  /** The record describes the disk only until a session has ended, or a file was found damaged. */
+  private boolean describesDisk = true;
+
+  GracefulStop(LogConfig config, ClusterView view) throws IOException {
+    this.view = view;
+    file = config.directory().resolve("clean-stop");
+    selfId = config.self().nodeId();
+    lease = config.electionTimeout().multipliedBy(ELECTION_TIMEOUTS_PER_LEASE);
+    ChecksummedFile content = ChecksummedFile.readFile(file);
+    stored =
+        content.isVerified()
+            ? CleanStop.parseFrom(content.getContent())
+            : CleanStop.getDefaultInstance();
+  }
+
+  /**
+   * Returns the record if this process reached its witness within the lease; otherwise an empty
+   * one.
+   */
+  CleanStop getConfirmableStop() {
+    boolean isWithinLease =
+        findWitnessStatus()
+            .filter(witness -> witness.getIncarnation() == stored.getWitnessIncarnation())
+            .filter(witness ->
+                witness.getFirstPollMonotonicNanos() - stored.getWitnessMonotonicNanos()
+                    < lease.toNanos())
+            .isPresent();
+    return describesDisk && isWithinLease ? stored : CleanStop.getDefaultInstance();
+  }
+
+  /** Returns what a vouch waits for, or null once the witness can confirm no copy of the disk. */
+  @Nullable String findVouchWaitReason() {
+    // The margin covers different rates of the two clocks.
+    Duration delay = lease.plus(lease.dividedBy(9));
+    return stored.getWitnessId().isEmpty()
+            || findWitnessStatus().isPresent()
+            || System.nanoTime() - startNanos > delay.toNanos()
+        ? null
+        : "a reply from log voter %s, or for the vouch to take effect %d s after this node's start"
+            .formatted(stored.getWitnessId(), delay.toSeconds());
+  }
+
+  void markOutdated() {
+    describesDisk = false;
+  }
+
+  /** Keeps a later process from being confirmed, and from delaying its vouch. */
+  void deleteRecord() throws IOException {
+    markOutdated();
+    Files.deleteIfExists(file);
+  }
+
+  void writeRecord(long syncedIndex) throws IOException {
+    // No report need be current, because closing the transport fails the polls in flight.
+    Optional<NodeStatus> witness =
+        view.listLastReports().stream()
+            .filter(report -> !report.status().getNodeId().equals(selfId))
+            .filter(report -> report.status().getRecovered())
+            .max(Comparator.comparingLong(StatusReport::receivedNanos))
+            .map(StatusReport::status);
+    if (witness.isPresent()
+        && Protos.listMembers(view.getKnownVoters().getVoterSet()).size()
+            == LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+      ChecksummedFile.writeFile(
+          file,
+          CleanStop.newBuilder()
+              .setIncarnation(view.getIncarnation())
+              .setWitnessId(witness.get().getNodeId())
+              .setWitnessIncarnation(witness.get().getIncarnation())
+              .setWitnessMonotonicNanos(witness.get().getMonotonicNanos())
+              .setSyncedIndex(syncedIndex)
+              .build()
+              .toByteArray());
+    }
+  }
+
+  private Optional<NodeStatus> findWitnessStatus() {
+    return view.listLastReports().stream()
+        .map(StatusReport::status)
+        .filter(status -> status.getNodeId().equals(stored.getWitnessId()))
+        .findAny();
+  }
+}
