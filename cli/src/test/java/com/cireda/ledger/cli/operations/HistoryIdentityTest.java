@@ -72,9 +72,9 @@ class HistoryIdentityTest {
         .contains("the cluster has grown");
     cluster.startNodes("n1");
     assertWaitsFor("the current node.json");
-    assertThat(dataDirectory.resolve("log/committed"))
+    assertThat(dataDirectory.resolve("log/commit-mark"))
         .as("commit index")
-        .hasSameBinaryContentAs(directory.resolve("old/log/committed"));
+        .hasSameBinaryContentAs(directory.resolve("old/log/commit-mark"));
     List.of("n1", "n2", "n3").forEach(cluster::stopNode);
     cluster.startNodes("n1");
     assertWaitsFor("the current node.json");
