@@ -68,20 +68,28 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   }
 
   @Override
-  public Assessment evaluateFactsInHand(int ruleIndex, RuleInput input) {
+  public Assessment evaluateFactsInHand(
+      int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
     throw new IndexOutOfBoundsException(ruleIndex);
   }
 
   @Override
-  public Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
-    return evaluateFactsInHand(ruleIndex, input);
+  public Assessment evaluateStanding(
+      int ruleIndex, RuleInput input, RuleOutcome.Fires standing, boolean isSameRule) {
+    return evaluateFactsInHand(ruleIndex, input, standing);
   }
 
   @Override
-  public RuleBundle removeRulesOf(RuleBundle other) {
-    return this;
+  public boolean isReadBy(String ruleId, Fact fact) {
+    return false;
   }
 
   @Override
-  public void checkSuccessorOf(RuleBundle previous) {}
+  public int findLowestVersion(
+      String ruleId, List<RuleBundle> predecessors, boolean comparesValueSets) {
+    throw new IllegalArgumentException("ruleId " + ruleId + " is not in the bundle");
+  }
+
+  @Override
+  public void checkSuccessorOf(List<RuleBundle> predecessors) {}
 }

@@ -143,10 +143,7 @@ final class ChartStore {
           StoredChart stored = chart.loadChart();
           var loaded =
               new RelevantChart(
-                  narrowChart(memberId, stored, environment),
-                  Long.MAX_VALUE,
-                  environment.rules(),
-                  false);
+                  narrowChart(memberId, stored, environment), Long.MAX_VALUE, environment, false);
           if (stored.isStreamed()) {
             loaded.markNarrowed();
           }
@@ -186,7 +183,11 @@ final class ChartStore {
     ChartHandle chart = ChartHandle.open(reader, memberId);
     return ChartMemory.EVALUATIONS.runTask(
         chart.estimateHeapBytes(),
-        () -> Timeline.of(narrowChart(memberId, chart.loadChart(), environment), Long.MAX_VALUE));
+        () ->
+            Timeline.of(
+                narrowChart(memberId, chart.loadChart(), environment),
+                Long.MAX_VALUE,
+                environment.engineVersion()));
   }
 
   /** Returns the facts that the chart refused. */

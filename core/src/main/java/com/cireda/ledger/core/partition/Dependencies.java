@@ -55,10 +55,16 @@ final class Dependencies {
   }
 
   /**
-   * Revisions up to {@code lowestRevision} replace nothing. Unless {@code group} has all set bits,
-   * every recorded evaluation must be committed.
+   * Revisions up to {@code lowestRevision} replace no other revision. Unless {@code group} has all
+   * set bits, every recorded evaluation must be committed.
    */
-  boolean mayBeChangedBy(HolderFacts group, long lowestRevision) {
+  boolean mayBeChangedBy(HolderFacts group, long lowestRevision, int engineVersion) {
+    // Any fact can be a variant of a supporting one, or repeat another with further codings.
+    boolean readsVariants = engineVersion >= 3;
+    boolean isReadOrRevising = group.getRelevant() || group.getHighestRevision() > lowestRevision;
+    if (!isReadOrRevising && !readsVariants) {
+      return false;
+    }
     if (group.getSetBits() == SetBits.ALL) {
       return true;
     }
@@ -66,7 +72,7 @@ final class Dependencies {
     long readSetBits = entries[entry + READ_SETS];
     if (readSetBits == 0
         || (group.getSetBits() & readSetBits) != 0
-        || group.getBlock().size() > MAX_INSPECTED_BLOCK_BYTES) {
+        || (isReadOrRevising && group.getBlock().size() > MAX_INSPECTED_BLOCK_BYTES)) {
       return true;
     }
     long citedBits = entries[entry + CITED_RECORDS];
@@ -74,7 +80,8 @@ final class Dependencies {
     for (BlockRevisions.Revision fact :
         Messages.parse(REVISIONS_PARSER, group.getBlock()).getFactsList()) {
       boolean mayReplace =
-          fact.getRevision() > lowestRevision
+          (fact.getRevision() > lowestRevision
+                  || (readsVariants && fact.getOtherCodingsCount() > 0))
               && (fact.getPrefix()
                   ? relevantBits != 0
                   : RecordFilters.mayContain(relevantBits, fact.getRecordId())
@@ -82,7 +89,8 @@ final class Dependencies {
                           || passesWideFilter(group.getHolder(), fact.getRecordId())));
       // A variant of a supporting record contradicts it, whatever its code.
       if (mayReplace
-          || (group.getRelevant() && RecordFilters.mayContain(citedBits, fact.getRecordId()))) {
+          || ((readsVariants || group.getRelevant())
+              && RecordFilters.mayContain(citedBits, fact.getRecordId()))) {
         return true;
       }
     }
@@ -138,7 +146,8 @@ final class Dependencies {
 
   private int putEntry(long hash, Evaluation evaluation) {
     int entry = allocateEntry(hash);
-    entries[entry + READ_SETS] = evaluation.getReadSetBits();
+    entries[entry + READ_SETS] =
+        evaluation.getHasUnreadEvidence() ? 0 : evaluation.getReadSetBits();
     entries[entry + CITED_RECORDS] = evaluation.getCitedRecordBits();
     entries[entry + RELEVANT_RECORDS] = evaluation.getRelevantRecordBits();
     return entry;

@@ -27,6 +27,7 @@ public final class DryRun {
             environment,
             freshness,
             versionReader,
+            () -> false,
             new MemberStore.Head(member, state),
             timeline,
             Set.of())

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
@@ -106,16 +107,36 @@ final class Evaluator {
             freshness,
             input ->
                 evaluateMember(
-                    head, input.timeline(), input.relevantFacts(), input.causes(), context)),
+                    head,
+                    input.timeline(),
+                    input.relevantFacts(),
+                    input.causes(),
+                    /* inheritsUnreadEvidence= */ false,
+                    context)),
         head);
   }
 
-  /** Evaluates a member whose profile or links changed in this entry. */
+  /**
+   * Evaluates a member whose profile or links changed in this entry, by which it inherits {@code
+   * inherited}.
+   */
   MemberStore.Head evaluateChanged(
-      MemberStore.Head head, Timeline timeline, Cause cause, ApplyContext context) {
+      MemberStore.Head head,
+      Timeline timeline,
+      List<AppliedAction> inherited,
+      Cause cause,
+      ApplyContext context) {
     pending.remove(head.member().getMemberId(), context.writer());
     List<Fact> facts = timeline.listEffective(context.environment().rules()::isRelevant);
-    return evaluateMember(head, timeline, facts, EnumSet.of(cause), context);
+    // The store does not show this entry's writes yet.
+    boolean inheritsUnreadEvidence =
+        context.environment().engineVersion() >= 3
+            && inherited.stream()
+                .anyMatch(action ->
+                    UnreadEvidence.containsUnread(
+                        action.getSupportingList(), timeline, context.environment()));
+    return evaluateMember(
+        head, timeline, facts, EnumSet.of(cause), inheritsUnreadEvidence, context);
   }
 
   /** Raises the reviews that an evaluation of the member would, and writes nothing else. */
@@ -133,12 +154,18 @@ final class Evaluator {
       Timeline timeline,
       List<Fact> facts,
       Set<Cause> causes,
+      boolean inheritsUnreadEvidence,
       ApplyContext context) {
     Freshness freshness = context.getFreshness(head.member());
     EvaluationResult result =
         new MemberEvaluation(context.environment(), freshness, store, head, timeline, causes)
             .run(facts);
     context.reviews().addAfterRetractions(head, result.getState(), timeline);
+    if (inheritsUnreadEvidence) {
+      EvaluationResult.Builder marked = result.toBuilder();
+      marked.getStateBuilder().getEvaluationBuilder().setHasUnreadEvidence(true);
+      result = marked.build();
+    }
     MemberState state = writeResult(head.member().getMemberId(), result, freshness, context);
     return new MemberStore.Head(head.member(), state);
   }

@@ -20,6 +20,9 @@ import java.util.List;
  * devices applied on those facts, so that a later retraction still sends the actions to review.
  */
 record Imports(List<Fact> facts, List<AppliedAction> actions) {
+  /** Its timeline drops only identical rows, so every stored delivery moves. */
+  private static final int EXACT_COPY_ENGINE_VERSION = 2;
+
   static List<Read> listReads(Catalog catalog, long systemTime, MemberUpdate update) {
     var reads = new ArrayList<Read>();
     for (MemberUpdate.Import source : update.getImportsList()) {
@@ -44,7 +47,7 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
     var actions = new ArrayList<AppliedAction>();
     for (MemberUpdate.Import source : update.getImportsList()) {
       facts.addAll(
-          Timeline.of(StoredChart.ofRows(answers.next()), systemTime - 1)
+          Timeline.of(StoredChart.ofRows(answers.next()), systemTime - 1, EXACT_COPY_ENGINE_VERSION)
               .listRevisions(source.getIdentifiersList()));
       if (Keys.isMember(source.getHolder())) {
         Messages.parseAll(InheritedActions.parser(), answers.next())

@@ -25,6 +25,7 @@ import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class MemberEvaluation {
   private static final int MAX_EVIDENCE_BYTES = 128 << 10;
 
   private final Function<RecommendationState, RecommendationVersion> versionReader;
+  private final BooleanSupplier unreadEvidenceFinder;
   private final Environment environment;
   private final Freshness freshness;
   private final Member member;
@@ -59,6 +61,7 @@ final class MemberEvaluation {
         environment,
         freshness,
         state -> store.getVersion(head.member().getMemberId(), state),
+        () -> store.citesUnreadEvidence(head, timeline, environment),
         head,
         timeline,
         causes);
@@ -68,10 +71,12 @@ final class MemberEvaluation {
       Environment environment,
       Freshness freshness,
       Function<RecommendationState, RecommendationVersion> versionReader,
+      BooleanSupplier unreadEvidenceFinder,
       MemberStore.Head head,
       Timeline timeline,
       Set<Cause> causes) {
     this.versionReader = versionReader;
+    this.unreadEvidenceFinder = unreadEvidenceFinder;
     this.timeline = timeline;
     this.causes = causes;
     this.environment = environment;
@@ -101,6 +106,9 @@ final class MemberEvaluation {
       }
       switch (outcome) {
         case RuleOutcome.Fires fires -> {
+          if (fires.indeterminate()) {
+            evaluation.addIndeterminateRuleIds(rule.id());
+          }
           // A rule whose input is unchanged repeats its version, which need not be read.
           if ((assessment.readSetBitsByRule().get(i) & changedSetBits) != 0) {
             issueIfChanged(rule, fires);
@@ -130,7 +138,23 @@ final class MemberEvaluation {
       evaluation.setReadSetBits(readSetBits).setCitedRecordBits(citedRecordBits);
       RecordFilters.setRelevantRecords(evaluation, relevantFacts);
     }
+    if (environment.engineVersion() >= 3 && mayHaveUnreadEvidence()) {
+      evaluation.setHasUnreadEvidence(unreadEvidenceFinder.getAsBoolean());
+    }
     return result.setState(next.setEvaluation(evaluation)).build();
+  }
+
+  /** A record leaves the value sets by an activation, or by a correction of its code. */
+  private boolean mayHaveUnreadEvidence() {
+    Evaluation last = previous.getEvaluation();
+    return (previous.hasEvaluation() && Triggers.needsAllRecords(last, environment))
+        || (timeline.mayHaveReplacedSince(last.getSystemTime())
+            && timeline.getRecords().values().stream()
+                .anyMatch(history ->
+                    history.getRevisions().size() > 1
+                        && history.isReplacedSince(last.getSystemTime())
+                        && !history.listEffective().stream()
+                            .allMatch(environment.rules()::isRelevant)));
   }
 
   /** Returns the system time before which the same inputs give the result of {@link #run}. */
@@ -167,10 +191,22 @@ final class MemberEvaluation {
     return version == null ? List.of() : version.getSupportingList();
   }
 
+  /** Lists the cited facts among which a fill does not run out while a pharmacy is behind. */
+  private List<Fact> listRetainedEvidence(String ruleId) {
+    RecommendationVersion version = findStandingVersion(ruleId);
+    if (version == null) {
+      return List.of();
+    }
+    if (environment.engineVersion() < 3) {
+      return version.getSupportingList();
+    }
+    return StandingEvidence.listRetainable(StandingEvidence.resolveVariants(version, timeline));
+  }
+
   /**
    * Returns whether a standing recommendation stays although its rule's outcome is unknown, and
-   * brings its evidence up to date. It ends only if a supporting fact was replaced and the facts in
-   * hand no longer fire the rule.
+   * brings its evidence up to date. It ends only if a supporting fact or the rule was replaced, and
+   * the facts in hand no longer fire the rule.
    */
   private boolean reviseStanding(int ruleIndex, List<Fact> relevantFacts) {
     Rule rule = environment.rules().getRules().get(ruleIndex);
@@ -178,28 +214,32 @@ final class MemberEvaluation {
     if (standing == null) {
       return false;
     }
-    // Cited fills count as they do while a pharmacy is behind, so falling behind changes no
+    boolean isLegacy = environment.engineVersion() < 3;
+    RuleOutcome.Fires stored = StandingEvidence.toFinding(standing);
+    RuleOutcome.Fires finding =
+        isLegacy ? stored : StandingEvidence.resolveVariants(standing, timeline);
+    // Supporting fills count as they do while a pharmacy is behind, so falling behind changes no
     // version.
+    List<Fact> retained =
+        !isLegacy && freshness.isBehind(Source.Kind.PHARMACY)
+            ? StandingEvidence.listRetainable(finding)
+            : finding.supporting();
     var input =
         new RuleInput(
             member.getDemographics(),
             relevantFacts,
             freshness.systemTime(),
-            Set.of(),
-            _ -> standing.getSupportingList());
-    var finding =
-        new RuleOutcome.Fires(
-            standing.getSeverity(),
-            standing.getSummary(),
-            standing.getSupportingList(),
-            standing.getContradictingList(),
-            List.of());
-    Assessment inHand = environment.rules().evaluateFactsInHand(ruleIndex, input);
+            isLegacy ? Set.of() : freshness.getBehindKinds(),
+            _ -> retained);
+    Assessment inHand = environment.rules().evaluateFactsInHand(ruleIndex, input, finding);
     recordDependencies(inHand);
     if (!(inHand.outcomes().getFirst() instanceof RuleOutcome.Fires)) {
-      inHand = environment.rules().evaluateStanding(ruleIndex, input, finding);
+      boolean isSameRule = isLegacy || standing.getRuleVersion() == rule.version();
+      inHand = environment.rules().evaluateStanding(ruleIndex, input, finding, isSameRule);
       recordDependencies(inHand);
-      if (inHand.outcomes().getFirst().equals(finding)) {
+      if (isSameRule
+          && inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires
+          && addUnreadVariants(fires).equals(stored)) {
         return true;
       }
     }
@@ -249,7 +289,7 @@ final class MemberEvaluation {
         relevantFacts,
         freshness.systemTime(),
         behindKinds,
-        retainsFills ? this::listStandingSupport : _ -> List.of());
+        retainsFills ? this::listRetainedEvidence : _ -> List.of());
   }
 
   /** Every sync of a member reads its versions, so their size is limited. */
@@ -271,7 +311,14 @@ final class MemberEvaluation {
     return false;
   }
 
-  private void issueIfChanged(Rule rule, RuleOutcome.Fires fires) {
+  private RuleOutcome.Fires addUnreadVariants(RuleOutcome.Fires finding) {
+    return environment.engineVersion() < 3
+        ? finding
+        : StandingEvidence.addUnreadVariants(finding, timeline, environment.rules());
+  }
+
+  private void issueIfChanged(Rule rule, RuleOutcome.Fires finding) {
+    RuleOutcome.Fires fires = addUnreadVariants(finding);
     List<Fact> supporting = limitEvidence(fires.supporting());
     List<Fact> contradicting = limitEvidence(fires.contradicting());
     int supportingOmittedCount = fires.supporting().size() - supporting.size();
@@ -283,9 +330,9 @@ final class MemberEvaluation {
         && standing.getIdentityVersion() == member.getIdentityVersion()
         && standing.getSeverity() == fires.severity()
         && standing.getSummary().equals(fires.summary())
-        && standing.getSupportingList().equals(supporting)
+        && isSameEvidence(standing.getSupportingList(), supporting)
         && standing.getSupportingOmittedCount() == supportingOmittedCount
-        && standing.getContradictingList().equals(contradicting)
+        && isSameEvidence(standing.getContradictingList(), contradicting)
         && standing.getContradictingOmittedCount() == contradictingOmittedCount) {
       return;
     }
@@ -322,6 +369,14 @@ final class MemberEvaluation {
         .addAllCodeNames(
             NamedEvidence.listCodeNames(supporting, contradicting, environment.rules()))
         .addAllCauses(causes);
+  }
+
+  /** Facts that a recommendation gained while its rule was unknown are listed in another order. */
+  private boolean isSameEvidence(List<Fact> stored, List<Fact> current) {
+    return stored.equals(current)
+        || (environment.engineVersion() >= 3
+            && stored.size() == current.size()
+            && new HashSet<>(stored).equals(new HashSet<>(current)));
   }
 
   private void withdrawAllExcept(Set<String> retainedRuleIds) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.InheritedActions;
@@ -16,6 +17,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.storage.WireReader;
+import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -134,5 +136,9 @@ final class MemberStore {
       byte[] key = Keys.encode(memberId, context.systemTime());
       context.writer().put(Table.INHERITED_ACTIONS, key, row.build().toByteArray());
     }
+  }
+
+  boolean citesUnreadEvidence(Head head, Timeline timeline, Environment environment) {
+    return UnreadEvidence.isCited(reader, head, timeline, environment);
   }
 }

@@ -66,7 +66,9 @@ final class MemberUpdates {
     Cause cause = identityChanged ? Cause.IDENTITY : Cause.ENROLMENT;
     var head = new MemberStore.Head(member, state);
     store.putState(
-        memberId, evaluator.evaluateChanged(head, timeline, cause, context).state(), context);
+        memberId,
+        evaluator.evaluateChanged(head, timeline, imports.actions(), cause, context).state(),
+        context);
 
     context.writer().put(Table.PROFILES, Keys.encode(memberId), member.toByteArray());
   }

@@ -68,9 +68,8 @@ public final class PendingMembers {
     }
     String holder = group.getHolder();
     int lowestRevision = hasRevisionZero ? 0 : 1;
-    if ((group.getRelevant() || group.getHighestRevision() > lowestRevision)
-        && Keys.isMember(holder)
-        && dependencies.mayBeChangedBy(group, lowestRevision)
+    if (Keys.isMember(holder)
+        && dependencies.mayBeChangedBy(group, lowestRevision, context.environment().engineVersion())
         && addMember(holder)) {
       context.writer().put(Table.PENDING, Keys.encode(holder), NO_VALUE);
       return true;

@@ -45,6 +45,11 @@ public final class Recommendations {
         : state.getRecommendations(index);
   }
 
+  static boolean hasDecision(MemberState state) {
+    return state.getRecommendationsList().stream()
+        .anyMatch(item -> item.hasDecision() || item.hasPreviousDecision());
+  }
+
   /**
    * Returns whether a link change affects {@code version}: it belongs to the identity version that
    * ended, or cites a fact of {@code identifiers}.

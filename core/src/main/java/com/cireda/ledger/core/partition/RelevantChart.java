@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.FactIndex;
@@ -42,8 +43,8 @@ final class RelevantChart {
   private long heapBytes;
 
   /** With {@code keepsAllRecords}, the timeline also has those that only other rules read. */
-  RelevantChart(StoredChart chart, long asOf, RuleBundle rules, boolean keepsAllRecords) {
-    this.rules = rules;
+  RelevantChart(StoredChart chart, long asOf, Environment environment, boolean keepsAllRecords) {
+    rules = environment.rules();
     Iterable<ChartBlock> blocks =
         chart.isStreamed() ? chart.parseBlocks(asOf) : Lists.newArrayList(chart.parseBlocks(asOf));
     for (ChartBlock block : blocks) {
@@ -55,7 +56,9 @@ final class RelevantChart {
       }
     }
     IntStream.Builder skipped = IntStream.builder();
-    timeline = Timeline.ofBlocks(blocks, fact -> includesRecord(fact, skipped));
+    timeline =
+        Timeline.ofBlocks(
+            blocks, fact -> includesRecord(fact, skipped), environment.engineVersion());
     skippedHashes = skipped.build().toArray();
     timeline.getRecords().values().forEach(this::indexRecord);
   }

@@ -226,8 +226,7 @@ final class ReviewCollector {
 
   private List<AppliedAction> listApplied(
       MemberStore.Head head, Predicate<RecommendationVersion> filter) {
-    if (head.state().getRecommendationsList().stream()
-        .noneMatch(state -> state.hasDecision() || state.hasPreviousDecision())) {
+    if (!Recommendations.hasDecision(head.state())) {
       return List.of();
     }
     return new AppliedActions(environment.engineVersion())

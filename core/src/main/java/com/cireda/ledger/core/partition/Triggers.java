@@ -69,7 +69,7 @@ public final class Triggers {
         || haveFactsChanged(
             evaluation,
             environment,
-            new ChartRecords(chart)
+            new ChartRecords(chart, environment.engineVersion())
                 .iterateRecords(chartTime)
                 .transformAndConcat(RecordHistory::listEffective)
                 .filter(environment.rules()::isRelevant));
@@ -89,8 +89,7 @@ public final class Triggers {
         evaluation,
         environment,
         freshness,
-        new RelevantChart(
-            chart, chartTime, environment.rules(), needsAllRecords(evaluation, environment)));
+        new RelevantChart(chart, chartTime, environment, needsAllRecords(evaluation, environment)));
   }
 
   private static boolean isSurelyCurrent(
@@ -100,6 +99,7 @@ public final class Triggers {
       StoredChart chart,
       long chartTime) {
     return listWithoutFacts(evaluation, environment, freshness).isEmpty()
+        && !evaluation.getHasUnreadEvidence()
         && !ChartChanges.mayDiffer(
             chart,
             evaluation.getSystemTime(),
@@ -111,10 +111,41 @@ public final class Triggers {
   static @Nullable Input findChanges(
       Evaluation evaluation, Environment environment, Freshness freshness, RelevantChart chart) {
     Set<Cause> causes = listWithoutFacts(evaluation, environment, freshness);
-    if (haveFactsChanged(evaluation, environment, chart.getFacts().reversed())) {
+    if (haveFactsChanged(evaluation, environment, chart.getFacts().reversed())
+        || (environment.engineVersion() >= 3
+            && hasUnreadChange(evaluation, environment, chart.getTimeline()))) {
       causes.add(Cause.FACTS);
     }
     return causes.isEmpty() ? null : new Input(causes, chart.getTimeline(), chart.getFacts());
+  }
+
+  /**
+   * Returns whether a fact that no rule reads may still matter: it contradicts a supporting record,
+   * or replaces one that an action relied on under other rules.
+   */
+  private static boolean hasUnreadChange(
+      Evaluation evaluation, Environment environment, Timeline timeline) {
+    long evaluatedAt = evaluation.getSystemTime();
+    if (!timeline.mayHaveReplacedSince(evaluatedAt)) {
+      return false;
+    }
+    for (RecordHistory history : timeline.getRecords().values()) {
+      if (evaluation.getHasUnreadEvidence() && history.isReplacedSince(evaluatedAt)) {
+        return true;
+      }
+      Fact last = history.getRevisions().getLast();
+      if (last.getSystemTime() > evaluatedAt
+          && RecordFilters.mayContain(evaluation.getCitedRecordBits(), last.getRecordId())) {
+        List<Fact> variants = history.listEffective();
+        if (variants.stream()
+                .anyMatch(fact ->
+                    fact.getSystemTime() <= evaluatedAt && environment.rules().isRelevant(fact))
+            && variants.getLast().getSystemTime() > evaluatedAt) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /**
@@ -122,6 +153,7 @@ public final class Triggers {
    */
   static boolean needsAllRecords(Evaluation evaluation, Environment environment) {
     return environment.engineVersion() == 1
+        || evaluation.getHasUnreadEvidence()
         || evaluation.getRulesActivatedAt() != environment.rulesActivatedAt();
   }
 

@@ -32,6 +32,7 @@ final class BundleCompiler {
   private final Map<String, ValueSet> valueSets;
   private final Map<String, ValueSet> usedSets = new LinkedHashMap<>();
   private final Set<String> ruleIds = new HashSet<>();
+  private final SetUsage usage = new SetUsage();
   private int bindingCount;
   private int nodeCount;
 
@@ -56,7 +57,7 @@ final class BundleCompiler {
         rules,
         usedSets,
         parser.getDeclaredIngredients(),
-        Classifier.of(format, usedSets, unrelatedSets, parser.getCodeNames()),
+        Classifier.of(format, usedSets, unrelatedSets, compiler.usage, parser.getCodeNames()),
         compiler.bindingCount);
   }
 
@@ -66,7 +67,13 @@ final class BundleCompiler {
       case 1 -> bundle.checkKeys("format", "systems", "valueSets", "rules");
       case BundleFormat.LATEST_VERSION ->
           bundle.checkKeys(
-              "format", "systems", "valueSets", "rules", "unrelated", "orderExpiryDays");
+              "format",
+              "systems",
+              "valueSets",
+              "rules",
+              "unrelated",
+              "orderExpiryDays",
+              "excludedKeywords");
       default ->
           throw version.createError(
               "this release reads formats 1 to " + BundleFormat.LATEST_VERSION);
@@ -90,6 +97,10 @@ final class BundleCompiler {
     }
     usedSets.put(name, valueSet);
     return valueSet;
+  }
+
+  SetUsage getUsage() {
+    return usage;
   }
 
   int allocateBindingIndex() {
@@ -138,14 +149,16 @@ final class BundleCompiler {
             .<Map<String, YamlNode>>map(YamlNode::asMap)
             .toList();
     var logicTerms = new ArrayList<Object>(List.of(format));
+    var ruleSets = new ArrayList<ValueSet>();
     var clauses = new ArrayList<CompiledRule.Clause>();
     for (var item : forEachItems.isEmpty() ? List.of(Map.<String, YamlNode>of()) : forEachItems) {
-      var scope = new Scope(this, logicTerms);
+      var scope = new Scope(this, logicTerms, ruleSets);
       item.forEach(scope::addBinding);
       clauses.add(compileClause(node, scope));
     }
     var logic = new CompiledRule.Logic(Set.copyOf(rule.neededKinds()), findings, logicTerms);
-    return new CompiledRule(rule, node.getField("version").getLine(), logic, findings, clauses);
+    return new CompiledRule(
+        rule, node.getField("version").getLine(), logic, ruleSets, findings, clauses);
   }
 
   private static CompiledRule.Clause compileClause(YamlNode rule, Scope scope) {

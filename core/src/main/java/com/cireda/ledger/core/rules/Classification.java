@@ -8,11 +8,19 @@ import java.util.List;
  * modified.
  *
  * @param topicalSets those of {@code sets} that the fact is in only through a topical dose form
+ * @param systemicFormSets those of {@code sets} that the fact is in through a systemic dose form
+ * @param suggestedSets if not empty, the only further sets that an unclassified fact may belong to
  * @param ingredients RxCUIs
  * @param unit normalized as the units of value sets are
  */
 record Classification(
-    Status status, BitSet sets, BitSet topicalSets, List<Integer> ingredients, String unit) {
+    Status status,
+    BitSet sets,
+    BitSet topicalSets,
+    BitSet systemicFormSets,
+    BitSet suggestedSets,
+    List<Integer> ingredients,
+    String unit) {
   static final BitSet NO_SETS = new BitSet(0);
 
   /** In ascending precedence among the codings of one fact. */
@@ -22,6 +30,13 @@ record Classification(
     /** Known to be no drug and no drug allergy. */
     IGNORED,
     CLASSIFIED
+  }
+
+  Classification withSuggestedSets(BitSet suggested) {
+    return suggested.isEmpty()
+        ? this
+        : new Classification(
+            Status.UNCLASSIFIED, sets, topicalSets, systemicFormSets, suggested, ingredients, unit);
   }
 
   /** Returns the union, which may be one of the arguments. */

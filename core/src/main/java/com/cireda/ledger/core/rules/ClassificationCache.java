@@ -17,6 +17,7 @@ final class ClassificationCache {
       String code,
       String system,
       String unit,
+      String display,
       int type,
       @Nullable LocalCodes localCodes,
       Classification classification) {}
@@ -31,23 +32,35 @@ final class ClassificationCache {
             && entry.code.equals(fact.getCode())
             && entry.system.equals(fact.getSystem())
             && entry.unit.equals(fact.getUnit())
+            && entry.display.equals(getKeyDisplay(fact))
         ? entry.classification
         : null;
   }
 
   void put(Fact fact, @Nullable LocalCodes localCodes, Classification classification) {
+    if (getKeyDisplay(fact).length() > Keywords.MAX_TEXT_LENGTH) {
+      return;
+    }
     entries[getSlot(fact)] =
         new Entry(
             fact.getCode(),
             fact.getSystem(),
             fact.getUnit(),
+            getKeyDisplay(fact),
             fact.getTypeValue(),
             localCodes,
             classification);
   }
 
+  /** The display of a drug or an allergy does not affect its classification. */
+  private static String getKeyDisplay(Fact fact) {
+    return ValueSet.isDrugOrAllergy(fact) ? "" : fact.getDisplay();
+  }
+
   private static int getSlot(Fact fact) {
-    int variant = (fact.getSystem().length() + fact.getUnit().length()) * 16 + fact.getTypeValue();
+    int variant =
+        (fact.getSystem().length() + fact.getUnit().length() + getKeyDisplay(fact).length()) * 16
+            + fact.getTypeValue();
     return Keys.getSlot(fact.getCode().hashCode() ^ (variant << 20), SLOT_COUNT);
   }
 }

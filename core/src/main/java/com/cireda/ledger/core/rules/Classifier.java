@@ -18,14 +18,15 @@ import java.util.List;
  * Finds the value sets of a fact from all its codings.
  *
  * @param unrelatedIndex the codes that the bundle declares irrelevant to every rule
- * @param distinctiveSets the value sets with a unit that other tests rarely have
+ * @param suggestibleSets the value sets with keywords, or with a unit that other tests rarely have
  * @param engineVersion that of the bundle's activation; versions 1 and 2 evaluate alike
  */
 record Classifier(
     BundleFormat format,
     CodeIndex codeIndex,
     CodeIndex unrelatedIndex,
-    List<ValueSet> distinctiveSets,
+    List<ValueSet> suggestibleSets,
+    SetUsage usage,
     CodeNames codeNames,
     Vocabulary vocabulary,
     int engineVersion,
@@ -37,14 +38,18 @@ record Classifier(
       BundleFormat format,
       List<ValueSet> usedSets,
       List<ValueSet> unrelatedSets,
+      SetUsage usage,
       CodeNames codeNames) {
     return new Classifier(
         format,
         new CodeIndex(usedSets),
         new CodeIndex(unrelatedSets),
         usedSets.stream()
-            .filter(set -> set.units().stream().anyMatch(ValueSet.Unit::isDistinctive))
+            .filter(set ->
+                !set.displayFilter().keywords().isEmpty()
+                    || set.units().stream().anyMatch(ValueSet.Unit::isDistinctive))
             .toList(),
+        usage,
         codeNames,
         Vocabulary.EMPTY,
         RuleBundle.LATEST_ENGINE_VERSION,
@@ -64,7 +69,8 @@ record Classifier(
         format,
         codeIndex,
         unrelatedIndex,
-        distinctiveSets,
+        suggestibleSets,
+        usage,
         codeNames,
         newVocabulary,
         newEngineVersion,
@@ -73,12 +79,7 @@ record Classifier(
 
   Classification classifyFact(Fact fact) {
     if (!format.usesTerminology()) {
-      BitSet sets = codeIndex.findSets(fact.getSystem(), ValueSet.normalizeCode(fact.getCode()));
-      for (Coding other : fact.getOtherCodingsList()) {
-        String code = ValueSet.normalizeCode(other.getCode());
-        sets = uniteSets(sets, codeIndex.findSets(other.getSystem(), code));
-      }
-      return new Classification(Status.CLASSIFIED, sets, NO_SETS, List.of(), fact.getUnit());
+      return classifyLiterally(fact);
     }
     LocalCodes localCodes = vocabulary.localCodesBySource().get(fact.getSourceId());
     if (fact.getQualifiersCount() > 0 || hasEffectiveOtherCoding(fact, localCodes != null)) {
@@ -90,6 +91,40 @@ record Classifier(
       cache.put(fact, localCodes, first);
     }
     return first;
+  }
+
+  /**
+   * Format 1 has no drug table, so it cannot tell an unlisted drug from a listed one's other
+   * products.
+   */
+  private Classification classifyLiterally(Fact fact) {
+    BitSet sets = codeIndex.findSets(fact.getSystem(), ValueSet.normalizeCode(fact.getCode()));
+    boolean isKnown = isKnownWithoutListing(fact, new Code(fact.getSystem(), fact.getCode()));
+    for (Coding other : fact.getOtherCodingsList()) {
+      String code = ValueSet.normalizeCode(other.getCode());
+      sets = uniteSets(sets, codeIndex.findSets(other.getSystem(), code));
+      isKnown |= isKnownWithoutListing(fact, new Code(other.getSystem(), other.getCode()));
+    }
+    Status status =
+        engineVersion < 3 || isKnown || isListedFor(fact, sets)
+            ? Status.CLASSIFIED
+            : Status.UNCLASSIFIED;
+    return new Classification(status, sets, NO_SETS, NO_SETS, NO_SETS, List.of(), fact.getUnit());
+  }
+
+  /** A list of allergens says nothing about a medication, nor a list of services about a result. */
+  private boolean isListedFor(Fact fact, BitSet sets) {
+    return engineVersion < 3 ? !sets.isEmpty() : sets.intersects(usage.getSets(fact.getType()));
+  }
+
+  /** Value sets list their LOINC and diagnosis codes, so another such code is another concept. */
+  private static boolean isKnownWithoutListing(Fact fact, Code code) {
+    if (IndexedFact.isResult(fact.getType())) {
+      return code.isValidLoinc();
+    }
+    return !ValueSet.isDrugOrAllergy(fact)
+        && (Code.isStandardSystem(code.system())
+            || (fact.getType() != Fact.Type.CONDITION && code.isUnrelatedService()));
   }
 
   /** Returns false if they are all local codes that neither a map nor the bundle can name. */
@@ -126,6 +161,9 @@ record Classifier(
     private BitSet systemicFormSets = NO_SETS;
     private List<Integer> ingredients = List.of();
 
+    /** Whether the source itself sent a code of a system that no list covers completely. */
+    private boolean hasOpenEndedCode;
+
     Accumulator(Fact fact) {
       this.fact = fact;
       unitName = Units.normalizeName(fact.getUnit());
@@ -139,10 +177,14 @@ record Classifier(
       if (composition != null) {
         addComposition(composition);
       }
+      hasOpenEndedCode |=
+          code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
+              && !vocabulary.hasMapping(fact.getSourceId(), system, text)
+              && !isIgnored(code);
       if (status == Status.CLASSIFIED
-          || composition != null
-          || !listedSets.isEmpty()
-          || isKnownWithoutListing(code)) {
+          || (composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
+          || isListedFor(fact, listedSets)
+          || (isKnownWithoutListing(fact, code) && !isDoubtful(code))) {
         status = Status.CLASSIFIED;
       } else if (status == Status.UNCLASSIFIED && isIgnored(code)) {
         status = Status.IGNORED;
@@ -154,7 +196,37 @@ record Classifier(
         topicalSets = (BitSet) topicalSets.clone();
         topicalSets.andNot(systemicFormSets);
       }
-      return new Classification(status, sets, topicalSets, ingredients, unitName);
+      return new Classification(
+              status, sets, topicalSets, systemicFormSets, NO_SETS, ingredients, unitName)
+          .withSuggestedSets(findSuggestedSets());
+    }
+
+    private BitSet findSuggestedSets() {
+      // A result is one test, whereas a diagnosis can belong to several sets.
+      if (engineVersion < 3
+          || status != Status.CLASSIFIED
+          || !hasOpenEndedCode
+          || ValueSet.isDrugOrAllergy(fact)
+          || (IndexedFact.isResult(fact.getType()) && isListedFor(fact, sets))) {
+        return NO_SETS;
+      }
+      var displays = new StringBuilder(Keywords.normalizeText(fact.getDisplay()));
+      for (Coding other : fact.getOtherCodingsList()) {
+        if (Code.isStandardSystem(Code.normalizeSystem(other.getSystem()))) {
+          displays.append(Keywords.normalizeText(other.getDisplay()));
+        }
+      }
+      String text = displays.toString();
+      BitSet selectedSets = usage.getSets(fact.getType());
+      var suggested = new BitSet();
+      for (ValueSet set : suggestibleSets) {
+        if (selectedSets.get(set.index())
+            && !sets.get(set.index())
+            && set.isSuggestedBy(text, unitName)) {
+          suggested.set(set.index());
+        }
+      }
+      return suggested;
     }
 
     private void addComposition(Composition composition) {
@@ -179,24 +251,12 @@ record Classifier(
       }
     }
 
-    /** Value sets list their LOINC and diagnosis codes, so another such code is another concept. */
-    private boolean isKnownWithoutListing(Code code) {
-      if (IndexedFact.isResult(fact.getType())) {
-        return code.isValidLoinc() && !hasDistinctiveUnit();
+    private boolean isDoubtful(Code code) {
+      if (engineVersion < 3) {
+        return IndexedFact.isResult(fact.getType())
+            && suggestibleSets.stream().anyMatch(set -> set.hasDistinctiveUnit(unitName));
       }
-      return !ValueSet.isDrugOrAllergy(fact)
-          && (Code.isStandardSystem(code.system())
-              || (fact.getType() != Fact.Type.CONDITION && code.isUnrelatedService()));
-    }
-
-    private boolean hasDistinctiveUnit() {
-      for (ValueSet set : distinctiveSets) {
-        ValueSet.Unit unit = Units.findUnit(set.units(), unitName);
-        if (unit != null && unit.isDistinctive()) {
-          return true;
-        }
-      }
-      return false;
+      return code.isMalformedDiagnosis();
     }
 
     private boolean isIgnored(Code code) {

@@ -2,14 +2,16 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.UnknownRecords;
 import com.cireda.ledger.core.terminology.Vocabulary;
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the rules that {@link BundleCompiler} produced. */
 final class CompiledBundle implements RuleBundle {
@@ -123,25 +125,24 @@ final class CompiledBundle implements RuleBundle {
 
   @Override
   public Assessment evaluate(RuleInput input) {
-    return evaluateRules(compiledRules, input, /* readsUnknownFacts= */ true);
+    return evaluateRules(compiledRules, input, null);
   }
 
   @Override
-  public Assessment evaluateFactsInHand(int ruleIndex, RuleInput input) {
-    return evaluateRules(
-        List.of(compiledRules.get(ruleIndex)), input, /* readsUnknownFacts= */ false);
+  public Assessment evaluateFactsInHand(
+      int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
+    return evaluateRules(List.of(compiledRules.get(ruleIndex)), input, standing);
   }
 
   @Override
-  public Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
-    var context =
-        createContext(
-            input, indexFacts(input.facts()), DateBound.WIDEST, /* readsUnknownFacts= */ false);
+  public Assessment evaluateStanding(
+      int ruleIndex, RuleInput input, RuleOutcome.Fires standing, boolean isSameRule) {
+    var context = createContext(input, indexFacts(input.facts()), DateReading.WIDEST, standing);
     context.suspendExpiry(standing.supporting());
     CompiledRule rule = compiledRules.get(ruleIndex);
     RuleOutcome outcome = rule.evaluate(input, context);
-    if (!(outcome instanceof RuleOutcome.Fires)) {
-      outcome = rule.updateContradicting(standing, context);
+    if (isSameRule && !(outcome instanceof RuleOutcome.Fires)) {
+      outcome = rule.updateEvidence(standing, context);
     }
     return new Assessment(
         List.of(outcome),
@@ -150,9 +151,9 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private Assessment evaluateRules(
-      List<CompiledRule> selectedRules, RuleInput input, boolean readsUnknownFacts) {
+      List<CompiledRule> selectedRules, RuleInput input, RuleOutcome.@Nullable Fires standing) {
     FactIndex facts = indexFacts(input.facts());
-    var context = createContext(input, facts, DateBound.WIDEST, readsUnknownFacts);
+    var context = createContext(input, facts, DateReading.WIDEST, standing);
     long[] readSetBits = new long[selectedRules.size()];
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
@@ -171,54 +172,121 @@ final class CompiledBundle implements RuleBundle {
       return new Assessment(
           outcomes, context.getNextChangeAt(), ImmutableLongArray.copyOf(readSetBits));
     }
-    var narrowContext = createContext(input, facts, DateBound.NARROWEST, readsUnknownFacts);
+    var narrowContext = createContext(input, facts, DateReading.NARROWEST, standing);
+    long nextChangeAt = context.getNextChangeAt();
     for (int index = 0; index < outcomes.size(); index++) {
-      RuleOutcome narrowOutcome = selectedRules.get(index).evaluate(input, narrowContext);
-      readSetBits[index] |= narrowContext.drainReadSetBits();
-      if (narrowOutcome.getClass() != outcomes.get(index).getClass()) {
-        List<UnknownRecords.Item> records =
-            Stream.of(outcomes.get(index), narrowOutcome)
-                .flatMap(outcome -> outcome.unknownRecords().stream())
-                .distinct()
-                .toList();
-        outcomes.set(index, new RuleOutcome.Unknown(true, records));
-      }
-    }
-    return new Assessment(
-        outcomes,
-        Math.min(context.getNextChangeAt(), narrowContext.getNextChangeAt()),
-        ImmutableLongArray.copyOf(readSetBits));
-  }
-
-  @Override
-  public RuleBundle removeRulesOf(RuleBundle other) {
-    return new CompiledBundle(
-        compiledRules.stream().filter(rule -> !other.getRules().contains(rule.rule())).toList(),
-        usedSets,
-        ingredients,
-        classifier,
-        bindingCount);
-  }
-
-  @Override
-  public void checkSuccessorOf(RuleBundle previous) {
-    if (!(previous instanceof CompiledBundle previousBundle)) {
-      return;
-    }
-    for (CompiledRule rule : compiledRules) {
-      for (CompiledRule previousRule : previousBundle.compiledRules) {
-        if (rule.rule().id().equals(previousRule.rule().id())) {
-          checkVersion(rule, previousRule);
+      CompiledRule rule = selectedRules.get(index);
+      for (EvaluationContext other :
+          Iterables.concat(
+              List.of(narrowContext),
+              Iterables.transform(
+                  listMixedReadings(rule, facts, demographics),
+                  dates -> createContext(input, facts, dates, standing)))) {
+        outcomes.set(index, combineOutcomes(outcomes.get(index), rule.evaluate(input, other)));
+        readSetBits[index] |= other.drainReadSetBits();
+        nextChangeAt = Math.min(nextChangeAt, other.getNextChangeAt());
+        if (outcomes.get(index) instanceof RuleOutcome.Unknown unknown && unknown.indeterminate()) {
+          break;
         }
       }
     }
+    return new Assessment(outcomes, nextChangeAt, ImmutableLongArray.copyOf(readSetBits));
+  }
+
+  private List<DateReading> listMixedReadings(
+      CompiledRule rule, FactIndex facts, Demographics demographics) {
+    return classifier.engineVersion() < 3
+        ? List.of()
+        : DateReading.listMixedReadings(
+            facts.getImpreciseFacts().stream().filter(rule::mayRead).toList(),
+            DateBound.isImprecise(demographics.getBirthDate()));
+  }
+
+  /** Returns what holds under two readings of partial dates. */
+  private RuleOutcome combineOutcomes(RuleOutcome first, RuleOutcome second) {
+    if (first.getClass() != second.getClass()) {
+      return new RuleOutcome.Unknown(
+          true,
+          Stream.of(first, second)
+              .flatMap(outcome -> outcome.unknownRecords().stream())
+              .distinct()
+              .toList());
+    }
+    if (classifier.engineVersion() >= 3
+        && first instanceof RuleOutcome.Fires firstFinding
+        && second instanceof RuleOutcome.Fires secondFinding
+        && (firstFinding.severity() != secondFinding.severity()
+            || !firstFinding.summary().equals(secondFinding.summary()))) {
+      RuleOutcome.Fires certain =
+          secondFinding.severity().compareTo(firstFinding.severity()) < 0
+              ? secondFinding
+              : firstFinding;
+      return new RuleOutcome.Fires(
+          certain.severity(),
+          certain.summary(),
+          certain.supporting(),
+          certain.contradicting(),
+          certain.unknownRecords(),
+          /* indeterminate= */ true);
+    }
+    return first;
+  }
+
+  @Override
+  public boolean isReadBy(String ruleId, Fact fact) {
+    CompiledRule rule = findRule(ruleId);
+    return rule != null
+        && rule.mayRead(IndexedFact.of(fact, 0, DateBound.WIDEST, classifier.classifyFact(fact)));
+  }
+
+  @Override
+  public int findLowestVersion(
+      String ruleId, List<RuleBundle> predecessors, boolean comparesValueSets) {
+    CompiledRule previous = findLastDefinition(ruleId, predecessors);
+    if (previous == null) {
+      return 1;
+    }
+    return previous.rule().version()
+        + (Objects.requireNonNull(findRule(ruleId)).hasSameDefinition(previous, comparesValueSets)
+            ? 0
+            : 1);
+  }
+
+  @Override
+  public void checkSuccessorOf(List<RuleBundle> predecessors) {
+    for (CompiledRule rule : compiledRules) {
+      CompiledRule previous = findLastDefinition(rule.rule().id(), predecessors);
+      if (previous != null) {
+        checkVersion(rule, previous);
+      }
+    }
+  }
+
+  private static @Nullable CompiledRule findLastDefinition(
+      String ruleId, List<RuleBundle> newestFirst) {
+    for (RuleBundle bundle : newestFirst) {
+      CompiledRule rule =
+          bundle instanceof CompiledBundle compiled ? compiled.findRule(ruleId) : null;
+      if (rule != null) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable CompiledRule findRule(String ruleId) {
+    return compiledRules.stream()
+        .filter(rule -> rule.rule().id().equals(ruleId))
+        .findFirst()
+        .orElse(null);
   }
 
   private static void checkVersion(CompiledRule rule, CompiledRule previous) {
     int version = rule.rule().version();
     int previousVersion = previous.rule().version();
     if (version < previousVersion
-        || (version == previousVersion && !rule.logic().equals(previous.logic()))) {
+        || (version == previousVersion
+            && !rule.hasSameDefinition(previous, /* comparesValueSets= */ true))) {
       throw new InvalidBundleException(
           rule.line(),
           "rule "
@@ -231,11 +299,10 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private EvaluationContext createContext(
-      RuleInput input, FactIndex facts, DateBound bound, boolean readsUnknownFacts) {
-    var context =
-        new EvaluationContext(input, facts, bound, classifier.format(), setCount, bindingCount);
-    if (!readsUnknownFacts) {
-      context.discardUnknownFacts();
+      RuleInput input, FactIndex facts, DateReading dates, RuleOutcome.@Nullable Fires standing) {
+    var context = new EvaluationContext(input, facts, dates, classifier, setCount, bindingCount);
+    if (standing != null) {
+      context.beginRevision(standing.supporting());
     }
     return context;
   }

@@ -21,12 +21,18 @@ import java.util.stream.Stream;
  * A rule that fires when any of its clauses does.
  *
  * @param line of the rule's version in the bundle's source
- * @param logic everything that decides an outcome, for comparison with another bundle's rule
+ * @param logic all that decides an outcome apart from {@code valueSets}, for comparison with
+ *     another bundle's rule
  * @param findings in order of precedence; the last applies when no other does
  * @param clauses one for each {@code forEach} item
  */
 record CompiledRule(
-    Rule rule, int line, Logic logic, List<Finding> findings, List<Clause> clauses) {
+    Rule rule,
+    int line,
+    Logic logic,
+    List<ValueSet> valueSets,
+    List<Finding> findings,
+    List<Clause> clauses) {
   private static final RuleOutcome CLEAR = new RuleOutcome.Clear();
   private static final RuleOutcome INDETERMINATE = new RuleOutcome.Unknown(true, List.of());
 
@@ -43,16 +49,36 @@ record CompiledRule(
       List<Expression> supporting,
       List<Expression> contradicting) {}
 
-  /** {@code terms} are the sources of the expressions and the contents of their value sets. */
+  /** {@code terms} are the format and the sources of the expressions. */
   record Logic(Set<Source.Kind> neededKinds, List<Finding> findings, List<Object> terms) {}
 
+  /** Returns whether {@code fact} is or may be in one of the rule's value sets. */
+  boolean mayRead(IndexedFact fact) {
+    return valueSets.stream()
+        .anyMatch(set ->
+            fact.classification().sets().get(set.index())
+                || (set.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX
+                    && ValueSet.isDrugOrAllergy(fact.fact()))
+                || (fact.hasUnknownCode() && fact.mayBelongTo(set)));
+  }
+
+  boolean hasSameDefinition(CompiledRule other, boolean comparesValueSets) {
+    return logic.equals(other.logic)
+        && (!comparesValueSets || listSetContents().equals(other.listSetContents()));
+  }
+
+  private List<List<Object>> listSetContents() {
+    return valueSets.stream().map(ValueSet::listContents).toList();
+  }
+
   RuleOutcome evaluate(RuleInput input, EvaluationContext context) {
-    context.beginRule(isBehind(input), readRetainedFacts(input, context));
+    context.beginRule(readRetainedFacts(input, context));
     List<Clause> firedClauses = List.of();
     boolean isUnknown = false;
     boolean isIndeterminate = false;
     var candidates = new ArrayList<Candidate>();
     for (Clause clause : clauses) {
+      context.beginClause(isBehind(input) && !isStanding(clause, context));
       Object result = clause.condition.evaluate(context);
       List<Candidate> findingCandidates = context.drainFindingCandidates();
       if (result instanceof CelUnknownSet cause) {
@@ -65,11 +91,12 @@ record CompiledRule(
         firedClauses = firedClauses.isEmpty() ? new ArrayList<>() : firedClauses;
         firedClauses.add(clause);
         candidates.addAll(findingCandidates);
+        addIgnoredCandidates(clause.condition, context, candidates);
       }
     }
     RuleOutcome outcome = CLEAR;
     if (!firedClauses.isEmpty()) {
-      outcome = describeFinding(firedClauses, listRecords(candidates), context);
+      outcome = describeFinding(firedClauses, candidates, context);
     } else if (isUnknown) {
       outcome = new RuleOutcome.Unknown(isIndeterminate, listRecords(candidates));
     }
@@ -77,35 +104,65 @@ record CompiledRule(
   }
 
   /**
-   * Returns {@code standing} without replaced contradicting facts and with new ones, or clear if a
-   * supporting fact was replaced. Its supporting facts must be non-expiring in {@code context}.
+   * Returns whether {@code clause} supports the recommendation that is being revised. Only such a
+   * clause has established its absences; another must not conclude one from a late source.
    */
-  RuleOutcome updateContradicting(RuleOutcome.Fires standing, EvaluationContext context) {
+  private boolean isStanding(Clause clause, EvaluationContext context) {
+    Set<RecordKey> records = context.getStandingRecords();
+    return records != null
+        && (clauses.size() == 1
+            || streamFacts(clause.supporting, context)
+                .anyMatch(fact -> records.contains(RecordKey.of(fact.fact()))));
+  }
+
+  private static void addIgnoredCandidates(
+      Expression condition, EvaluationContext context, List<Candidate> candidates) {
+    CelUnknownSet unknown = context.evaluateStrictly(condition);
+    if (unknown != null) {
+      candidates.addAll(context.listCandidates(unknown));
+    }
+  }
+
+  /**
+   * Returns {@code standing} without replaced contradicting facts and with new evidence, or clear
+   * if a supporting fact was replaced. Its supporting facts must be non-expiring in {@code
+   * context}.
+   */
+  RuleOutcome updateEvidence(RuleOutcome.Fires standing, EvaluationContext context) {
     var effective = new HashSet<>(context.getInputFacts());
     if (!effective.containsAll(standing.supporting())) {
       return CLEAR;
     }
+    List<Clause> standingClauses =
+        clauses.stream()
+            .filter(
+                clause -> streamFacts(clause.supporting, context).anyMatch(context::isNonExpiring))
+            .toList();
+    var supporting = new ArrayList<>(standing.supporting());
     Set<RecordKey> supportingKeys =
-        standing.supporting().stream().map(RecordKey::of).collect(Collectors.toSet());
+        supporting.stream().map(RecordKey::of).collect(Collectors.toCollection(HashSet::new));
+    var contradicting = new LinkedHashSet<>(standing.contradicting());
+    contradicting.retainAll(effective);
+    if (context.getEngineVersion() >= 3) {
+      for (Clause clause : standingClauses) {
+        for (Fact fact : streamFacts(clause.supporting, context).map(IndexedFact::fact).toList()) {
+          if (!contradicting.contains(fact) && supportingKeys.add(RecordKey.of(fact))) {
+            supporting.add(fact);
+          }
+        }
+      }
+    }
     var added =
         new LinkedHashSet<>(
             FactList.selectItems(
                 context.getInputFacts(), fact -> supportingKeys.contains(RecordKey.of(fact))));
-    for (Clause clause : clauses) {
-      if (streamFacts(clause.supporting, context).anyMatch(context::isNonExpiring)) {
-        streamFacts(clause.contradicting, context).forEach(fact -> added.add(fact.fact()));
-      }
+    for (Clause clause : standingClauses) {
+      streamFacts(clause.contradicting, context).forEach(fact -> added.add(fact.fact()));
     }
-    standing.supporting().forEach(added::remove);
-    var contradicting = new LinkedHashSet<>(standing.contradicting());
-    contradicting.retainAll(effective);
+    supporting.forEach(added::remove);
     contradicting.addAll(added);
     return new RuleOutcome.Fires(
-        standing.severity(),
-        standing.summary(),
-        standing.supporting(),
-        List.copyOf(contradicting),
-        List.of());
+        standing.severity(), standing.summary(), supporting, List.copyOf(contradicting), List.of());
   }
 
   private static Stream<IndexedFact> streamFacts(
@@ -131,9 +188,7 @@ record CompiledRule(
   }
 
   private RuleOutcome describeFinding(
-      List<Clause> firedClauses,
-      List<UnknownRecords.Item> unknownRecords,
-      EvaluationContext context) {
+      List<Clause> firedClauses, List<Candidate> candidates, EvaluationContext context) {
     int findingIndex = findings.size() - 1;
     var evidence = new Evidence(context.getInputFacts());
     for (Clause clause : firedClauses) {
@@ -141,6 +196,7 @@ record CompiledRule(
         if (clause.findingConditions.get(index).evaluate(context).equals(true)) {
           findingIndex = index;
         }
+        addIgnoredCandidates(clause.findingConditions.get(index), context, candidates);
       }
       clause.supporting.forEach(item -> evidence.addSupporting(evaluateFacts(item, context)));
       clause.contradicting.forEach(item -> evidence.addContradicting(evaluateFacts(item, context)));
@@ -151,7 +207,7 @@ record CompiledRule(
         finding.summary,
         evidence.getSupporting(),
         evidence.getContradicting(),
-        unknownRecords);
+        listRecords(candidates));
   }
 
   private static List<IndexedFact> evaluateFacts(Expression expression, EvaluationContext context) {
@@ -168,10 +224,10 @@ record CompiledRule(
   }
 
   /** Reads outside CEL, which would turn one replica's storage failure into an outcome. */
-  private Map<RecordKey, Fact> readRetainedFacts(RuleInput input, EvaluationContext context) {
+  private Map<RecordKey, List<Fact>> readRetainedFacts(RuleInput input, EvaluationContext context) {
     List<Fact> facts = context.hasFill() ? input.retainedEvidence().apply(rule.id()) : List.of();
     return facts.isEmpty()
         ? Map.of()
-        : facts.stream().collect(Collectors.toMap(RecordKey::of, fact -> fact, (_, last) -> last));
+        : facts.stream().collect(Collectors.groupingBy(RecordKey::of));
   }
 }

@@ -9,6 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EvaluationContext {
   private final RuleInput input;
-  private final DateBound bound;
+  private final DateReading dates;
   private final BundleFormat format;
+  private final int engineVersion;
 
   /** The facts that may belong to any value set. */
   private final List<Candidate> unknownFacts = new ArrayList<>();
@@ -30,6 +35,12 @@ final class EvaluationContext {
   private final FactIndex index;
   private final @Nullable FactList[] visibleFactsBySet;
   private final @Nullable Object[] bindingValues;
+
+  /** The bindings' values during {@link #evaluateStrictly}; null outside it. */
+  private @Nullable Object @Nullable [] strictBindingValues;
+
+  private boolean hasIgnoredCandidates;
+  private @Nullable Set<RecordKey> standingRecords;
   private @Nullable Object age;
   private long nextChangeAt = Long.MAX_VALUE;
   private long readSetBits = SetBits.UNKNOWN_CODE;
@@ -37,29 +48,83 @@ final class EvaluationContext {
 
   // The rule being evaluated.
   private boolean isBehind;
-  private Map<RecordKey, Fact> retainedFacts = Map.of();
+  private Map<RecordKey, List<Fact>> retainedFacts = Map.of();
   private boolean hasError;
   private final List<Candidate> findingCandidates = new ArrayList<>();
 
   EvaluationContext(
       RuleInput input,
       FactIndex inputFacts,
-      DateBound bound,
-      BundleFormat format,
+      DateReading dates,
+      Classifier classifier,
       int setCount,
       int bindingCount) {
     this.input = input;
     this.inputFacts = inputFacts;
-    this.bound = bound;
-    this.format = format;
-    index = bound == DateBound.WIDEST ? inputFacts : inputFacts.getNarrowIndex();
+    this.dates = dates;
+    format = classifier.format();
+    engineVersion = classifier.engineVersion();
+    index = dates.equals(DateReading.NARROWEST) ? inputFacts.getNarrowIndex() : inputFacts;
     visibleFactsBySet = new FactList[setCount];
     bindingValues = new Object[bindingCount];
-    for (IndexedFact fact : index.getUnknownFacts()) {
+    for (IndexedFact fact : readIndexes(source -> List.copyOf(source.getUnknownFacts()))) {
       if (!isBefore(fact.start())) {
         unknownFacts.add(fact.toCandidate());
       }
     }
+  }
+
+  /** Returns the facts that {@code reader} finds, each at its bound. */
+  private List<IndexedFact> readIndexes(Function<FactIndex, List<IndexedFact>> reader) {
+    LongPredicate isNarrowed = dates.narrowedFacts();
+    if (isNarrowed == null) {
+      return reader.apply(index);
+    }
+    return Stream.concat(
+            reader.apply(index).stream().filter(fact -> !isNarrowed.test(fact.arrivalOrder())),
+            reader.apply(index.getNarrowIndex()).stream()
+                .filter(fact -> isNarrowed.test(fact.arrivalOrder())))
+        .sorted()
+        .toList();
+  }
+
+  int getEngineVersion() {
+    return engineVersion;
+  }
+
+  /**
+   * Revises, on the facts in hand, a recommendation that {@code facts} support. Must precede the
+   * first rule.
+   */
+  void beginRevision(List<Fact> facts) {
+    unknownFacts.clear();
+    standingRecords = facts.stream().map(RecordKey::of).collect(Collectors.toSet());
+  }
+
+  /** Returns null unless a recommendation is being revised. */
+  @Nullable Set<RecordKey> getStandingRecords() {
+    return standingRecords;
+  }
+
+  /** Returns the value of {@code isEmpty()} for a list with only {@code candidates}. */
+  Object evaluateEmptiness(List<Candidate> candidates) {
+    hasIgnoredCandidates = true;
+    return strictBindingValues == null ? true : createUnknown(candidates);
+  }
+
+  /**
+   * Returns the unknown that the evaluated {@code condition} would be if {@code isEmpty()} did not
+   * ignore candidates, or null if its value is certain.
+   */
+  @Nullable CelUnknownSet evaluateStrictly(Expression condition) {
+    if (engineVersion < 3 || !hasIgnoredCandidates) {
+      return null;
+    }
+    strictBindingValues = new Object[bindingValues.length];
+    Object result = condition.evaluate(this);
+    strictBindingValues = null;
+    findingCandidates.clear();
+    return result instanceof CelUnknownSet unknown ? unknown : null;
   }
 
   FactIndex getInputFacts() {
@@ -83,11 +148,6 @@ final class EvaluationContext {
   }
 
   /** Must precede the first rule. */
-  void discardUnknownFacts() {
-    unknownFacts.clear();
-  }
-
-  /** Must precede the first rule. */
   void suspendExpiry(List<Fact> facts) {
     nonExpiringFacts = Set.copyOf(facts);
   }
@@ -105,8 +165,11 @@ final class EvaluationContext {
     return isNonExpiring(fact) || isBefore(expiryTime);
   }
 
-  void beginRule(boolean isBehind, Map<RecordKey, Fact> retainedFacts) {
+  void beginClause(boolean isBehind) {
     this.isBehind = isBehind;
+  }
+
+  void beginRule(Map<RecordKey, List<Fact>> retainedFacts) {
     this.retainedFacts = retainedFacts;
     hasError = false;
   }
@@ -125,14 +188,18 @@ final class EvaluationContext {
     recordRead(SetBits.ofSet(valueSet.index()));
     FactList visible = visibleFactsBySet[valueSet.index()];
     if (visible == null) {
-      SortedFacts set = index.findSet(valueSet.index());
-      List<IndexedFact> facts = set == null ? List.of() : set.listStarted(this);
+      List<IndexedFact> facts =
+          readIndexes(source -> {
+            SortedFacts set = source.findSet(valueSet.index());
+            return set == null ? List.of() : set.listStarted(this);
+          });
       if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
         facts = new DrugsAndAllergies(facts, this);
       }
-      List<Candidate> candidates = selectCandidates(valueSet);
+      List<Candidate> candidates =
+          FactList.selectItems(unknownFacts, item -> item.fact().mayBelongTo(valueSet));
       // In format 1, a set without facts passes no units on to a union.
-      boolean hasUnits = set != null || format.usesTerminology();
+      boolean hasUnits = index.findSet(valueSet.index()) != null || format.usesTerminology();
       visible =
           new FactList(
               this,
@@ -143,15 +210,6 @@ final class EvaluationContext {
       visibleFactsBySet[valueSet.index()] = visible;
     }
     return visible;
-  }
-
-  private List<Candidate> selectCandidates(ValueSet valueSet) {
-    if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
-      // Only a marker's membership in the predefined set is uncertain.
-      return FactList.selectItems(unknownFacts, Candidate::isWildcard);
-    }
-    return FactList.selectItems(
-        unknownFacts, item -> valueSet.mayContain(item.fact().fact().getType()));
   }
 
   /** Returns an unknown from which {@link #listCandidates} recovers {@code candidates}. */
@@ -190,10 +248,11 @@ final class EvaluationContext {
   }
 
   Object getValue(Variable.Binding binding) {
-    Object value = bindingValues[binding.index()];
+    @Nullable Object[] values = strictBindingValues == null ? bindingValues : strictBindingValues;
+    Object value = values[binding.index()];
     if (value == null) {
       value = binding.expression().evaluate(this);
-      bindingValues[binding.index()] = value;
+      values[binding.index()] = value;
     }
     return value;
   }
@@ -202,17 +261,22 @@ final class EvaluationContext {
   Object getAge() {
     if (age == null) {
       String birthDate = input.demographics().getBirthDate();
-      age = birthDate.isEmpty() ? Truth.INDETERMINATE : computeAge(bound.resolveStart(birthDate));
+      age =
+          birthDate.isEmpty()
+              ? Truth.INDETERMINATE
+              : computeAge(dates.bound().resolveStart(birthDate));
     }
     return age;
   }
 
   /** Returns whether {@code fill} counts although its supply may have run out. */
   boolean isRetainedFill(IndexedFact fill) {
-    Fact cited = retainedFacts.isEmpty() ? null : retainedFacts.get(RecordKey.of(fill.fact()));
+    List<Fact> cited =
+        retainedFacts.isEmpty() ? null : retainedFacts.get(RecordKey.of(fill.fact()));
     // A correction takes the cited fact's position; another variant of its revision does not.
     return cited != null
-        && (fill.fact().getRevision() > cited.getRevision() || fill.fact().equals(cited));
+        && (fill.fact().getRevision() > cited.getLast().getRevision()
+            || cited.contains(fill.fact()));
   }
 
   void recordError() {

@@ -32,8 +32,8 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   /** The facts that may belong to any value set. */
   private final SortedSet<IndexedFact> unknownFacts = new TreeSet<>(ARRIVAL_ORDER);
 
+  private final SortedSet<IndexedFact> impreciseFacts = new TreeSet<>(ARRIVAL_ORDER);
   private int fillCount;
-  private int impreciseDateCount;
 
   /** The same facts with partial dates at their narrowest; built on first use. */
   private @Nullable FactIndex narrowIndex;
@@ -104,7 +104,11 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
   }
 
   boolean hasImpreciseDate() {
-    return impreciseDateCount > 0;
+    return !impreciseFacts.isEmpty();
+  }
+
+  Collection<IndexedFact> getImpreciseFacts() {
+    return impreciseFacts;
   }
 
   /** The result has the indexes, but not the list. */
@@ -133,9 +137,8 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
     if (fact.getType() == Fact.Type.MEDICATION_DISPENSE) {
       fillCount += change;
     }
-    if (DateBound.isImprecise(fact.getValidFromDate())
-        || DateBound.isImprecise(fact.getValidToDate())) {
-      impreciseDateCount += change;
+    if (indexed.hasImpreciseDate()) {
+      var _ = isAdded ? impreciseFacts.add(indexed) : impreciseFacts.remove(indexed);
     }
     updateNarrowIndex(indexed, isAdded);
   }

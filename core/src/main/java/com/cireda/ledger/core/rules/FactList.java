@@ -39,14 +39,23 @@ record FactList(
     return facts.isEmpty();
   }
 
+  /** Implements {@code isEmpty()}, which decides on the facts in hand. */
+  Object evaluateEmptiness() {
+    List<Candidate> possible = isEmpty() ? listPossibleMembers() : List.of();
+    return possible.isEmpty() ? isEmpty() : context.evaluateEmptiness(possible);
+  }
+
+  private List<Candidate> listPossibleMembers() {
+    return selectItems(candidates, candidate -> candidate.mode() != Candidate.Mode.NO_VALUE);
+  }
+
   boolean isCertainlyEmpty() {
     return facts.isEmpty() && candidates.isEmpty();
   }
 
   /** Returns a {@link Boolean} or one of {@link Truth}'s unknowns. */
   Object exists() {
-    List<Candidate> possible =
-        selectItems(candidates, candidate -> candidate.mode() != Candidate.Mode.NO_VALUE);
+    List<Candidate> possible = listPossibleMembers();
     if (!isEmpty()) {
       if (basis == Basis.COMPARISON) {
         // Another value may be worse than those in hand.

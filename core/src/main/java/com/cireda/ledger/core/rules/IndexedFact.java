@@ -38,11 +38,17 @@ record IndexedFact(
   }
 
   long getLastInstantOfStart() {
-    // The start of a year or month is already one of its two bounds.
-    String date = fact.getValidFromDate();
-    return date.isEmpty() || DateBound.isImprecise(date)
-        ? start
-        : start + TimeFilters.DAY_MICROS - 1;
+    return hasDateOnlyStart() ? start + TimeFilters.DAY_MICROS - 1 : start;
+  }
+
+  /** The start of a year or month is already one of its two bounds. */
+  boolean hasDateOnlyStart() {
+    return !fact.getValidFromDate().isEmpty() && !DateBound.isImprecise(fact.getValidFromDate());
+  }
+
+  boolean hasImpreciseDate() {
+    return DateBound.isImprecise(fact.getValidFromDate())
+        || DateBound.isImprecise(fact.getValidToDate());
   }
 
   long getFirstInstantOfEnd() {
@@ -85,6 +91,17 @@ record IndexedFact(
         ? fact.getPossibleTypesCount() == 0
             || fact.getPossibleTypesList().stream().anyMatch(typeFilter)
         : typeFilter.test(fact.getType());
+  }
+
+  /** Returns whether this fact, whose code is unknown, may belong to {@code valueSet}. */
+  boolean mayBelongTo(ValueSet valueSet) {
+    if (valueSet.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX) {
+      // Only a marker's membership in the predefined set is uncertain.
+      return isMarker();
+    }
+    return classification.suggestedSets().isEmpty()
+        ? valueSet.mayContain(fact.getType())
+        : classification.suggestedSets().get(valueSet.index());
   }
 
   Candidate toCandidate() {

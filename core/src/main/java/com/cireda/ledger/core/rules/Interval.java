@@ -27,6 +27,20 @@ record Interval(double minimum, double maximum) {
     return Math.rint(value * 1e6) / 1e6;
   }
 
+  /** Returns false without a number, and for one that no test of {@code valueSet} can have. */
+  static boolean hasPossibleValue(IndexedFact result, ValueSet valueSet) {
+    ValueSet.Unit unit = Units.findUnit(valueSet.units(), result.classification().unit());
+    if (unit == null) {
+      return hasNumber(result);
+    }
+    Interval value = convertValue(result.fact(), unit, true);
+    return value != null && value.overlaps(valueSet.possibleValues());
+  }
+
+  boolean overlaps(Interval other) {
+    return minimum <= other.maximum && maximum >= other.minimum;
+  }
+
   boolean isExact() {
     return minimum == maximum;
   }

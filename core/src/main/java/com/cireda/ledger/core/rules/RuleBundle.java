@@ -55,23 +55,34 @@ public interface RuleBundle {
   /** Evaluates every rule. Never throws on any input. */
   Assessment evaluate(RuleInput input);
 
-  /** Evaluates one rule as if the records that are not understood were absent. */
-  Assessment evaluateFactsInHand(int ruleIndex, RuleInput input);
+  /**
+   * Evaluates one rule as if the records that are not understood were absent and, for the clauses
+   * that support {@code standing}, as if no source were behind.
+   */
+  Assessment evaluateFactsInHand(int ruleIndex, RuleInput input, RuleOutcome.Fires standing);
 
   /**
    * As {@link #evaluateFactsInHand}, but the supporting facts of {@code standing} do not expire. If
-   * the rule still does not fire although they are all effective, the outcome is {@code standing}
-   * with its contradicting evidence updated.
+   * the rule still does not fire although they are all effective, and {@code isSameRule} says that
+   * this version of it issued {@code standing}, the outcome is {@code standing} with its evidence
+   * updated.
    */
-  Assessment evaluateStanding(int ruleIndex, RuleInput input, RuleOutcome.Fires standing);
+  Assessment evaluateStanding(
+      int ruleIndex, RuleInput input, RuleOutcome.Fires standing, boolean isSameRule);
 
-  /** Returns a bundle of the rules that {@code other} lacks or has in another version. */
-  RuleBundle removeRulesOf(RuleBundle other);
+  /** Returns whether {@code fact} is or may be in a value set of the rule. */
+  boolean isReadBy(String ruleId, Fact fact);
 
   /**
-   * Checks that this bundle may replace {@code previous}.
+   * Returns the lowest version that one of this bundle's rules can have after {@code predecessors},
+   * which are newest first.
+   */
+  int findLowestVersion(String ruleId, List<RuleBundle> predecessors, boolean comparesValueSets);
+
+  /**
+   * Checks that this bundle may follow {@code predecessors}, which are newest first.
    *
    * @throws InvalidBundleException if a rule changed without a higher version
    */
-  void checkSuccessorOf(RuleBundle previous);
+  void checkSuccessorOf(List<RuleBundle> predecessors);
 }

@@ -96,7 +96,7 @@ final class RuleFunctions {
               (list, qualifier) -> list.filter(fact -> fact.hasQualifier(qualifier))),
           defineFunction(FACTS, "except", FACTS, FACTS_ARG, FactList::except),
           defineFunction(FACTS, "union", FACTS, FACTS_ARG, FactList::union),
-          defineFunction(FACTS, "isEmpty", BOOL, FactList::isEmpty),
+          defineFunction(FACTS, "isEmpty", BOOL, FactList::evaluateEmptiness),
           defineFunction(FACTS, "exists", BOOL, FactList::exists),
           defineFunction(FACTS, "hasCoverageBelow", BOOL, INT_ARG, Coverage::isBelow));
 

@@ -12,14 +12,33 @@ public sealed interface RuleOutcome {
     return List.of();
   }
 
-  /** The evidence lists hold facts of the input, in a deterministic order. */
+  /**
+   * The evidence lists hold facts of the input, in a deterministic order.
+   *
+   * @param indeterminate whether another reading of a partial date gives another finding
+   */
   record Fires(
       Severity severity,
       String summary,
       List<Fact> supporting,
       List<Fact> contradicting,
-      List<UnknownRecords.Item> unknownRecords)
-      implements RuleOutcome {}
+      List<UnknownRecords.Item> unknownRecords,
+      boolean indeterminate)
+      implements RuleOutcome {
+    public Fires(
+        Severity severity,
+        String summary,
+        List<Fact> supporting,
+        List<Fact> contradicting,
+        List<UnknownRecords.Item> unknownRecords) {
+      this(severity, summary, supporting, contradicting, unknownRecords, false);
+    }
+
+    public Fires withEvidence(List<Fact> newSupporting, List<Fact> newContradicting) {
+      return new Fires(
+          severity, summary, newSupporting, newContradicting, unknownRecords, indeterminate);
+    }
+  }
 
   record Clear() implements RuleOutcome {}
 

@@ -1,10 +1,13 @@
 package com.cireda.ledger.core.rules;
 
+import com.cireda.ledger.core.model.Fact;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.ast.CelConstant;
 import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableExpr;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.SimpleType;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,10 +51,16 @@ final class Scope {
 
   private final BundleCompiler compiler;
   private final List<Object> logicTerms;
+  private final List<ValueSet> ruleSets;
+  private final Map<String, BitSet> sourceSetsByName = new HashMap<>();
   private final Map<String, Variable> bindings = new HashMap<>();
 
-  /** Appends to {@code logicTerms} whatever the compiled expressions' results depend on. */
-  Scope(BundleCompiler compiler, List<Object> logicTerms) {
+  /**
+   * Appends the compiled expressions to {@code logicTerms}, and their value sets to {@code
+   * ruleSets}.
+   */
+  Scope(BundleCompiler compiler, List<Object> logicTerms, List<ValueSet> ruleSets) {
+    this.ruleSets = ruleSets;
     this.compiler = compiler;
     this.logicTerms = logicTerms;
   }
@@ -124,11 +133,37 @@ final class Scope {
               + ", found "
               + type.name());
     }
+    nodes.forEach(this::recordSelection);
+    if (type.equals(RuleFunctions.CODES)) {
+      sourceSetsByName.put(role, findSourceSets(parsed.getExpr()));
+    }
     return new Expression(
         CelEngine.createProgram(checked, source),
         type,
         Map.copyOf(variables),
         findRequiredSet(parsed.getExpr(), variables));
+  }
+
+  private void recordSelection(CelExpr node) {
+    CelExpr.CelCall call = node.callOrDefault();
+    String typeName =
+        call.function().equals("ofType") ? call.args().getFirst().constant().stringValue() : "";
+    for (Fact.Type type : Selectors.listSelectedTypes(call.function(), typeName)) {
+      compiler.getUsage().addSelection(findSourceSets(node), type);
+    }
+  }
+
+  /** Returns the value sets whose facts the value of {@code node} can hold. */
+  private BitSet findSourceSets(CelExpr node) {
+    if (node.callOrDefault().target().isPresent()) {
+      return findSourceSets(node.call().target().orElseThrow());
+    }
+    return CelNavigableExpr.fromExpr(node)
+        .children()
+        .map(child -> findSourceSets(child.expr()))
+        .reduce(
+            sourceSetsByName.getOrDefault(node.identOrDefault().name(), Classification.NO_SETS),
+            Classification::uniteSets);
   }
 
   /** Follows the first operand of conjunctions, and the receivers of filters, to a value set. */
@@ -153,7 +188,8 @@ final class Scope {
       return variable;
     }
     ValueSet valueSet = compiler.useValueSet(name, source);
-    logicTerms.add(List.of(valueSet.patterns(), valueSet.units(), valueSet.maxValue()));
+    ruleSets.add(valueSet);
+    sourceSetsByName.computeIfAbsent(name, _ -> new BitSet()).set(valueSet.index());
     return new Variable.Codes(valueSet);
   }
 

@@ -4,10 +4,12 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.terminology.Code;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,6 +21,23 @@ final class Selectors {
       Stream.of(Fact.Type.values())
           .filter(type -> type != Fact.Type.TYPE_UNSPECIFIED && type != Fact.Type.UNRECOGNIZED)
           .collect(Collectors.toUnmodifiableMap(Selectors::formatType, type -> type));
+
+  /** The RxCUIs of the ingredients whose every form for the skin is systemic. */
+  private static final Set<Integer> TRANSDERMAL_INGREDIENTS =
+      Set.of(
+          784649, // asenapine
+          1819, // buprenorphine
+          2599, // clonidine
+          4337, // fentanyl
+          26237, // granisetron
+          6901, // methylphenidate
+          7407, // nicotine
+          4917, // nitroglycerin
+          32675, // oxybutynin
+          183379, // rivastigmine
+          616739, // rotigotine
+          9601, // scopolamine
+          9639); // selegiline
 
   private record SourceCode(String sourceId, Code code) {}
 
@@ -36,6 +55,24 @@ final class Selectors {
 
   static boolean isTypeName(String name) {
     return TYPES_BY_NAME.containsKey(name);
+  }
+
+  /**
+   * Lists the types whose affirmed facts {@code function} selects. {@code typeName} is the argument
+   * of {@code ofType}.
+   */
+  static List<Fact.Type> listSelectedTypes(String function, String typeName) {
+    Predicate<Fact.Type> isSelected =
+        switch (function) {
+          case "ofType" -> type -> formatType(type).equals(typeName);
+          case "taking", "takingDaysAgo", "takingByAnyRoute" -> IndexedFact::isMedication;
+          case "diagnoses" -> Selectors::isDiagnosis;
+          case "allergies" -> type -> isDiagnosis(type) || type == Fact.Type.ALLERGY;
+          case "results" -> IndexedFact::isResult;
+          case "events" -> Selectors::isEvent;
+          default -> _ -> false;
+        };
+    return TYPES_BY_NAME.values().stream().filter(isSelected).toList();
   }
 
   static FactList selectType(FactList codes, String typeName) {
@@ -62,12 +99,13 @@ final class Selectors {
       return codes;
     }
     EvaluationContext context = codes.context();
+    FactList drugs = selectAffirmed(codes, IndexedFact::isMedication);
     FactList current =
         selectFirstPerSourceAndCode(
-            selectAffirmed(codes, IndexedFact::isMedication),
+            includesTopical ? drugs : separateContradictedRoutes(drugs),
             /* newestFirst= */ true,
             fact -> {
-              if ((!includesTopical && isTopical(fact, codes.valueSet()))
+              if ((!includesTopical && isTopical(fact, codes))
                   || context.isBefore(fact.start() + shift)) {
                 return false;
               }
@@ -81,9 +119,36 @@ final class Selectors {
     return separateUnconfirmedOrders(current, shift);
   }
 
-  private static boolean isTopical(IndexedFact drug, ValueSet valueSet) {
-    return drug.hasQualifier("topical")
-        || drug.classification().topicalSets().get(valueSet.index());
+  /** Either the code or the route of a tablet that is said to be topical is wrong. */
+  private static FactList separateContradictedRoutes(FactList drugs) {
+    return convertToCandidates(
+        drugs,
+        Reason.UNCLASSIFIED_CODE,
+        drug ->
+            drug.hasQualifier("topical")
+                && !isTopical(drug, drugs)
+                && !mayBeTransdermal(drug, drugs.valueSet()));
+  }
+
+  private static boolean mayBeTransdermal(IndexedFact drug, ValueSet valueSet) {
+    List<Integer> ingredients = drug.classification().ingredients();
+    return !Collections.disjoint(
+        TRANSDERMAL_INGREDIENTS, ingredients.isEmpty() ? valueSet.ingredients() : ingredients);
+  }
+
+  /** Sources also give the route "topical" to a transdermal patch, which is systemic. */
+  private static boolean isTopical(IndexedFact drug, FactList codes) {
+    Classification classification = drug.classification();
+    if (classification.topicalSets().get(codes.valueSet().index())) {
+      return true;
+    }
+    if (!drug.hasQualifier("topical")) {
+      return false;
+    }
+
+    return codes.context().getEngineVersion() < 3
+        || (!classification.systemicFormSets().get(codes.valueSet().index())
+            && !mayBeTransdermal(drug, codes.valueSet()));
   }
 
   /** Sources rarely end an order, so an old one proves neither use nor its end. */
@@ -92,25 +157,30 @@ final class Selectors {
     if (expiry == 0) {
       return current;
     }
-    FactList unconfirmed =
-        current.filterFacts(fact ->
+    return convertToCandidates(
+        current,
+        Reason.UNCONFIRMED_ORDER,
+        fact ->
             fact.fact().getType() == Fact.Type.MEDICATION_ORDER
                 && !fact.fact().hasValidTo()
                 && !current.context().isUnexpired(fact, fact.start() + expiry + shift));
-    return unconfirmed.isEmpty()
-        ? current
-        : current
-            .except(unconfirmed)
+  }
+
+  private static FactList convertToCandidates(
+      FactList list, Reason reason, Predicate<IndexedFact> isUncertain) {
+    FactList uncertain = list.filterFacts(isUncertain);
+    return uncertain.isEmpty()
+        ? list
+        : list.except(uncertain)
             .addCandidates(
-                unconfirmed.facts().stream()
-                    .map(order ->
-                        new Candidate(order, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED))
+                uncertain.facts().stream()
+                    .map(fact -> new Candidate(fact, reason, Candidate.Mode.FILTERED))
                     .toList());
   }
 
   static FactList selectDiagnoses(FactList codes) {
     return selectFirstPerSourceAndCode(
-        selectAffirmed(codes, type -> type == Fact.Type.CONDITION || type == Fact.Type.CLAIM),
+        selectAffirmed(codes, Selectors::isDiagnosis),
         /* newestFirst= */ false,
         fact ->
             codes
@@ -141,13 +211,7 @@ final class Selectors {
   }
 
   static FactList selectEvents(FactList codes) {
-    return selectAffirmed(
-        codes,
-        type ->
-            switch (type) {
-              case PROCEDURE, ENCOUNTER, CLAIM, CONDITION -> true;
-              default -> false;
-            });
+    return selectAffirmed(codes, Selectors::isEvent);
   }
 
   static FactList selectNegatedMedications(FactList codes) {
@@ -202,6 +266,14 @@ final class Selectors {
       }
     }
     return list.withFacts(newestFirst ? selected.reversed() : selected).filterCandidates(isCurrent);
+  }
+
+  private static boolean isDiagnosis(Fact.Type type) {
+    return type == Fact.Type.CONDITION || type == Fact.Type.CLAIM;
+  }
+
+  private static boolean isEvent(Fact.Type type) {
+    return isDiagnosis(type) || type == Fact.Type.PROCEDURE || type == Fact.Type.ENCOUNTER;
   }
 
   private static boolean isAllergyOrCondition(Fact.Type type) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.rules;
 
+import java.util.HashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -49,12 +50,15 @@ final class TimeFilters {
     if (facts.isEmpty()) {
       return list;
     }
-    int firstIndex = facts.size() - 1;
-    while (firstIndex > 0 && facts.get(firstIndex - 1).start() == facts.getLast().start()) {
-      firstIndex--;
-    }
-    return list.withFacts(facts.subList(firstIndex, facts.size()))
-        .filterCandidates(fact -> fact.start() >= facts.getLast().start());
+    return selectStartingFrom(list, facts.getLast());
+  }
+
+  private static FactList selectStartingFrom(FactList list, IndexedFact first) {
+    long time = first.start();
+    return list.context().getEngineVersion() < 3
+        ? list.filterByStart(time, Long.MAX_VALUE)
+        : list.filterByStart(time - DAY_MICROS, Long.MAX_VALUE)
+            .filter(fact -> getLastStart(fact, first) >= time);
   }
 
   static FactList selectHoursBefore(FactList list, FactList reference, long hours) {
@@ -63,15 +67,35 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
-    return list.filterByStart(time - window, time).addDependencyOn(reference);
+    if (list.context().getEngineVersion() < 3) {
+      return list.filterByStart(time - window, time).addDependencyOn(reference);
+    }
+    var latestByPrecision = new HashMap<Boolean, IndexedFact>();
+    selectLatest(reference)
+        .facts()
+        .forEach(fact -> latestByPrecision.put(fact.hasDateOnlyStart(), fact));
+    return list.filterByStart(time - window - 2 * DAY_MICROS, time + DAY_MICROS)
+        .filter(fact ->
+            latestByPrecision.values().stream()
+                .anyMatch(latest -> mayPrecede(fact, latest, window)))
+        .addDependencyOn(reference);
+  }
+
+  private static boolean mayPrecede(IndexedFact earlier, IndexedFact later, long window) {
+    return earlier.start() < getLastStart(later, earlier)
+        && getLastStart(earlier, later) >= later.start() - window;
+  }
+
+  /** Beside a time, a date may mean any instant of its day. Two dates compare by their starts. */
+  private static long getLastStart(IndexedFact fact, IndexedFact other) {
+    return other.hasDateOnlyStart() ? fact.start() : fact.getLastInstantOfStart();
   }
 
   static FactList selectSince(FactList list, FactList reference) {
     if (reference.isEmpty()) {
       return reference.addDependencyOn(reference);
     }
-    return list.filterByStart(reference.facts().getFirst().start(), Long.MAX_VALUE)
-        .addDependencyOn(reference);
+    return selectStartingFrom(list, reference.facts().getFirst()).addDependencyOn(reference);
   }
 
   static FactList selectLastEndedWithin(FactList list, long days) {

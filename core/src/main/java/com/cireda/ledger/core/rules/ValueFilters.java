@@ -6,6 +6,7 @@ import com.cireda.ledger.core.rules.FactList.Basis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
 
 /**
  * Filters by value. Each keeps the facts that certainly match, and makes candidates of the others
@@ -19,12 +20,16 @@ final class ValueFilters {
     if (tests.isCertainlyEmpty() || !tests.context().getFormat().usesTerminology()) {
       return tests;
     }
+    ValueSet valueSet = tests.valueSet();
+    Predicate<IndexedFact> hasValue =
+        tests.context().getEngineVersion() >= 3
+            ? fact -> Interval.hasPossibleValue(fact, valueSet)
+            : Interval::hasNumber;
     List<IndexedFact> results =
-        SortedFacts.selectMemoized(tests.facts(), () -> "hasNumber", Interval::hasNumber);
+        SortedFacts.selectMemoized(tests.facts(), () -> "hasValue", hasValue);
     var candidates = new ArrayList<Candidate>();
     for (IndexedFact test :
-        SortedFacts.selectMemoized(
-            tests.facts(), () -> "lacksNumber", fact -> !Interval.hasNumber(fact))) {
+        SortedFacts.selectMemoized(tests.facts(), () -> "lacksValue", hasValue.negate())) {
       candidates.add(new Candidate(test, Reason.NO_USABLE_RESULT, Mode.NO_VALUE));
     }
     for (Candidate test : tests.filterCandidates(fact -> mayBelongTo(fact, tests)).candidates()) {
@@ -43,7 +48,8 @@ final class ValueFilters {
     }
     var candidates = new ArrayList<Candidate>();
     for (Candidate candidate : list.candidates()) {
-      Interval value = candidate.isWildcard() ? null : Interval.readValue(candidate.fact(), list);
+      Interval value =
+          candidate.mode() == Mode.FILTERED ? Interval.readValue(candidate.fact(), list) : null;
       if (value == null || predicate.test(value.minimum()) || predicate.test(value.maximum())) {
         candidates.add(candidate.isWildcard() ? candidate : candidate.withMode(Mode.FILTERED));
       }
@@ -93,7 +99,7 @@ final class ValueFilters {
       return valueSet.units().isEmpty() || !Units.isCommon(unit);
     }
     Interval value = Interval.readValue(test, list);
-    return value == null || value.minimum() <= valueSet.maxValue();
+    return value == null || value.overlaps(valueSet.possibleValues());
   }
 
   private static FactList selectExact(FactList list) {

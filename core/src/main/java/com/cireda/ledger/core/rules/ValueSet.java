@@ -13,14 +13,17 @@ import java.util.stream.Stream;
  * @param index unique in the bundle, counted from zero
  * @param ingredients RxCUIs; every product that contains one is in the set
  * @param units the units in which results with these codes can be compared
- * @param maxValue an unclassified result above this is another test
+ * @param possibleValues a result outside this range is a placeholder or, if unclassified, another
+ *     test
+ * @param displayFilter selects the displays with which an unlisted code may belong to the set
  */
 record ValueSet(
     int index,
     SortedSet<Pattern> patterns,
     List<Integer> ingredients,
     List<Unit> units,
-    double maxValue) {
+    Interval possibleValues,
+    DisplayFilter displayFilter) {
   /** The predefined set of every medication and allergy fact, whatever its code. */
   static final String DRUGS_AND_ALLERGIES = "drugsAndAllergies";
 
@@ -32,7 +35,17 @@ record ValueSet(
           Collections.emptySortedSet(),
           List.of(),
           List.of(),
-          Double.POSITIVE_INFINITY);
+          new Interval(Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY),
+          DisplayFilter.NONE);
+
+  /**
+   * Passes a display with one of {@code keywords}, one of any {@code required}, and none of {@code
+   * excluded}.
+   */
+  record DisplayFilter(Keywords keywords, Keywords required, Keywords excluded) {
+    static final DisplayFilter NONE =
+        new DisplayFilter(Keywords.NONE, Keywords.NONE, Keywords.NONE);
+  }
 
   /** A code without its dots, or a prefix of such codes. */
   record Pattern(String system, String code, boolean isPrefix) implements Comparable<Pattern> {
@@ -63,6 +76,26 @@ record ValueSet(
       case ENCOUNTER -> listsSystem(Code.ACT_CODE) || hasAmbiguousDomain();
       default -> true;
     };
+  }
+
+  /** Returns whether a fact's normalized displays or unit suggest the concept of this set. */
+  boolean isSuggestedBy(String displays, String unitName) {
+    boolean hasKeyword =
+        displayFilter.keywords().matchesText(displays)
+            && (displayFilter.required().isEmpty()
+                || displayFilter.required().matchesText(displays));
+    return (hasKeyword || hasDistinctiveUnit(unitName))
+        && !displayFilter.excluded().matchesText(displays);
+  }
+
+  boolean hasDistinctiveUnit(String unitName) {
+    Unit unit = Units.findUnit(units, unitName);
+    return unit != null && unit.isDistinctive();
+  }
+
+  /** Returns everything but the index, for comparison with another bundle's set. */
+  List<Object> listContents() {
+    return List.of(patterns, units, possibleValues, displayFilter);
   }
 
   private boolean hasAmbiguousDomain() {

@@ -5,14 +5,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Reads a bundle's {@code systems} and {@code valueSets}. */
 final class ValueSetParser {
   private static final int MAX_SET_COUNT = 500;
   private static final int MAX_PATTERN_COUNT = 200_000;
   private static final int MAX_UNIT_COUNT = 32;
+  private static final int MAX_KEYWORD_COUNT = 5_000;
   private static final String RXCUI_REGEX = "[1-9][0-9]{0,8}";
 
   /** An entry of {@code ingredients}, which the terminology must confirm. */
@@ -23,10 +26,13 @@ final class ValueSetParser {
   private final SequencedMap<String, ValueSet> valueSets = new LinkedHashMap<>();
   private final List<Ingredient> declaredIngredients = new ArrayList<>();
   private final CodeNames codeNames = new CodeNames(new HashMap<>(), new HashMap<>());
+  private final List<YamlNode> commonExcludedKeywords;
   private int patternCount;
+  private int keywordCount;
 
   ValueSetParser(YamlNode bundle, BundleFormat format) {
     this.format = format;
+    commonExcludedKeywords = bundle.getOptionalList("excludedKeywords");
     bundle.getOptionalMap("systems").forEach((name, uri) -> systems.put(name, uri.asText(256)));
     bundle.getOptionalMap("valueSets").forEach(this::addValueSet);
     valueSets.put(ValueSet.DRUGS_AND_ALLERGIES, ValueSet.ALL_DRUGS_AND_ALLERGIES);
@@ -47,7 +53,17 @@ final class ValueSetParser {
   private void addValueSet(String name, YamlNode node) {
     Scope.checkName(name, node);
     if (format.usesTerminology()) {
-      node.checkKeys("include", "codes", "units", "ingredients", "maxValue", "title");
+      node.checkKeys(
+          "include",
+          "codes",
+          "units",
+          "ingredients",
+          "minValue",
+          "maxValue",
+          "title",
+          "keywords",
+          "requiredKeywords",
+          "excludedKeywords");
     } else {
       node.checkKeys("include", "codes", "units");
     }
@@ -75,13 +91,60 @@ final class ValueSetParser {
             .filter(code -> code.matches(RXCUI_REGEX))
             .map(Integer::valueOf)
             .toList();
-    double maxValue =
-        node.findField("maxValue").map(YamlNode::asDecimal).orElse(Double.POSITIVE_INFINITY);
     var valueSet =
-        new ValueSet(valueSets.size() + 1, patterns, ingredients, parseUnits(node), maxValue);
+        new ValueSet(
+            valueSets.size() + 1,
+            patterns,
+            ingredients,
+            parseUnits(node),
+            parsePossibleValues(node),
+            parseDisplayFilter(node, ingredients));
     node.findField("title")
         .ifPresent(title -> codeNames.setTitles().put(valueSet.index(), title.asText(200)));
     valueSets.put(name, countPatterns(valueSet, node));
+  }
+
+  private static Interval parsePossibleValues(YamlNode node) {
+    double minValue =
+        node.findField("minValue").map(YamlNode::asDecimal).orElse(Double.NEGATIVE_INFINITY);
+    double maxValue =
+        node.findField("maxValue").map(YamlNode::asDecimal).orElse(Double.POSITIVE_INFINITY);
+    if (minValue > maxValue) {
+      throw node.createError("minValue " + minValue + " exceeds maxValue " + maxValue);
+    }
+    return new Interval(minValue, maxValue);
+  }
+
+  private ValueSet.DisplayFilter parseDisplayFilter(YamlNode node, List<Integer> ingredients) {
+    List<YamlNode> keywords = node.getOptionalList("keywords");
+    List<YamlNode> required = node.getOptionalList("requiredKeywords");
+    List<YamlNode> excluded = node.getOptionalList("excludedKeywords");
+    if (keywords.isEmpty()) {
+      if (!required.isEmpty() || !excluded.isEmpty()) {
+        throw node.createError("'requiredKeywords' and 'excludedKeywords' need 'keywords'");
+      }
+      return ValueSet.DisplayFilter.NONE;
+    }
+    Stream<String> ingredientNames =
+        ingredients.stream().map(codeNames.ingredientNames()::get).filter(Objects::nonNull);
+    var filter =
+        new ValueSet.DisplayFilter(
+            Keywords.of(Stream.concat(parseKeywords(keywords), ingredientNames)),
+            Keywords.of(parseKeywords(required)),
+            Keywords.of(
+                Stream.concat(parseKeywords(excluded), parseKeywords(commonExcludedKeywords))));
+    keywordCount +=
+        Stream.of(filter.keywords(), filter.required(), filter.excluded())
+            .mapToInt(list -> list.phrases().size())
+            .sum();
+    if (keywordCount > MAX_KEYWORD_COUNT) {
+      throw node.createError("value sets exceed " + MAX_KEYWORD_COUNT + " keywords");
+    }
+    return filter;
+  }
+
+  private static Stream<String> parseKeywords(List<YamlNode> nodes) {
+    return nodes.stream().map(node -> node.asMatch("[\\p{L}0-9][^*]{0,63}\\*?"));
   }
 
   private ValueSet countPatterns(ValueSet valueSet, YamlNode node) {

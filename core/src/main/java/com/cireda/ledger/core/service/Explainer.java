@@ -249,7 +249,8 @@ final class Explainer {
                   chart.narrowToRecords(citedIds, arrivedAfter, asOf, rules::isRelevant),
                   citedIds,
                   arrivedAfter,
-                  asOf)
+                  asOf,
+                  then.getEnvironment().engineVersion())
               .listEffective(fact ->
                   citedKeys.contains(RecordKey.of(fact))
                       || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));

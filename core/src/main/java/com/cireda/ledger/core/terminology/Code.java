@@ -62,6 +62,10 @@ public record Code(String system, String code) {
               "not-applicable",
               "terminology.hl7.org/CodeSystem/data-absent-reason"));
 
+  /** Also ICD-10-PCS, which sources send under the same name. */
+  private static final Pattern ICD_10_CODE = Pattern.compile("[A-Z][0-9A-Z]{1,6}|[0-9][0-9A-Z]{6}");
+
+  private static final Pattern SNOMED_CODE = Pattern.compile("[1-9][0-9]{5,17}");
   private static final int MAX_CACHED_SYSTEM_COUNT = 4096;
   private static final Map<String, String> SYSTEMS_BY_ALIAS = indexAliases();
   private static final Map<String, String> SYSTEMS_BY_SPELLING = new ConcurrentHashMap<>();
@@ -100,6 +104,15 @@ public record Code(String system, String code) {
   public boolean isUnrelatedService() {
     Pattern codes = UNRELATED_SERVICE_CODES_BY_ALIAS.get(toAlias(system));
     return codes != null && codes.matcher(code).matches();
+  }
+
+  /**
+   * Returns whether this cannot be the ICD-10 or SNOMED CT code that it claims to be, as an ICD-9
+   * code cannot.
+   */
+  public boolean isMalformedDiagnosis() {
+    return (system.equals(ICD_10) && !ICD_10_CODE.matcher(code).matches())
+        || (system.equals(SNOMED) && !SNOMED_CODE.matcher(code).matches());
   }
 
   /** Returns whether this is a LOINC code with a correct check digit. */

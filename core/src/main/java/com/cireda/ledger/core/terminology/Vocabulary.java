@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.terminology;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The code tables in force over a span of system time. */
 public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localCodesBySource) {
@@ -10,8 +11,16 @@ public record Vocabulary(Terminology terminology, Map<String, LocalCodes> localC
    * Returns what a code that the source sent stands for, which may be {@link LocalCodes#IGNORED}.
    */
   public Code translateCode(String sourceId, String system, String code) {
-    LocalCodes localCodes = localCodesBySource.get(sourceId);
-    Code target = localCodes == null ? null : localCodes.findTarget(system, code);
+    Code target = findTarget(sourceId, system, code);
     return target != null ? target : Code.normalize(system, code);
+  }
+
+  public boolean hasMapping(String sourceId, String system, String code) {
+    return findTarget(sourceId, system, code) != null;
+  }
+
+  private @Nullable Code findTarget(String sourceId, String system, String code) {
+    LocalCodes localCodes = localCodesBySource.get(sourceId);
+    return localCodes == null ? null : localCodes.findTarget(system, code);
   }
 }

@@ -67,7 +67,7 @@ public final class ChartChanges {
    * earlierTime}.
    */
   public static Timeline selectRecords(
-      StoredChart chart, Set<String> recordIds, long earlierTime, long asOf) {
+      StoredChart chart, Set<String> recordIds, long earlierTime, long asOf, int engineVersion) {
     var selectedIds = new HashSet<ByteString>();
     recordIds.forEach(id -> selectedIds.add(ByteString.copyFromUtf8(id)));
     var newestFirst = new ArrayList<ChartBlock>();
@@ -78,7 +78,7 @@ public final class ChartChanges {
         }
       }
     }
-    return Timeline.ofBlocks(newestFirst.reversed(), _ -> true);
+    return Timeline.ofBlocks(newestFirst.reversed(), _ -> true, engineVersion);
   }
 
   static FactOutline parseOutline(ByteString fact) {

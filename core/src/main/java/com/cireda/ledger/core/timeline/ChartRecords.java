@@ -15,14 +15,16 @@ public final class ChartRecords {
   public record Part<T>(int startIndex, Iterable<T> items) {}
 
   private final StoredChart chart;
+  private final int engineVersion;
   private final int maxWindowHeapBytes;
   private final Map<Long, Timeline> timelinesByTime = new HashMap<>();
 
-  public ChartRecords(StoredChart chart) {
-    this(chart, ChartMemory.BUDGET_BYTES);
+  public ChartRecords(StoredChart chart, int engineVersion) {
+    this(chart, engineVersion, ChartMemory.BUDGET_BYTES);
   }
 
-  ChartRecords(StoredChart chart, int maxWindowHeapBytes) {
+  ChartRecords(StoredChart chart, int engineVersion, int maxWindowHeapBytes) {
+    this.engineVersion = engineVersion;
     this.chart = chart;
     this.maxWindowHeapBytes = maxWindowHeapBytes;
   }
@@ -64,8 +66,9 @@ public final class ChartRecords {
   private FluentIterable<RecordWindows.Window> iterateWindows(
       long asOf, long comparedTime, int startIndex) {
     if (chart.isStreamed() || startIndex > 0) {
-      return FluentIterable.from(
-          () -> new RecordWindows(chart, asOf, comparedTime, startIndex, maxWindowHeapBytes));
+      return FluentIterable.from(() ->
+          new RecordWindows(
+              chart, engineVersion, asOf, comparedTime, startIndex, maxWindowHeapBytes));
     }
     return FluentIterable.of(
         new RecordWindows.Window(
@@ -73,7 +76,9 @@ public final class ChartRecords {
   }
 
   private Map<RecordKey, RecordHistory> getRecords(long asOf) {
-    return timelinesByTime.computeIfAbsent(asOf, _ -> Timeline.of(chart, asOf)).getRecords();
+    return timelinesByTime
+        .computeIfAbsent(asOf, _ -> Timeline.of(chart, asOf, engineVersion))
+        .getRecords();
   }
 
   private static List<Fact> subtractEffective(

@@ -2,13 +2,16 @@ package com.cireda.ledger.core.timeline;
 
 import static java.util.stream.Collectors.toCollection;
 
+import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class RecordHistory {
   private final List<Fact> revisions = new ArrayList<>(1);
   private final int number;
+  private final int engineVersion;
   private long highestRevision = -1;
   private long highestPrefixRevision = -1;
 
@@ -27,6 +31,11 @@ public final class RecordHistory {
 
   /** The contents that were sent again with further codings, which replace them. */
   private @Nullable Set<ByteString> recodedContents;
+
+  /** Built once a revision may have variants, and one has several codings. */
+  private @Nullable Recodings recodings;
+
+  private boolean hasOtherCodings;
 
   /** The record whose id is the longest retracted prefix of this one's. */
   private @Nullable RecordHistory coveringRecord;
@@ -54,7 +63,8 @@ public final class RecordHistory {
 
   private record PrefixRevision(long asOf, long revision) {}
 
-  RecordHistory(int number) {
+  RecordHistory(int number, int engineVersion) {
+    this.engineVersion = engineVersion;
     this.number = number;
   }
 
@@ -68,7 +78,7 @@ public final class RecordHistory {
     if (contents == null && fact.getRevision() <= highestRevision) {
       contents =
           revisions.stream()
-              .map(RecordHistory::getContent)
+              .map(this::getContent)
               .collect(
                   toCollection(
                       () -> new TreeSet<>(ByteString.unsignedLexicographicalComparator())));
@@ -77,11 +87,9 @@ public final class RecordHistory {
       return false;
     }
     revisions.add(fact);
-    if (contents != null && fact.getOtherCodingsCount() > 0) {
-      if (recodedContents == null) {
-        recodedContents = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
-      }
-      recodedContents.add(getContent(fact.toBuilder().clearOtherCodings().build()));
+    hasOtherCodings |= fact.getOtherCodingsCount() > 0;
+    if (contents != null && hasOtherCodings) {
+      detectRecoding(fact);
     }
     if (fact.hasFormerReading()) {
       if (formerReadings == null) {
@@ -98,6 +106,63 @@ public final class RecordHistory {
     variantCounts = null;
     lastPrefixRevision = null;
     return true;
+  }
+
+  private void detectRecoding(Fact added) {
+    if (engineVersion < 3) {
+      if (added.getOtherCodingsCount() > 0) {
+        markRecoded(added.toBuilder().clearOtherCodings().build());
+      }
+      return;
+    }
+    List<Fact> unseen = recodings == null ? revisions : List.of(added);
+    recodings = Objects.requireNonNullElseGet(recodings, Recodings::new);
+    for (Fact fact : unseen) {
+      recodings.addFact(fact).forEach(this::markRecoded);
+    }
+  }
+
+  private void markRecoded(Fact fact) {
+    if (recodedContents == null) {
+      recodedContents = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
+    }
+    recodedContents.add(getContent(fact));
+  }
+
+  /**
+   * Returns the effective variant that replaced {@code fact} within its revision, or else {@code
+   * fact}.
+   */
+  public Fact resolveVariant(Fact fact) {
+    if (contents == null) {
+      return fact;
+    }
+    List<Fact> effective = listEffective();
+    return effective.contains(fact)
+        ? fact
+        : effective.stream()
+            .filter(variant ->
+                variant.getRevision() == fact.getRevision()
+                    && replayFacts(List.of(variant, fact)).listEffective().equals(List.of(variant)))
+            .findFirst()
+            .orElse(fact);
+  }
+
+  private RecordHistory replayFacts(List<Fact> facts) {
+    var history = new RecordHistory(number, engineVersion);
+    facts.forEach(history::add);
+    return history;
+  }
+
+  private boolean isRecodedSince(long systemTime) {
+    return engineVersion >= 3
+        && contents != null
+        && revisions.getLast().getSystemTime() > systemTime
+        && replayFacts(
+                revisions.stream().filter(fact -> fact.getSystemTime() <= systemTime).toList())
+            .listEffective()
+            .stream()
+            .anyMatch(this::isRecoded);
   }
 
   boolean hasPrefixRetraction() {
@@ -160,9 +225,10 @@ public final class RecordHistory {
   public boolean isReplacedSince(long systemTime) {
     long activeThen =
         findHighestRevision(systemTime, fact -> fact.getStatus() == Fact.Status.ACTIVE);
-    if (activeThen < 0
-        || activeThen == findHighestRevision()
-        || findHighestRevision(systemTime, _ -> true) > activeThen) {
+    if (activeThen == findHighestRevision()) {
+      return isRecodedSince(systemTime);
+    }
+    if (activeThen < 0 || findHighestRevision(systemTime, _ -> true) > activeThen) {
       return false;
     }
     for (RecordHistory covering = coveringRecord;
@@ -215,7 +281,32 @@ public final class RecordHistory {
     return lastPrefixRevision.revision();
   }
 
-  private static ByteString getContent(Fact fact) {
-    return fact.toBuilder().clearSystemTime().build().toByteString();
+  private ByteString getContent(Fact fact) {
+    return (engineVersion < 3 ? fact.toBuilder().clearSystemTime() : normalizeContent(fact))
+        .build()
+        .toByteString();
+  }
+
+  /**
+   * Removes what two deliveries of one row can differ in, such as the instant that the source's
+   * time zone gave to a date.
+   */
+  static Fact.Builder normalizeContent(Fact fact) {
+    Fact.Builder content = fact.toBuilder().clearSystemTime();
+    if (!fact.getValidFromDate().isEmpty()) {
+      content.clearValidFrom();
+    }
+    if (!fact.getValidToDate().isEmpty()) {
+      content.clearValidTo();
+    }
+    if (fact.getOtherCodingsCount() > 1) {
+      content
+          .clearOtherCodings()
+          .addAllOtherCodings(
+              fact.getOtherCodingsList().stream()
+                  .sorted(Comparator.comparing(Coding::getSystem).thenComparing(Coding::getCode))
+                  .toList());
+    }
+    return content;
   }
 }

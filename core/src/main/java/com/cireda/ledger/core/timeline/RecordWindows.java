@@ -47,15 +47,23 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
   private static final int RESIZE_FACTOR = 4;
 
   private final StoredChart chart;
+  private final int engineVersion;
   private final long asOf;
   private final long comparedTime;
   private final int maxHeapBytes;
   private int maxKeyCount;
   private int startIndex;
 
-  RecordWindows(StoredChart chart, long asOf, long comparedTime, int startIndex, int maxHeapBytes) {
+  RecordWindows(
+      StoredChart chart,
+      int engineVersion,
+      long asOf,
+      long comparedTime,
+      int startIndex,
+      int maxHeapBytes) {
     this.startIndex = startIndex;
     this.chart = chart;
+    this.engineVersion = engineVersion;
     this.asOf = asOf;
     this.comparedTime = comparedTime;
     this.maxHeapBytes = maxHeapBytes;
@@ -130,7 +138,7 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
     Supplier<TreeSet<String>> recordIds =
         Suppliers.memoize(() -> new TreeSet<>(Collections2.transform(keys, RecordKey::recordId)));
     var isSelectedByKey = new HashMap<RecordKey, Boolean>();
-    var timeline = new Timeline();
+    var timeline = new Timeline(engineVersion);
     int index = 0;
     for (ChartOutline.Block block : chart.iterateOutlines(time)) {
       ChartBlock.Builder selected = ChartChanges.copyWithoutFacts(block);

@@ -29,22 +29,26 @@ public final class Timeline {
   private final Map<String, String> internedTexts = new HashMap<>();
   private final Map<RecordKey, RecordHistory> records = new LinkedHashMap<>();
   private final PrefixRetractions prefixRetractions = new PrefixRetractions(records);
+  private final int engineVersion;
   private long lastRevisedAt;
   private int factCount;
   private long heapBytes;
 
-  Timeline() {}
+  Timeline(int engineVersion) {
+    this.engineVersion = engineVersion;
+  }
 
-  public static Timeline of(StoredChart chart, long asOf) {
-    return ofBlocks(chart.parseBlocks(asOf), _ -> true);
+  public static Timeline of(StoredChart chart, long asOf, int engineVersion) {
+    return ofBlocks(chart.parseBlocks(asOf), _ -> true, engineVersion);
   }
 
   /**
    * {@code includesRecord} must give one answer for all facts of a record, and include prefix
    * retractions.
    */
-  public static Timeline ofBlocks(Iterable<ChartBlock> blocks, Predicate<Fact> includesRecord) {
-    var timeline = new Timeline();
+  public static Timeline ofBlocks(
+      Iterable<ChartBlock> blocks, Predicate<Fact> includesRecord, int engineVersion) {
+    var timeline = new Timeline(engineVersion);
     blocks.forEach(block -> timeline.addRevisions(block, includesRecord, _ -> {}));
     timeline.linkPrefixRetractions();
     return timeline;
@@ -113,7 +117,8 @@ public final class Timeline {
       if (includesRecord.test(stored)) {
         Fact fact = stampFact(stored, block.getSystemTime());
         RecordHistory history =
-            records.computeIfAbsent(RecordKey.of(fact), _ -> new RecordHistory(factCount));
+            records.computeIfAbsent(
+                RecordKey.of(fact), _ -> new RecordHistory(factCount, engineVersion));
         if (fact.getPrefix() || !history.getRevisions().isEmpty()) {
           lastRevisedAt = block.getSystemTime();
         }

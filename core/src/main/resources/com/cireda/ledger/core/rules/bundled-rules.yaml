@@ -4,6 +4,7 @@
 format: 2
 orderExpiryDays: 3650
 unrelated: nonDrugAllergy
+excludedKeywords: [family history, FH, no history, no known, screening, risk, fear]
 
 systems:
   RxNorm: http://www.nlm.nih.gov/research/umls/rxnorm
@@ -66,9 +67,13 @@ valueSets:
       piroxicam: 8356, rofecoxib: 232158, salsalate: 36108, sulindac: 10237, suprofen: 10255,
       tenoxicam: 37790, tiaprofenate: 618442, tolfenamic acid: 38377, tolmetin: 10636,
       valdecoxib: 278567}
+    codes:
+      SNOMED: [7034005, 372588000, 372665008, 387207008]
   nsaidOrAspirin:
     include: [nsaid]
     ingredients: {aspirin: 1191}
+    codes:
+      SNOMED: [387458008]
   corticosteroid:
     ingredients: {betamethasone: 1514, cortisone: 2878, deflazacort: 22396, dexamethasone: 3264,
       hydrocortisone: 5492, methylprednisolone: 6902, prednisolone: 8638, prednisone: 8640,
@@ -128,38 +133,61 @@ valueSets:
       methicillin: 2181306, mezlocillin: 6927, nafcillin: 7233, oxacillin: 7773, penicillin G: 7980,
       penicillin V: 7984, piperacillin: 8339, pivampicillin: 8372, temocillin: 37775,
       ticarcillin: 10591}
+    codes:
+      SNOMED: [323389000, 372687004, 372725003, 372836004, 387170002, 764146007]
   sulfonamide:
     ingredients: {mafenide: 6572, silver sulfadiazine: 9793, sulfabenzamide: 37320,
       sulfacetamide: 10169, sulfadiazine: 10171, sulfadimethoxine: 10172, sulfadoxine: 10173,
       sulfamerazine: 10176, sulfamethazine: 10178, sulfamethizole: 10179, sulfamethoxazole: 10180,
       sulfanilamide: 10184, sulfapyridine: 10188, sulfasalazine: 9524, sulfathiazole: 10193,
       sulfisoxazole: 10207}
+    codes:
+      SNOMED: [74523009, 363528007, 387406002]
   penicillinAllergy:
     title: Penicillin allergy
     include: [penicillin]
     codes:
       RxNorm: [70618]
-      SNOMED: [91936005, 294497009, 294499007, 294505008, 294506009, 294515002, 870712009, 871508005,
-        764146007, 323389000, 372725003, 372687004, 387170002, 372836004]
+      SNOMED: [91936005, 294497009, 294499007, 294505008, 294506009, 294515002, 870712009,
+        871508005]
       ICD: [Z88.0]
+    keywords: [penicillin*, PCN, beta lactam*, benzylpenicillin, phenoxymethylpenicillin,
+      flucloxacillin]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse]
   sulfonamideAllergy:
     title: Sulfonamide allergy
     include: [sulfonamide]
     codes:
-      SNOMED: [91939003, 294573002, 870714005, 387406002, 363528007, 74523009]
+      SNOMED: [91939003, 294573002, 429239002, 870714005]
       ICD: [Z88.2]
+    keywords: [sulfa, sulfonamide*, sulphonamide*, cotrimoxazole]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse]
   nsaidOrAspirinAllergy:
     title: NSAID or aspirin allergy
     include: [nsaidOrAspirin]
     codes:
-      SNOMED: [293610009, 293586001, 293585002, 293613006, 293619005, 293620004, 293625009,
-        372665008, 387458008, 387207008, 372588000, 7034005]
+      SNOMED: [293585002, 293586001, 293610009, 293613006, 293619005, 293620004, 293625009]
       ICD: [Z88.6]
+    keywords: [NSAID*, non steroidal, nonsteroidal, salicylate*]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse]
   opioidAllergy:
     title: Opioid allergy
     include: [opioid]
     codes:
+      SNOMED: [293597001, 293601001]
       ICD: [Z88.5]
+    keywords: [opioid*, opiate*, narcotic*, pethidine]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse]
+  statinAllergy:
+    title: Statin allergy
+    include: [statin]
+    keywords: [statin*, HMG CoA, methylglutaryl]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse]
+  aceInhibitorAllergy:
+    title: ACE inhibitor allergy
+    include: [aceInhibitor]
+    keywords: [ACE, ACEI, angiotensin converting]
+    requiredKeywords: [allerg*, hypersensitiv*, anaphyla*, intoleran*, adverse, angioedema]
   nonDrugAllergy:
     codes:
       SNOMED: [
@@ -197,6 +225,10 @@ valueSets:
           mL/minute/1.73 m2]
         distinctive: true
       - {names: [mL/min, mL/minute, '']}
+    minValue: 0
+    maxValue: 300
+    keywords: [eGFR*, GFR, glomerular filtration]
+    excludedKeywords: [gene, mutation*, receptor]
   potassium:
     title: Potassium
     codes:
@@ -208,9 +240,19 @@ valueSets:
         - 39790-1  # Potassium [Moles/volume] in Capillary blood
         - 41656-0  # Potassium [Moles/volume] in Mixed venous blood
         - 77142-8  # Potassium [Moles/volume] in Serum, Plasma or Blood
+        - 12812-4  # Potassium [Moles/volume] in Serum or Plasma --2nd specimen
+        - 12813-2  # Potassium [Moles/volume] in Serum or Plasma --3rd specimen
+        - 29349-8  # Potassium [Moles/volume] in Serum or Plasma --post dialysis
+        - 51618-7  # Potassium [Moles/volume] in Serum or Plasma --pre dialysis
+        - 22760-3  # Potassium [Mass/volume] in Serum or Plasma
+        - 75940-7  # Potassium [Mass/volume] in Blood
     units:
       - {names: [mmol/L, meq/L, '']}
+    minValue: 1
     maxValue: 15
+    keywords: [potassium]
+    excludedKeywords: [urine, stool, fluid, dialysate, sweat, saliva, red blood, RBC, erythrocyte*,
+      intake, hydroxide]
   inr:
     title: INR
     codes:
@@ -219,9 +261,14 @@ valueSets:
         - 34714-6  # INR in Blood by Coagulation assay
         - 38875-1  # INR in Platelet poor plasma or blood by Coagulation assay
         - 46418-0  # INR in Capillary blood by Coagulation assay
+        - 52129-4  # INR in Platelet poor plasma by Coagulation assay --post heparin neutralization
     units:
-      - {names: ['{INR}', '{ratio}', '1', '']}
-    maxValue: 20
+      - {names: ['{INR}'], distinctive: true}
+      - {names: ['{ratio}', '1', '']}
+    minValue: 0.3
+    maxValue: 30
+    keywords: [INR, international normali*]
+    excludedKeywords: [goal, target]
   hba1c:
     title: HbA1c
     codes:
@@ -231,10 +278,17 @@ valueSets:
         - 17855-8  # Hemoglobin A1c/Hemoglobin.total in Blood by calculation
         - 17856-6  # Hemoglobin A1c/Hemoglobin.total in Blood by HPLC
         - 59261-8  # Hemoglobin A1c/Hemoglobin.total standardized per IFCC-RMP for CDT in Blood
+        - 62388-4  # Hemoglobin A1c/Hemoglobin.total in Blood by JDS/JSCC protocol
+        - 71875-9  # Hemoglobin A1c/Hemoglobin.total [Pure mass fraction] in Blood
+        - 96595-4  # Hemoglobin A1c/Hemoglobin.total in DBS
     units:
-      - {names: ['%', percent, '%{HbA1c}', '%{Hb}', '% of total Hgb']}
+      - {names: ['%', percent, '%{Hb}', '% of total Hgb']}
+      - {names: ['%{HbA1c}'], distinctive: true}
       - {names: [mmol/mol], factor: 0.09148, offset: 2.152}
+    minValue: 2.5
     maxValue: 25
+    keywords: [A1c, HbA1c, HgbA1c, glycohemoglobin, glycated hemoglobin, glycosylated hemoglobin]
+    excludedKeywords: [goal, target, glucose]
   ldl:
     title: LDL cholesterol
     codes:
@@ -242,6 +296,7 @@ valueSets:
     units:
       - {names: [mg/dL]}
       - {names: [mmol/L], factor: 38.67}
+    maxValue: 2000
   weight:
     title: Weight
     codes:
@@ -250,67 +305,145 @@ valueSets:
         - 3141-9  # Body weight Measured
         - 8350-1  # Body weight Measured --with clothes
         - 8351-9  # Body weight Measured --without clothes
+        - 3142-7  # Body weight Stated
     units:
-      - {names: ['[lb_av]', lb, lbs, pound, pounds]}
-      - {names: [kg, kgs, kilogram, kilograms], factor: 2.20462262}
+      - {names: ['[lb_av]', lb, lbs, pound, pounds], distinctive: true}
+      - {names: [kg, kgs, kilogram, kilograms], factor: 2.20462262, distinctive: true}
       - {names: [g], factor: 0.00220462262}
       - {names: ['[oz_av]', oz], factor: 0.0625}
+    minValue: 0.5
+    maxValue: 1500
+    keywords: [weight]
+    excludedKeywords: [ideal, target, goal, dry, usual, birth, fetal, pregnancy, dosing,
+      calculation, gain, loss, change, percentile, for length, specimen, stone, fat, lean, muscle,
+      bone, water, strength]
   advancedKidneyDisease:
     title: Advanced kidney disease
     codes:
-      SNOMED: [431857002, 433146000, 46177005]
-      ICD: [N18.4, N18.5, N18.6]
+      SNOMED: [46177005, 236434000, 236435004, 236436003, 431857002, 433146000, 714152005,
+        714153000, 711000119100, 721000119107, 129151000119102, 129161000119100]
+      ICD: [N18.4, N18.5, N18.6, I12.0, I13.11, I13.2]
   dialysis:
     title: Kidney failure or dialysis
     codes:
-      SNOMED: [46177005]
-      ICD: [N18.6, Z99.2]
+      SNOMED: [46177005, 105502003, 236435004, 428937001, 429075005, 714152005]
+      ICD: [N18.6, Z99.2, Z49*, Z91.15*]
+    keywords: [dialysis, hemodialysis, haemodialysis, end stage renal, end stage kidney, ESRD]
   diabetes:
     title: Diabetes
     codes:
-      SNOMED: [44054006, 46635009, 73211009, 127013003, 422034002, 368581000119106, 90781000119102,
-        157141000119108]
-      ICD: [E10*, E11*, E13*]
+      SNOMED: [2751001, 4855003, 5368009, 5969009, 8801005, 11530004, 23045005, 28032008, 42954008,
+        43959009, 44054006, 46635009, 49455004, 50620007, 51002006, 59079001, 59276001, 73211009,
+        74627003, 75524006, 75682002, 81531005, 111552007, 127012008, 127013003, 190330002,
+        190331003, 190368000, 190372001, 190389009, 190390000, 190416008, 190447002, 199229001,
+        199230006, 230572002, 237599002, 237601000, 237604008, 237627000, 237633009, 268519009,
+        280137006, 312903003, 312904009, 312905005, 312912001, 313435000, 313436004, 314537004,
+        314771006, 314772004, 314893005, 314902007, 314903002, 314904008, 359642000, 371087003,
+        390834004, 395204000, 420270002, 420279001, 420422005, 420756003, 420789003, 420868002,
+        421326000, 421468001, 421750000, 421893009, 421895002, 422014003, 422034002, 422099009,
+        424736006, 426705001, 426875007, 427089005, 428007007, 443694000, 444073006, 609561005,
+        609562003, 609563008, 609564002, 609566000, 609567009, 609568004, 609569007, 609570008,
+        703137001, 703138006, 713702000, 713703005, 713704004, 713705003, 713706002, 737212004,
+        711000119100, 721000119107, 731000119105, 741000119101, 751000119104, 771000119108,
+        1481000119100, 1501000119109, 1521000119100, 1551000119108, 31321000119102, 60951000119105,
+        90781000119102, 90791000119104, 97331000119101, 105401000119101, 120731000119103,
+        157141000119108, 367991000119101, 368051000119109, 368581000119106]
+      ICD: [E08*, E09*, E10*, E11*, E13*, E14*, O24.0*, O24.1*, O24.3*, O24.8*]
+    keywords: [diabet*, IDDM, NIDDM, T1DM, T2DM]
+    excludedKeywords: [insipidus, gestational, pre diabet*, non diabet*, diabetic mother, maternal]
   heartFailure:
     title: Heart failure
     codes:
-      SNOMED: [88805009, 84114007, 42343007]
-      ICD: [I50*]
+      SNOMED: [364006, 5148006, 5375005, 10091002, 10335000, 10633002, 25544003, 42343007, 43736008,
+        44313006, 46113002, 48447003, 56675007, 66989003, 74960003, 80479009, 82523003, 84114007,
+        85232009, 88805009, 90727007, 92506005, 111283005, 128404006, 194779001, 194781004,
+        195111005, 195112003, 195114002, 233924009, 314206003, 359617009, 367363000, 417996009,
+        418304008, 424404003, 426012001, 426263006, 426611007, 441481004, 441530006, 442304009,
+        443253003, 443254009, 443343001, 443344007, 446221000, 471880001, 698296002, 698594003,
+        703272007, 703273002, 703274008, 703275009, 703276005, 717840005, 788950000, 7411000175102,
+        15781000119107, 23341000119109, 67431000119105, 67441000119101, 72481000119103,
+        96311000119109, 101281000119107, 120851000119104, 120861000119102, 120871000119108,
+        120881000119106, 120891000119109, 120901000119108, 153931000119109, 153941000119100,
+        153951000119103, 15629541000119106, 15629591000119103, 15629641000119107, 16838951000119100]
+      ICD: [I50*, I09.81, I11.0, I13.0, I13.2, I97.13*]
+    keywords: [heart failure, cardiac failure, ventricular failure, cardiac insufficiency, CHF,
+      HFrEF, HFpEF, HFmrEF]
+    excludedKeywords: [without heart failure, without congestive]
+  # Gastrointestinal, intracranial and other major bleeding.
   bleeding:
     title: Bleeding
     codes:
-      SNOMED: [74474003]
-      ICD: [K92.0, K92.1, K92.2]
+      SNOMED: [1386000, 2367005, 2901004, 8765009, 12063002, 12274003, 12847006, 15902003, 17709002,
+        21454007, 27281001, 27719009, 35265002, 35486000, 37372002, 38938002, 46523000, 47064007,
+        48974009, 55746001, 61401005, 62341002, 62838000, 63954007, 64121000, 74341002, 74474003,
+        76078009, 81142005, 81387001, 81518000, 86895006, 87763006, 89748001, 95453001, 95531001,
+        95549001, 109558001, 230706003, 266464001, 274100004, 275551007, 405729008, 712510007]
+      ICD: [I85.01, I85.11, K20.81, K20.91, K21.01, K22.11, K25.0, K25.2, K25.4, K25.6, K26.0,
+        K26.2, K26.4, K26.6, K27.0, K27.2, K27.4, K27.6, K28.0, K28.2, K28.4, K28.6, K29.01, K29.21,
+        K29.31, K29.41, K29.51, K29.61, K29.71, K29.81, K29.91, K31.811, K50.011, K50.111, K50.811,
+        K50.911, K51.011, K51.211, K51.311, K51.411, K51.511, K51.811, K51.911, K55.21, K57.01,
+        K57.11, K57.13, K57.21, K57.31, K57.33, K57.41, K57.51, K57.53, K57.81, K57.91, K57.93,
+        K62.5, K92.0, K92.1, K92.2, K22.6, K31.82, K63.81, K66.1, K94.01, K94.11, K94.21, K94.31,
+        I60*, I61*, I62*, I69.0*, I69.1*, I69.2*, S06.34*, S06.35*, S06.36*, S06.4*, S06.5*, S06.6*,
+        D62, D68.32, I23.0, I31.2, J94.2, M25.0*, H43.1*, R04.2, R04.89, R04.9, R58]
+    keywords: [bleed*, hemorrhage, haemorrhage, hematemesis, melena, hematochezia,
+      subdural hematoma, hemorrhagic stroke]
+    excludedKeywords: [without bleeding, without hemorrhage, without haemorrhage, conjunctival,
+      subconjunctival, gums, gingival, menstrual, intermenstrual, splinter, bleeding time]
   cancerOrSickleCell:
     title: Cancer or sickle cell disease
     codes:
-      SNOMED: [254637007, 254837009, 424132000, 127040003]
-      ICD: [C*, D57.0*, D57.1]
+      SNOMED: [93143009, 109989006, 118600007, 127040003, 128462008, 254632001, 254637007,
+        254837009, 363346000, 363358000, 363406005, 363418001, 399068003, 417357006, 417425009,
+        424132000]
+      ICD: [C*, D57.0*, D57.1, D57.2*, D57.4*, D57.8*]
   seizureOrPsychosis:
     title: Seizure or psychiatric disorder
     codes:
-      SNOMED: [128613002, 84757009, 58214004]
-      ICD: [G40*, F20*, F25*]
+      SNOMED: [58214004, 64905009, 68890003, 69322001, 84757009, 128613002]
+      ICD: [G40*, F06.0, F06.2, F20*, F22, F23, F24, F25*, F28, F29, F32.3, F33.3]
   fall:
     title: Fall
     codes:
-      SNOMED: [1912002, 217082002, 161898004, 359817006]
-      ICD: [Z91.81, R29.6, W0*, W1*, S72.0*, S72.1*, S72.2*]
+      SNOMED: [1912002, 5913000, 17886000, 20902002, 33036003, 44188002, 56307009, 60594001,
+        74541001, 83468000, 86591008, 90619006, 127287001, 161898004, 217082002, 217083007,
+        217155007, 217156008, 217157004, 217173005, 242389003, 242390007, 242391006, 242392004,
+        242394003, 242395002, 242396001, 242398000, 242399008, 242400001, 242401002, 242402009,
+        242413007, 242415000, 242417008, 242419006, 249995008, 263225007, 269699007, 274918000,
+        274919008, 279992002, 298344006, 359817006, 404911003, 404912005, 408561005, 414188008,
+        414189000, 414190009, 427849003, 428942009, 429012000, 429482004, 429621003, 700097003,
+        435901000124102]
+      ICD: [Z91.81, R29.6, W0*, W1*, V00.811*, V00.831*, S72.0*, S72.1*, S72.2*, M80.05*, M80.85*,
+        M97.0*]
+    keywords: [fall, falls, falling, fell, hip fracture, fracture of hip, fracture of neck of femur,
+      femoral neck fracture, intertrochanteric fracture, subtrochanteric fracture]
+    excludedKeywords: [asleep, falling object, hair, does not fall, no falls, prevention, education,
+      assessment]
   hospice:
     title: Hospice care
     codes:
-      SNOMED: [385763009, 305336008]
-      CPT: [T2042, T2043, T2044, T2045, T2046, G0182]
+      SNOMED: [183919006, 183920000, 183921001, 305336008, 385763009, 385765002]
+      CPT: [T2042, T2043, T2044, T2045, T2046, G0182, 99377, 99378, S9126, Q5003, Q5004, Q5005,
+        Q5006, Q5007, Q5008, Q5010, G9473, G9474, G9475, G9476, G9477, G9478, G9479]
+    keywords: [hospice]
+    excludedKeywords: [referral, discharge*, declined, education]
   palliativeCare:
     title: Palliative care
     include: [hospice]
     codes:
+      SNOMED: [103735009, 305284002, 305381007, 441874000]
       ICD: [Z51.5]
+      CPT: [G9054]
+    keywords: [hospice, palliative care]
+    excludedKeywords: [referral, discharge*, declined, education]
   inpatientStay:
     title: Inpatient stay
     codes:
       ActCode: [IMP, ACUTE, NONAC]
-      SNOMED: [32485007, 308540004]
+      SNOMED: [417005, 8715000, 32485007, 183452005, 305342007, 305351004, 308540004]
+    keywords: [inpatient, hospital admission, admission to hospital, hospitalization,
+      admission to ward, admission to intensive]
+    excludedKeywords: [observation, day hospital]
   inrService:
     title: INR test
     codes:
@@ -322,8 +455,10 @@ valueSets:
   reconciliation:
     title: Medication reconciliation
     codes:
-      SNOMED: [430193006]
+      SNOMED: [430193006, 428701000124107]
       CPT: [99495, 99496, 1111F]
+    keywords: [medication reconciliation, medicines reconciliation]
+    excludedKeywords: [declined, not done]
 
 rules:
   - id: metformin-renal
@@ -493,7 +628,7 @@ rules:
       - diabetes.negated()
 
   - id: statin-gap
-    version: 2
+    version: 3
     title: Diabetes without a statin
     citations:
       - CMS MIPS quality measure 438, statin therapy
@@ -503,7 +638,7 @@ rules:
     when: >-
       diagnoses.exists() && !statin.taking(30).exists() && age >= 40 && age <= 75
       && palliativeCare.events().latest().within(365).isEmpty()
-      && statin.allergies().isEmpty() && dialysis.diagnoses().isEmpty()
+      && statinAllergy.allergies().isEmpty() && dialysis.diagnoses().isEmpty()
     findings:
       - severity: info
         summary: Diabetes at age 40 to 75 with no current statin. Discuss statin therapy.
@@ -576,7 +711,7 @@ rules:
       - stays.afterEndOf(discharge).except(discharge)
 
   - id: drug-allergy
-    version: 2
+    version: 3
     title: Current drug matches an allergy
     citations:
       - 45 CFR 170.315(a)(4), drug-allergy interaction checks
@@ -586,8 +721,8 @@ rules:
       - {allergen: sulfonamideAllergy, drugClass: sulfonamide, graceDays: 30}
       - {allergen: nsaidOrAspirinAllergy, drugClass: nsaidOrAspirin, graceDays: 30}
       - {allergen: opioidAllergy, drugClass: opioid, graceDays: 0}
-      - {allergen: statin, drugClass: statin, graceDays: 30}
-      - {allergen: aceInhibitor, drugClass: aceInhibitor, graceDays: 30}
+      - {allergen: statinAllergy, drugClass: statin, graceDays: 30}
+      - {allergen: aceInhibitorAllergy, drugClass: aceInhibitor, graceDays: 30}
       # Any drug with an ingredient or the code of an allergy.
       - drugClass: drugsAndAllergies.sharingCode(drugsAndAllergies.allergies()).excluding(opioid)
         graceDays: 30

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -123,12 +124,12 @@ class BundleCompilerTest {
   })
   void refusesAChangeWithoutAHigherVersion(String original, String replacement) {
     String changed = SOURCE.replace(original, replacement);
-    assertThatThrownBy(() -> RuleBundles.compile(changed).checkSuccessorOf(BUNDLE))
+    assertThatThrownBy(() -> RuleBundles.compile(changed).checkSuccessorOf(List.of(BUNDLE)))
         .isInstanceOf(InvalidBundleException.class)
         .hasMessageContainingAll("line 10: ", "low-sodium", "at least 3");
     assertThatCode(() ->
             RuleBundles.compile(changed.replace("version: 2", "version: 3"))
-                .checkSuccessorOf(BUNDLE))
+                .checkSuccessorOf(List.of(BUNDLE)))
         .doesNotThrowAnyException();
   }
 
@@ -136,7 +137,7 @@ class BundleCompilerTest {
   void refusesALowerVersion() {
     assertThatThrownBy(() ->
             RuleBundles.compile(SOURCE.replace("version: 2", "version: 1"))
-                .checkSuccessorOf(BUNDLE))
+                .checkSuccessorOf(List.of(BUNDLE)))
         .isInstanceOf(InvalidBundleException.class);
   }
 
@@ -144,7 +145,7 @@ class BundleCompilerTest {
   void acceptsChangesThatAffectNoOutcome() {
     String changed =
         "# A comment.\n" + SOURCE.replace("1-1", "2-2").replace("Local policy", "Another");
-    assertThatCode(() -> RuleBundles.compile(changed).checkSuccessorOf(BUNDLE))
+    assertThatCode(() -> RuleBundles.compile(changed).checkSuccessorOf(List.of(BUNDLE)))
         .doesNotThrowAnyException();
   }
 

@@ -25,9 +25,9 @@ import java.util.stream.Stream;
  * SYSTEM:CODE TIME [OPTION]...}. A time is a number of days before {@link #NOW}, or a partial date
  * after an at sign.
  */
-final class FactNotation {
-  static final long DAY = TimeFilters.DAY_MICROS;
-  static final long NOW = Instant.parse("2027-01-07T12:00:00Z").getEpochSecond() * 1_000_000;
+public final class FactNotation {
+  public static final long DAY = TimeFilters.DAY_MICROS;
+  public static final long NOW = Instant.parse("2027-01-07T12:00:00Z").getEpochSecond() * 1_000_000;
   static final RuleBundle BUNDLED =
       RuleBundles.compile(RuleBundles.readBundledSource())
           .withVocabulary(
@@ -73,7 +73,7 @@ final class FactNotation {
     return new RuleInput(demographics.build(), facts, NOW, behindKinds, _ -> cited);
   }
 
-  static Fact parseFact(String text) {
+  public static Fact parseFact(String text) {
     String[] words = text.split(" +", -1);
     Coding coding = parseCoding(words[2]);
     var fact =
@@ -97,7 +97,7 @@ final class FactNotation {
    * Formats an outcome as {@code SEVERITY +SUPPORTING -CONTRADICTING}, or as its kind, then {@code
    * ?UNKNOWN}.
    */
-  static String formatOutcome(RuleOutcome outcome) {
+  public static String formatOutcome(RuleOutcome outcome) {
     String conclusion =
         switch (outcome) {
           case RuleOutcome.Clear _ -> "clear";
@@ -105,6 +105,7 @@ final class FactNotation {
               indeterminate ? "indeterminate" : "unknown";
           case RuleOutcome.Fires fires ->
               fires.severity().name().toLowerCase(Locale.ROOT)
+                  + (fires.indeterminate() ? "?" : "")
                   + formatRecords(" +", fires.supporting())
                   + formatRecords(" -", fires.contradicting());
         };
@@ -140,6 +141,10 @@ final class FactNotation {
               .addPossibleTypes(fact.getType())
               .clearType()
               .clearValidFrom();
+      case "display" -> fact.setDisplay(parts[1].replace('_', ' '));
+      case "revision" -> fact.setRevision(Long.parseLong(parts[1]));
+      case "retracted" ->
+          fact.setStatus(Fact.Status.RETRACTED).clearType().clearSystem().clearCode();
       case "supply" -> fact.setDaysSupply(Integer.parseInt(parts[1]));
       case "source" -> fact.setSourceId(parts[1]);
       case "arrived" -> fact.setSystemTime(parseTime(parts[1]));

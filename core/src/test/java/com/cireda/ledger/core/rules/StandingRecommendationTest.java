@@ -115,7 +115,7 @@ class StandingRecommendationTest {
             systemTime,
             Member.newBuilder().setDemographics(input.demographics()).build(),
             state,
-            Timeline.ofBlocks(List.of(block.build()), _ -> true),
+            Timeline.ofBlocks(List.of(block.build()), _ -> true, Environment.ENGINE_VERSION),
             recommendation -> standing.get(recommendation.getRuleId()));
     MemberState.Builder stamped = result.getState().toBuilder();
     stamped.getEvaluationBuilder().setSystemTime(systemTime);

@@ -115,7 +115,9 @@ record AnswerChecks(Coverage coverage) {
       Rule rule = model.bundle.getRules().get(index);
       RuleOutcome outcome = outcomes.get(index);
       if (Collections.disjoint(behindKinds, rule.neededKinds())
-          && (outcome instanceof RuleOutcome.Unknown || !outcome.unknownRecords().isEmpty())) {
+          && (outcome instanceof RuleOutcome.Unknown
+              || (outcome instanceof RuleOutcome.Fires fires && fires.indeterminate())
+              || !outcome.unknownRecords().isEmpty())) {
         coverage.recordSituation("unknown record");
         expected.add(tuple(rule.id(), outcome.unknownRecords().size()));
       }

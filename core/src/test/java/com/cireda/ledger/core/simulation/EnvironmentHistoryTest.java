@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,10 @@ class EnvironmentHistoryTest {
     var cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), 1_000_000);
     RuleService rules = new Ledger(cluster.connectGateway(_ -> {})).getRules();
     rules.activateBundle(Principal.ROOT, formatBundle("removed", 1, "true"));
-    rules.activateBundle(Principal.ROOT, formatBundle("active", 1, "true"));
+    rules.activateBundle(
+        Principal.ROOT,
+        formatBundle("active", 1, "true"),
+        OptionalLong.of(cluster.getLastPosition().systemTime()));
 
     assertThatThrownBy(
             () -> rules.validateBundle(Principal.ROOT, formatBundle("removed", 1, "false")))

@@ -1,6 +1,9 @@
 package com.cireda.ledger.core.simulation;
 
+import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
+import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -85,11 +88,28 @@ final class FactGenerator {
       String prefix = previous.getRecordId().substring(0, previous.getRecordId().indexOf('/') + 1);
       return key.setRecordId(prefix).setPrefix(true).setStatus(Fact.Status.RETRACTED).build();
     }
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(6)) {
       case 0 -> previous;
+      case 5 -> previous.getStatus() == Fact.Status.ACTIVE ? recodeFact(previous) : previous;
       case 1 -> key.setStatus(Fact.Status.RETRACTED).build();
       default -> fillContent(key, now);
     };
+  }
+
+  /** Repeats a revision with up to two other codings, of which the second can classify a drug. */
+  private Fact recodeFact(Fact fact) {
+    List<Coding> codings =
+        List.of(
+            Coding.newBuilder().setSystem("urn:local").setCode("other").build(),
+            Coding.newBuilder()
+                .setSystem(RXNORM)
+                .setCode(fact.getRecordId().hashCode() % 2 == 0 ? "860975" : "314231")
+                .build());
+    int maxCount = fact.getType() == Fact.Type.MEDICATION_DISPENSE ? 2 : 1;
+    return fact.toBuilder()
+        .clearOtherCodings()
+        .addAllOtherCodings(codings.subList(0, random.nextInt(maxCount + 1)))
+        .build();
   }
 
   private Fact fillContent(Fact.Builder fact, long now) {
@@ -103,6 +123,13 @@ final class FactGenerator {
         .setCode(concept.code)
         .setNegated(random.nextInt(12) == 0)
         .setValidFrom(now - TimeUnit.HOURS.toMicros(random.nextInt(-24, 45 * 24)));
+    if (random.nextInt(6) == 0) {
+      LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fact.getValidFrom()));
+      boolean hasDay = random.nextBoolean();
+      fact.setValidFromDate(hasDay ? day.toString() : YearMonth.from(day).toString())
+          .setValidFrom(
+              TimeUnit.DAYS.toMicros((hasDay ? day : day.withDayOfMonth(1)).toEpochDay()));
+    }
     switch (concept.type) {
       case LAB ->
           fact.setValue(20 + 10 * random.nextInt(4))

@@ -8,19 +8,23 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** The reference model's facts and sources: one global collection, with no holders or routing. */
 final class FactModel {
   private final Map<Fact, Fact> stampedFactsByContent = new LinkedHashMap<>();
   private final Map<List<String>, Long> highestRevisions = new HashMap<>();
+  private final Map<List<String>, Set<Fact>> factsByRecord = new HashMap<>();
   private final Set<Fact> prefixRetractions = new HashSet<>();
   private final Map<String, Source> sources = new TreeMap<>();
   private final Map<String, Long> watermarks = new HashMap<>();
@@ -62,15 +66,41 @@ final class FactModel {
   }
 
   boolean isContradicted(Fact fact) {
-    return listRevisions(List.of(getIdentifier(fact))).stream()
-        .anyMatch(other ->
-            other.getRecordId().equals(fact.getRecordId())
-                && other.getRevision() == fact.getRevision()
-                && !other.equals(fact));
+    return streamVariants(fact).filter(variant -> !isRecoded(variant)).count() > 1;
+  }
+
+  /**
+   * Returns the variant that repeats {@code fact} with the most further codings, or else {@code
+   * fact}.
+   */
+  Fact findRecoding(Fact fact) {
+    return streamVariants(fact)
+        .filter(other ->
+            other.getOtherCodingsCount() > fact.getOtherCodingsCount()
+                && other.getOtherCodingsList().containsAll(fact.getOtherCodingsList())
+                && removeOtherCodings(other).equals(removeOtherCodings(fact)))
+        .max(Comparator.comparingInt(Fact::getOtherCodingsCount))
+        .orElse(fact);
+  }
+
+  private boolean isRecoded(Fact fact) {
+    return !findRecoding(fact).equals(fact);
+  }
+
+  private static Fact removeOtherCodings(Fact fact) {
+    return fact.toBuilder().clearOtherCodings().clearSystemTime().build();
+  }
+
+  private Stream<Fact> streamVariants(Fact fact) {
+    return factsByRecord.get(getRecordKey(fact)).stream()
+        .filter(other -> other.getRevision() == fact.getRevision());
   }
 
   private void addFact(Fact fact, long time) {
     stampedFactsByContent.putIfAbsent(fact, fact.toBuilder().setSystemTime(time).build());
+    factsByRecord
+        .computeIfAbsent(getRecordKey(fact), _ -> new LinkedHashSet<>())
+        .add(stampedFactsByContent.get(fact));
     highestRevisions.merge(getRevisionKey(fact), fact.getRevision(), Math::max);
     if (fact.getPrefix()) {
       prefixRetractions.add(fact);
@@ -103,7 +133,9 @@ final class FactModel {
   }
 
   boolean isReplaced(Fact fact) {
-    return fact.getRevision() < highestRevisions.get(getRevisionKey(fact)) || isCovered(fact);
+    return fact.getRevision() < highestRevisions.get(getRevisionKey(fact))
+        || isCovered(fact)
+        || isRecoded(fact);
   }
 
   /** A prefix retraction follows its record to a higher revision that names another patient. */

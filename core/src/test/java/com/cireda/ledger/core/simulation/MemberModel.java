@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One member in the reference model. It keeps whole histories and searches them linearly. */
 final class MemberModel {
@@ -69,7 +71,7 @@ final class MemberModel {
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
     lastInput =
         new EvaluationInput(
-            time, Set.copyOf(listRelevantFacts(bundle)), facts.listBehindKinds(identifiers, time));
+            time, collectInputFacts(bundle), facts.listBehindKinds(identifiers, time));
   }
 
   /** Returns whether an evaluation at {@code time} would issue or withdraw a version. */
@@ -80,7 +82,7 @@ final class MemberModel {
   /** Returns whether facts or rules changed, or a source recovered, since the last evaluation. */
   boolean hasInputChanged(RuleBundle bundle, long rulesActivatedAt, long time) {
     return rulesActivatedAt > lastInput.time
-        || !lastInput.facts.equals(Set.copyOf(listRelevantFacts(bundle)))
+        || !lastInput.facts.equals(collectInputFacts(bundle))
         || !facts.listBehindKinds(identifiers, time).containsAll(lastInput.behindKinds);
   }
 
@@ -136,26 +138,50 @@ final class MemberModel {
   /** Returns what stands while the rule is unknown, or null. It cites no replaced fact. */
   private Content reviseContent(RuleBundle bundle, int ruleIndex, Content current, long time) {
     Rule rule = bundle.getRules().get(ruleIndex);
-    List<Fact> supporting = List.copyOf(current.supporting);
+    List<Fact> supporting = current.supporting.stream().map(facts::findRecoding).toList();
+    Set<Source.Kind> behindKinds = facts.listBehindKinds(identifiers, time);
+    List<Fact> retained =
+        behindKinds.contains(Source.Kind.PHARMACY) ? listCitedFacts(current) : supporting;
     var input =
-        new RuleInput(demographics, listRelevantFacts(bundle), time, Set.of(), _ -> supporting);
-    if (bundle.evaluateFactsInHand(ruleIndex, input).outcomes().getFirst()
-        instanceof RuleOutcome.Fires fires) {
-      return createContent(rule, fires);
-    }
+        new RuleInput(demographics, listRelevantFacts(bundle), time, behindKinds, _ -> retained);
     var finding =
         new RuleOutcome.Fires(
             current.severity,
             current.summary,
             supporting,
-            List.copyOf(current.contradicting),
+            current.contradicting.stream()
+                .filter(fact ->
+                    current.supporting.contains(fact)
+                        || !supporting.contains(facts.findRecoding(fact)))
+                .map(facts::findRecoding)
+                .toList(),
             List.of());
-    if (bundle.evaluateStanding(ruleIndex, input, finding).outcomes().getFirst()
-        instanceof RuleOutcome.Fires fires) {
-      Content revised = createContent(rule, fires);
-      return revised.equals(createContent(rule, finding)) ? current : revised;
-    }
-    return null;
+    return Stream.of(
+            bundle.evaluateFactsInHand(ruleIndex, input, finding),
+            bundle.evaluateStanding(
+                ruleIndex, input, finding, current.ruleVersion == rule.version()))
+        .map(assessment -> assessment.outcomes().getFirst())
+        .filter(RuleOutcome.Fires.class::isInstance)
+        .map(outcome -> createContent(rule, (RuleOutcome.Fires) outcome))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Lists the evidence in its current form, with one variant of each supporting record. */
+  private List<Fact> listCitedFacts(Content content) {
+    var supportingKeys = content.supporting.stream().map(FactModel::getRecordKey).toList();
+    return Stream.concat(
+            content.supporting.stream(),
+            content.contradicting.stream()
+                .filter(fact -> !supportingKeys.contains(FactModel.getRecordKey(fact))))
+        .map(facts::findRecoding)
+        .toList();
+  }
+
+  private Stream<Fact> streamVariants(List<Fact> selected) {
+    var keys = selected.stream().map(FactModel::getRecordKey).toList();
+    return facts.listEffective(identifiers).stream()
+        .filter(fact -> keys.contains(FactModel.getRecordKey(fact)));
   }
 
   private Content createContent(Rule rule, RuleOutcome.Fires fires) {
@@ -165,7 +191,11 @@ final class MemberModel {
         fires.severity(),
         fires.summary(),
         Set.copyOf(fires.supporting()),
-        Set.copyOf(fires.contradicting()));
+        Stream.concat(
+                fires.contradicting().stream(),
+                streamVariants(fires.supporting())
+                    .filter(fact -> !fires.supporting().contains(fact)))
+            .collect(Collectors.toSet()));
   }
 
   private Version createVersion(Rule rule, Content content, long time) {
@@ -184,8 +214,12 @@ final class MemberModel {
         ruleId ->
             standing.containsKey(ruleId)
                     && facts.listBehindKinds(identifiers, time).contains(Source.Kind.PHARMACY)
-                ? List.copyOf(standing.get(ruleId).content.supporting)
+                ? listCitedFacts(standing.get(ruleId).content)
                 : List.of());
+  }
+
+  private Set<Fact> collectInputFacts(RuleBundle bundle) {
+    return streamVariants(listRelevantFacts(bundle)).collect(Collectors.toSet());
   }
 
   private List<Fact> listRelevantFacts(RuleBundle bundle) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.LedgerException;
@@ -33,6 +34,11 @@ final class SimulatedCluster {
   private boolean faultsEnabled;
 
   SimulatedCluster(Random random, Scheduler scheduler, Coverage coverage, long startTime) {
+    this(random, scheduler, coverage, startTime, Environment.ENGINE_VERSION);
+  }
+
+  SimulatedCluster(
+      Random random, Scheduler scheduler, Coverage coverage, long startTime, int engineVersion) {
     this.random = random;
     this.scheduler = scheduler;
     this.coverage = coverage;
@@ -42,7 +48,7 @@ final class SimulatedCluster {
         IntStream.range(0, NODE_COUNT)
             .mapToObj(index -> new SimulatedNode(this, log, index == 0))
             .toList();
-    log.raiseEngineVersion();
+    log.raiseEngineVersion(engineVersion);
   }
 
   /** Connects to a random node. {@code onAdmitted} gets each admitted entry's system time. */

@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.Position;
-import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.service.Cluster;
@@ -28,9 +27,9 @@ final class SimulatedLog {
   }
 
   /** As a node does for the first entry that this release has written. */
-  void raiseEngineVersion() {
+  void raiseEngineVersion(int engineVersion) {
     var proposal = new Proposal();
-    proposal.editCatalog().setEngineVersion(Environment.ENGINE_VERSION);
+    proposal.editCatalog().setEngineVersion(engineVersion);
     appendProposal(proposal, 1);
   }
 

@@ -182,7 +182,11 @@ final class Writers {
 
   private void activateBundle(String source) {
     client.executeWrite(
-        ledger -> ledger.getRules().activateBundle(ROOT, source),
+        ledger ->
+            ledger
+                .getRules()
+                .activateBundle(
+                    ROOT, source, OptionalLong.of(cluster.getLastPosition().systemTime())),
         (model, time) -> {
           model.bundle =
               SimulatedNode.compileBundle(source).withVocabulary(SmallDrugTable.VOCABULARY);

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.timeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Chart;
 import com.cireda.ledger.core.model.Fact;
 import com.google.common.collect.FluentIterable;
@@ -27,8 +28,12 @@ class ChartChangesTest {
       if (!ChartChanges.mayDiffer(
           chart, earlierTime, laterTime, ChartChangesTest::isRelevant, _ -> true)) {
         ruledOutCount++;
-        assertThat(Timeline.of(chart, laterTime).listEffective(ChartChangesTest::isRelevant))
-            .isEqualTo(Timeline.of(chart, earlierTime).listEffective(ChartChangesTest::isRelevant));
+        assertThat(
+                Timeline.of(chart, laterTime, Environment.ENGINE_VERSION)
+                    .listEffective(ChartChangesTest::isRelevant))
+            .isEqualTo(
+                Timeline.of(chart, earlierTime, Environment.ENGINE_VERSION)
+                    .listEffective(ChartChangesTest::isRelevant));
       }
     }
     assertThat(ruledOutCount).isGreaterThan(1000);
@@ -44,9 +49,11 @@ class ChartChangesTest {
       Predicate<Fact> isSelected =
           fact -> fact.getRecordId().equals("r0") || fact.getSystemTime() > earlierTime;
       assertThat(
-              ChartChanges.selectRecords(chart, Set.of("r0"), earlierTime, asOf)
+              ChartChanges.selectRecords(
+                      chart, Set.of("r0"), earlierTime, asOf, Environment.ENGINE_VERSION)
                   .listEffective(isSelected))
-          .isEqualTo(Timeline.of(chart, asOf).listEffective(isSelected));
+          .isEqualTo(
+              Timeline.of(chart, asOf, Environment.ENGINE_VERSION).listEffective(isSelected));
     }
   }
 
@@ -58,9 +65,13 @@ class ChartChangesTest {
       int asOf = random.nextInt(BLOCK_COUNT + 1);
       int comparedTime = random.nextInt(BLOCK_COUNT + 1);
       var streamed =
-          new ChartRecords(new StoredChart(chart.segments(), List.of()), 1 + random.nextInt(4000));
-      Timeline whole = Timeline.of(chart, asOf);
-      List<Fact> compared = Timeline.of(chart, comparedTime).listEffective(_ -> true);
+          new ChartRecords(
+              new StoredChart(chart.segments(), List.of()),
+              Environment.ENGINE_VERSION,
+              1 + random.nextInt(4000));
+      Timeline whole = Timeline.of(chart, asOf, Environment.ENGINE_VERSION);
+      List<Fact> compared =
+          Timeline.of(chart, comparedTime, Environment.ENGINE_VERSION).listEffective(_ -> true);
 
       assertThat(streamed.iterateRecords(asOf).transform(ChartChangesTest::describeRecord).toList())
           .isEqualTo(

@@ -217,6 +217,7 @@ final class NodeServices implements NodeRuntime {
       var ledger = new Ledger(cluster);
       LostIntervalMarker.consumeMarker(config.dataDir(), ledger.getSetup()::recordRestore);
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
+      ledger.getRules().upgradeUneditedRules();
       health.markStarted();
     }
   }

@@ -84,7 +84,7 @@ final class Tracer {
             change.getFromMemberId(),
             chart ->
                 pager.collectFacts(start ->
-                    new ChartRecords(chart)
+                    new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
                         .iterateParts(
                             before.asOf(),
                             start,

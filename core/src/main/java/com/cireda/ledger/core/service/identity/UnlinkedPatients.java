@@ -60,7 +60,7 @@ final class UnlinkedPatients {
                   Keys.formatHolder(sourceId, id),
                   answers.next(),
                   chart ->
-                      new ChartRecords(chart)
+                      new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
                           .iterateRecords(snapshot.asOf())
                           .transformAndConcat(RecordHistory::listEffective)
                           .filter(Timeline::isObservation)

@@ -152,7 +152,7 @@ public final class ExplanationService {
         after.readChart(
             memberId,
             chart -> {
-              var records = new ChartRecords(chart);
+              var records = new ChartRecords(chart, after.getEnvironment().engineVersion());
               return new FactChanges(
                   pager.collectFacts(start -> records.iterateDifference(after.asOf(), from, start)),
                   pager.collectFacts(

@@ -195,7 +195,8 @@ public final class ReadService {
           var facts = new ArrayList<FactView>();
           long byteCount = 0;
           for (var part :
-              new ChartRecords(chart).iterateParts(snapshot.asOf(), startIndex, listViews)) {
+              new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
+                  .iterateParts(snapshot.asOf(), startIndex, listViews)) {
             int index = 0;
             for (FactView view : part.items()) {
               if (skipCount > 0) {

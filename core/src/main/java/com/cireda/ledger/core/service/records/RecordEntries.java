@@ -181,7 +181,9 @@ final class RecordEntries {
         chart -> {
           var kept = new HashMap<RecordKey, List<Fact>>();
           for (RecordHistory history :
-              new ChartRecords(chart.narrowToFacts(isKept)).iterateRecords(snapshot.asOf())) {
+              new ChartRecords(
+                      chart.narrowToFacts(isKept), snapshot.getEnvironment().engineVersion())
+                  .iterateRecords(snapshot.asOf())) {
             List<Fact> revisions = history.getRevisions();
             countComparedRevisions(revisions.size());
             if (isKept.test(revisions.getFirst())) {

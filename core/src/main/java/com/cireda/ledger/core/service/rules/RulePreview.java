@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.AdviceAssembler;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RecommendationView;
@@ -51,8 +52,7 @@ final class RulePreview {
   private final Snapshot snapshot;
   private final Set<String> unchangedRuleIds;
 
-  /** Has only the rules that differ: a rule version has one meaning. */
-  private final Environment environment;
+  private final Environment candidateEnvironment;
 
   RulePreview(Snapshot snapshot, RuleBundle candidate) {
     this.snapshot = snapshot;
@@ -62,12 +62,8 @@ final class RulePreview {
             .filter(active.rules().getRules()::contains)
             .map(Rule::id)
             .collect(Collectors.toSet());
-    environment =
-        new Environment(
-            active.sources(),
-            candidate.removeRulesOf(active.rules()),
-            snapshot.asOf(),
-            active.engineVersion());
+    candidateEnvironment =
+        new Environment(active.sources(), candidate, snapshot.asOf(), active.engineVersion());
   }
 
   /** A page ends with a whole member. */
@@ -101,27 +97,37 @@ final class RulePreview {
         MemberState state = Snapshot.parseState(states.next());
         changes.addAll(
             snapshot.decodeChart(
-                cursor,
-                answers.next(),
-                chart ->
-                    listChanges(
-                        member,
-                        state,
-                        Timeline.of(
-                            Triggers.narrowChart(chart, snapshot.asOf(), environment, List.of())
-                                .loadWithinLimits(),
-                            snapshot.asOf()))));
+                cursor, answers.next(), chart -> listCausedChanges(member, state, chart)));
       }
     }
     return new Page<>(snapshot.asOf(), changes, cursor);
   }
 
-  private List<RuleChange> listChanges(Member member, MemberState state, Timeline timeline) {
+  /**
+   * Every rule is evaluated, because any value set can classify a code for all of them. What a
+   * pending evaluation would do to an unchanged rule in any case is omitted.
+   */
+  private List<RuleChange> listCausedChanges(Member member, MemberState state, StoredChart chart) {
+    List<RuleChange> changes = listChanges(candidateEnvironment, member, state, chart);
+    if (changes.stream().noneMatch(change -> unchangedRuleIds.contains(change.ruleId()))) {
+      return changes;
+    }
+    List<RuleChange> pending = listChanges(snapshot.getEnvironment(), member, state, chart);
+    return changes.stream()
+        .filter(change -> !unchangedRuleIds.contains(change.ruleId()) || !pending.contains(change))
+        .toList();
+  }
+
+  private List<RuleChange> listChanges(
+      Environment environment, Member member, MemberState state, StoredChart chart) {
+    Timeline timeline =
+        Timeline.of(
+            Triggers.narrowChart(chart, snapshot.asOf(), environment, List.of()).loadWithinLimits(),
+            snapshot.asOf(),
+            environment.engineVersion());
     String memberId = member.getMemberId();
     List<RecommendationState> affected =
-        state.getRecommendationsList().stream()
-            .filter(item -> !item.hasWithdrawal() && !unchangedRuleIds.contains(item.getRuleId()))
-            .toList();
+        state.getRecommendationsList().stream().filter(item -> !item.hasWithdrawal()).toList();
     MemberState before =
         state.toBuilder().clearRecommendations().addAllRecommendations(affected).build();
     var versions =
@@ -167,7 +173,6 @@ final class RulePreview {
   private Set<String> listFlaggedRuleIds(Environment inForce, Member member, MemberState state) {
     Freshness freshness = Freshness.of(inForce, member.getIdentifiersList(), snapshot.asOf());
     return inForce.rules().getRules().stream()
-        .filter(rule -> !unchangedRuleIds.contains(rule.id()))
         .filter(rule ->
             rule.neededKinds().stream().anyMatch(freshness::isBehind)
                 || UnknownRecordTable.isIndeterminate(state.getEvaluation(), rule.id()))

@@ -27,10 +27,13 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.RuleChange;
 import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Validates, previews and activates rule bundles. */
 public final class RuleService {
@@ -60,6 +63,39 @@ public final class RuleService {
     }
   }
 
+  /** Replaces the unedited rules of an earlier release with this one's. Every node may call it. */
+  public void upgradeUneditedRules() {
+    Predicate<Snapshot> isDue =
+        snapshot ->
+            hasInheritedRules(snapshot) && RuleUpgrade.isEarlierRelease(getActiveText(snapshot));
+    if (isDue.test(transactions.getLocalSnapshot())) {
+      var staging = new RuleStaging();
+      transactions.awaitSnapshot(
+          transactions.commitExclusive(
+              Principal.ROOT,
+              Registers.RULES,
+              snapshot ->
+                  isDue.test(snapshot) ? planUpgrade(snapshot, false, staging) : new Proposal()));
+    }
+  }
+
+  /**
+   * Returns whether the rules that this node last saw activated are still those of an earlier
+   * release's time.
+   */
+  public boolean hasInheritedRules() {
+    return hasInheritedRules(transactions.getLocalSnapshot());
+  }
+
+  private static boolean hasInheritedRules(Snapshot snapshot) {
+    long upgradeTime =
+        snapshot.catalog().getEnvironments().findEngineStartTime(Environment.ENGINE_VERSION);
+    String text = getActiveText(snapshot);
+    return !text.isEmpty()
+        && (upgradeTime > snapshot.asOf()
+            || text.equals(getActiveText(snapshot.rewindTo(upgradeTime - 1))));
+  }
+
   public AsOf<ActiveBundle> getActive(Principal user, OptionalLong asOf) {
     Snapshot snapshot = transactions.beginRead(user, asOf);
     Environment environment = snapshot.getEnvironment();
@@ -82,18 +118,25 @@ public final class RuleService {
   /** Activates the bundled rules. Edited ones are replaced only with {@code replacesEdits}. */
   public long upgradeBundle(Principal admin, boolean replacesEdits) {
     var staging = new RuleStaging();
-    Function<Snapshot, Proposal> planner =
-        snapshot -> {
-          String text = RuleUpgrade.createBundle(snapshot, getActiveText(snapshot), replacesEdits);
-          return Transactions.addAudit(
-              planActivation(snapshot, text, staging),
-              snapshot,
-              admin,
-              "activateRules",
-              "",
-              "bundled");
-        };
-    return transactions.commitExclusive(admin, Registers.RULES, planner).systemTime();
+    return transactions
+        .commitExclusive(
+            admin,
+            Registers.RULES,
+            snapshot ->
+                Transactions.addAudit(
+                    planUpgrade(snapshot, replacesEdits, staging),
+                    snapshot,
+                    admin,
+                    "activateRules",
+                    "",
+                    "bundled"))
+        .systemTime();
+  }
+
+  private static Proposal planUpgrade(
+      Snapshot snapshot, boolean replacesEdits, RuleStaging staging) {
+    String text = RuleUpgrade.createBundle(snapshot, getActiveText(snapshot), replacesEdits);
+    return planActivation(snapshot, text, snapshot.catalog().compileRules(text), staging);
   }
 
   public long activateBundle(Principal admin, String text) {
@@ -136,7 +179,8 @@ public final class RuleService {
 
   /**
    * Versions never fall, so an outdated bundle can undo a change only by lacking an added rule or
-   * by having a removed one.
+   * by having a removed one. Two people may share an actor, so the actor of that change may undo it
+   * only in an activation that does nothing else.
    */
   private static void checkRuleIds(Snapshot snapshot, Principal admin, String text) {
     Environment environment = snapshot.getEnvironment();
@@ -144,14 +188,24 @@ public final class RuleService {
     var activeIds = new TreeSet<String>();
     environment.rules().getRules().forEach(rule -> activeIds.add(rule.id()));
     var proposedIds = new TreeSet<String>();
-    compileBundle(snapshot, text).getRules().forEach(rule -> proposedIds.add(rule.id()));
+    List<Rule> proposedRules = compileBundle(snapshot, text).getRules();
+    proposedRules.forEach(rule -> proposedIds.add(rule.id()));
+    Map<String, Long> changeTimes =
+        environments.findMembershipChangeTimes(
+            Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf());
+    boolean hasOtherEdit =
+        Set.copyOf(changeTimes.values()).size() > 1
+            || proposedRules.stream()
+                .anyMatch(rule ->
+                    !changeTimes.containsKey(rule.id())
+                        && !environment.rules().getRules().contains(rule));
     BiConsumer<String, Long> checkActor =
         (ruleId, changedAt) -> {
           Read read =
               new Read.Get(
                   snapshot.catalog().getPartition(""), Table.AUDIT, Keys.encode(changedAt));
           AuditRecord change = Messages.parseFirst(AuditRecord.parser(), snapshot.readRows(read));
-          if (change != null && !change.getActor().equals(admin.formatActor())) {
+          if (change != null && (hasOtherEdit || !change.getActor().equals(admin.formatActor()))) {
             throw new LedgerException(
                 Code.RULES_CHANGED,
                 "the bundle %s the rule %s, which may undo the change by %s at %s; if that is intended, pass replaces=%s"
@@ -163,17 +217,18 @@ public final class RuleService {
                         Transactions.formatTime(environment.rulesActivatedAt())));
           }
         };
-    environments
-        .findMembershipChangeTimes(
-            Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf())
-        .forEach(checkActor);
+    changeTimes.forEach(checkActor);
     // The last activation may have edited a rule that this one removes.
     Sets.difference(activeIds, proposedIds)
         .forEach(ruleId -> checkActor.accept(ruleId, environment.rulesActivatedAt()));
   }
 
   private static Proposal planActivation(Snapshot snapshot, String text, RuleStaging staging) {
-    RuleBundle bundle = compileBundle(snapshot, text);
+    return planActivation(snapshot, text, compileBundle(snapshot, text), staging);
+  }
+
+  private static Proposal planActivation(
+      Snapshot snapshot, String text, RuleBundle bundle, RuleStaging staging) {
     // A resend must not make every member pending again.
     if (getActiveText(snapshot).equals(text)) {
       return new Proposal();
@@ -202,11 +257,12 @@ public final class RuleService {
               snapshot.getEnvironment().rules().getVocabulary().localCodesBySource());
       RuleBundle bundle = snapshot.catalog().compileRules(text).withVocabulary(vocabulary);
       bundle.checkIngredients();
-      snapshot
-          .catalog()
-          .getEnvironments()
-          .listLatestBundles(bundle.getRules().stream().map(Rule::id).toList(), snapshot.asOf())
-          .forEach(bundle::checkSuccessorOf);
+      bundle.checkSuccessorOf(
+          snapshot
+              .catalog()
+              .getEnvironments()
+              .listLatestBundles(
+                  bundle.getRules().stream().map(Rule::id).toList(), snapshot.asOf()));
       return bundle;
     } catch (InvalidBundleException e) {
       throw new LedgerException(Code.INVALID_RULES, String.valueOf(e.getMessage()));

@@ -1,59 +1,66 @@
 package com.cireda.ledger.core.service.rules;
 
 import com.cireda.ledger.core.catalog.CodeTables;
-import com.cireda.ledger.core.rules.Rule;
+import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /** Adapts this release's bundled rules to a cluster's history of rules. */
 final class RuleUpgrade {
-  /** SHA-256 of the bundled rules of earlier releases. */
+  /** The SHA-256 of the bundled rules of 0.1.0 and 0.2.0, without their versions. */
   private static final List<String> RELEASED_BUNDLE_DIGESTS =
-      List.of("ebd367f8002481374ea7f2adaddced87ca703c777536d28c93a612dee6e0c8aa");
+      List.of(
+          "cc95ad010ba8f391d05c15353cc5d832bfdb3b5e956f56598d71a77c364e3221",
+          "a71f8fdfd770620d2f95dd1cbc947110322b567c18c6ebe25ecf1279947564b9");
 
   private static final Pattern RULE_VERSION =
       Pattern.compile("(- id: (\\S+)\\s+version: )([0-9]+)");
 
   private RuleUpgrade() {}
 
-  /** Returns the bundled rules, each with a version above those that the cluster has had. */
+  static boolean isEarlierRelease(String text) {
+    return RELEASED_BUNDLE_DIGESTS.contains(
+        CodeTables.computeDigest(ByteString.copyFromUtf8(removeVersions(text))));
+  }
+
+  /**
+   * Returns the bundled rules, with a higher version for each that the cluster last had in another
+   * form. A release's own corrections of value sets raise none: like a new drug table, they reissue
+   * only the recommendations that they change.
+   */
   static String createBundle(Snapshot snapshot, String activeText, boolean replacesEdits) {
     String bundled = RuleBundles.readBundledSource();
     if (removeVersions(activeText).equals(removeVersions(bundled))) {
       return activeText;
     }
-    String activeDigest = CodeTables.computeDigest(ByteString.copyFromUtf8(activeText));
-    if (!replacesEdits && !RELEASED_BUNDLE_DIGESTS.contains(activeDigest)) {
+    boolean isEdited = !isEarlierRelease(activeText);
+    if (isEdited && !replacesEdits) {
       throw new LedgerException(
           Code.INVALID_RULES,
           "the active rules are not those of a release. Merge your edits into the bundled rules"
               + " and activate the result, or discard the edits with the replace option");
     }
-    Map<String, Integer> lastVersions =
+    RuleBundle bundle = snapshot.catalog().compileRules(bundled);
+    List<RuleBundle> predecessors =
         snapshot
             .catalog()
             .getEnvironments()
-            .listLatestBundles(RuleBundles.parseRuleIds(bundled), snapshot.asOf())
-            .stream()
-            .flatMap(bundle -> bundle.getRules().stream())
-            .collect(Collectors.toMap(Rule::id, Rule::version, Math::max));
+            .listLatestBundles(RuleBundles.parseRuleIds(bundled), snapshot.asOf());
     return RULE_VERSION
         .matcher(bundled)
         .replaceAll(rule ->
             rule.group(1)
                 + Math.max(
                     Integer.parseInt(rule.group(3)),
-                    lastVersions.getOrDefault(rule.group(2), 0) + 1));
+                    bundle.findLowestVersion(rule.group(2), predecessors, isEdited)));
   }
 
   private static String removeVersions(String text) {
-    return RULE_VERSION.matcher(text).replaceAll("$1");
+    return RULE_VERSION.matcher(text).replaceAll("$1").strip();
   }
 }

@@ -25,13 +25,14 @@ public final class UnclassifiedCodeLog {
   private static final int MAX_REPORT_INPUT_BYTES = 4 << 20;
 
   private record Key(Fact.Type type, String system, String code) {
-    Fact toFact(String sourceId, String unit) {
+    Fact toFact(String sourceId, UnclassifiedCodes.Item item) {
       return Fact.newBuilder()
           .setSourceId(sourceId)
           .setType(type)
           .setSystem(system)
           .setCode(code)
-          .setUnit(unit)
+          .setUnit(item.getUnit())
+          .setDisplay(item.getCoding().getDisplay())
           .build();
     }
   }
@@ -74,7 +75,7 @@ public final class UnclassifiedCodeLog {
         && totals.size() < MAX_REPORT_CODE_COUNT) {
       for (UnclassifiedCodes.Item item : batch.getItemsList()) {
         var key = new Key(item.getType(), item.getCoding().getSystem(), item.getCoding().getCode());
-        if (totals.containsKey(key) || rules.isUnclassified(key.toFact(sourceId, item.getUnit()))) {
+        if (totals.containsKey(key) || rules.isUnclassified(key.toFact(sourceId, item))) {
           totals
               .computeIfAbsent(key, _ -> new Total(item, new HashSet<>()))
               .recordHashes()
@@ -89,7 +90,14 @@ public final class UnclassifiedCodeLog {
             .map(Total::toReportItem)
             .sorted(Comparator.comparingInt(CodeReport.Item::recordCount).reversed())
             .toList(),
-        batch == null);
+        batch == null && !predatesClassifier(snapshot, sourceId));
+  }
+
+  /** Earlier engine versions took more codes as classified, and did not log them. */
+  private static boolean predatesClassifier(Snapshot snapshot, String sourceId) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    return upgradeTime <= snapshot.asOf()
+        && snapshot.rewindTo(upgradeTime - 1).getEnvironment().sources().containsKey(sourceId);
   }
 
   private static UnclassifiedCodes.Item.Builder createItem(Fact fact) {

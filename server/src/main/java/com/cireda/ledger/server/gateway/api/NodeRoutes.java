@@ -77,6 +77,9 @@ public final class NodeRoutes {
     var warnings = new ArrayList<>(status.listWarnings());
     if (status.ready() && ledger.getRules().needsUpgrade()) {
       warnings.add("the active rules (format 1) miss most drug codes: run `cireda rules upgrade`");
+    } else if (status.ready() && ledger.getRules().hasInheritedRules()) {
+      warnings.add(
+          "the active rules are edited, and lack this release's corrections: merge the edits into `cireda rules show --bundled`, or run `cireda rules upgrade --replace`");
     }
     return warnings;
   }

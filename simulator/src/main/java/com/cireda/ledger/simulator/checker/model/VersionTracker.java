@@ -217,8 +217,15 @@ public final class VersionTracker {
     return List.of(current.supporting(), withoutVariants);
   }
 
-  private void addSuccessors(Step step, State state, VersionRange range, Set<Evidence> retained) {
+  private void addSuccessors(
+      Step step, State state, VersionRange range, Set<Evidence> retainedSupport) {
     Conclusion current = state.conclusion;
+    Set<Evidence> retained = new HashSet<>(retainedSupport);
+    if (current != null && step.behindKinds.contains("pharmacy")) {
+      current.contradicting().stream()
+          .filter(item -> !current.supporting().contains(item))
+          .forEach(retained::add);
+    }
     Rule.Evaluation evaluation = evaluateRule(step, retained, /* isInHand= */ false);
     Conclusion next = evaluation.conclusion();
     possibleTruths.add(evaluation.truth());
@@ -272,7 +279,9 @@ public final class VersionTracker {
     if (inHand != null) {
       return inHand;
     }
-    Rule.Evaluation revised = rule.evaluateStanding(step.chart, step.situation.time(), current);
+    Rule.Evaluation revised =
+        rule.evaluateStanding(
+            step.chart, step.situation.time(), step.behindKinds, retained, current);
     nextChangeTime = Math.min(nextChangeTime, revised.nextChangeTime());
     return revised.conclusion();
   }

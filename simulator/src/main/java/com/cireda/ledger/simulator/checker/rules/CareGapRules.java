@@ -7,7 +7,9 @@ import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
 
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -65,6 +67,11 @@ final class CareGapRules {
 
   static Outcome evaluateStatinGap(Terms terms) {
     List<Fact> diagnoses = terms.selectDiagnoses(ValueSet.DIABETES);
+    terms.markPossible(
+        List.of(),
+        fact ->
+            terms.isCurrentDiagnosis(fact)
+                || (fact.type().equals("allergy") && terms.isActive(fact)));
     boolean isEligible =
         terms.hasReachedAge(40)
             && !terms.hasReachedAge(76)
@@ -91,7 +98,7 @@ final class CareGapRules {
     Truth anyGap = Truth.FALSE;
     int unknownFillCount =
         terms.selectWithinDays(180, terms.selectUnclassified(Fact::isDispense)).size();
-    List<List<Fact>> supporting = new ArrayList<>();
+    Map<ValueSet, List<Fact>> fillsByClass = new EnumMap<>(ValueSet.class);
     List<ValueSet> classesWithGap = new ArrayList<>();
     List<ValueSet> citedClasses = new ArrayList<>();
     for (ValueSet drugClass :
@@ -102,16 +109,22 @@ final class CareGapRules {
           unknownFillCount > 0 && unknownFillCount + fills.size() > 1
               ? terms.markUnknown(true)
               : detectGap(terms, fills);
+      if (gap == Truth.TRUE && terms.isNewAbsence(fills)) {
+        gap = Truth.UNKNOWN;
+      }
       anyGap = anyGap.or(gap);
+      fillsByClass.put(drugClass, fills);
       if (gap == Truth.TRUE) {
-        supporting.add(fills);
+
         classesWithGap.add(drugClass);
       } else if (fills.stream().anyMatch(terms::isNonExpiring)) {
         citedClasses.add(drugClass);
       }
     }
     List<Fact> statements = new ArrayList<>();
+    List<List<Fact>> supporting = new ArrayList<>();
     for (ValueSet drugClass : classesWithGap.isEmpty() ? citedClasses : classesWithGap) {
+      supporting.add(fillsByClass.getOrDefault(drugClass, List.of()));
       statements.addAll(
           terms.selectFacts(
               drugClass,

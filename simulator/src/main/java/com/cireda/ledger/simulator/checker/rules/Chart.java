@@ -6,9 +6,13 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The input of the rules: a member's effective facts, indexed by value set. Immutable. */
 public final class Chart {
@@ -17,17 +21,15 @@ public final class Chart {
   private final List<Fact> unclassifiedFacts;
   private final LocalDate birthDate;
   private final long deceasedAt;
-  private final @Nullable Chart lateAlternative;
+  private final Demographics member;
+  private final Map<Fact, Long> arrivalTimes;
 
   /** Indexes the keys of {@code arrivalTimes}, whose values are system times. */
   public Chart(Demographics member, Map<Fact, Long> arrivalTimes) {
-    this(member, List.copyOf(arrivalTimes.keySet()), createLateAlternative(member, arrivalTimes));
-  }
-
-  private Chart(Demographics member, List<Fact> facts, @Nullable Chart lateAlternative) {
-    this.facts = facts;
+    this.member = member;
+    facts = List.copyOf(arrivalTimes.keySet());
     unclassifiedFacts = Terms.filterFacts(facts, ValueSet::isUnclassified);
-    this.lateAlternative = lateAlternative;
+    this.arrivalTimes = arrivalTimes;
     birthDate = LocalDate.parse(member.birthDate());
     deceasedAt =
         member.deceasedAt() == null
@@ -38,21 +40,6 @@ public final class Chart {
         factsBySet.computeIfAbsent(set, _ -> new ArrayList<>()).add(fact);
       }
     }
-  }
-
-  private static @Nullable Chart createLateAlternative(
-      Demographics member, Map<Fact, Long> arrivalTimes) {
-    if (arrivalTimes.keySet().stream().noneMatch(Fact::hasYearOrMonthPrecision)) {
-      return null;
-    }
-    List<Fact> facts = new ArrayList<>();
-    arrivalTimes.forEach((fact, arrivalTime) ->
-        facts.add(
-            fact.hasYearOrMonthPrecision()
-                ? fact.withValidFrom(
-                    Math.max(fact.validFrom(), Math.min(fact.validFromEnd() - 1, arrivalTime)))
-                : fact));
-    return new Chart(member, facts, null);
   }
 
   public List<Fact> getFacts() {
@@ -75,8 +62,28 @@ public final class Chart {
     return deceasedAt;
   }
 
-  /** Returns this chart with year and month dates at their last instant, if it has any. */
-  @Nullable Chart getLateAlternative() {
-    return lateAlternative;
+  /**
+   * Returns this chart with each combination of the year and month dates that pass {@code isRead}
+   * at their last instant. Past four of them, those of the same value sets move together.
+   */
+  List<Chart> listAlternatives(Predicate<Fact> isRead) {
+    List<Fact> imprecise =
+        Terms.filterFacts(facts, fact -> fact.hasYearOrMonthPrecision() && isRead.test(fact));
+    Function<Fact, Object> getGroup = imprecise.size() <= 4 ? fact -> fact : ValueSet::findAll;
+    List<Map<Fact, Long>> readings = new ArrayList<>(List.of(arrivalTimes));
+    for (List<Fact> group : imprecise.stream().collect(Collectors.groupingBy(getGroup)).values()) {
+      for (Map<Fact, Long> reading : List.copyOf(readings)) {
+        Map<Fact, Long> late = new HashMap<>(reading);
+        for (Fact fact : group) {
+          long arrivalTime = Objects.requireNonNull(late.remove(fact));
+          late.put(
+              fact.withValidFrom(
+                  Math.clamp(arrivalTime, fact.validFrom(), fact.validFromEnd() - 1)),
+              arrivalTime);
+        }
+        readings.add(late);
+      }
+    }
+    return readings.stream().skip(1).map(reading -> new Chart(member, reading)).toList().reversed();
   }
 }

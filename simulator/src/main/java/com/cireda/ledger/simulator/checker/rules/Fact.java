@@ -123,12 +123,10 @@ public record Fact(
         && revision >= item.revision();
   }
 
-  /** Ignores a variant that no rule can read, which is never evidence. */
   boolean isVariantOf(Fact other) {
     return recordId.equals(other.recordId)
         && getIdentifier().equals(other.getIdentifier())
-        && !equals(other)
-        && other.isRelevant();
+        && !equals(other);
   }
 
   boolean isMedication() {
@@ -152,6 +150,15 @@ public record Fact(
 
   boolean hasYearOrMonthPrecision() {
     return validFromEnd - validFrom > 2 * Micros.DAY;
+  }
+
+  /** Beside a time, a date may mean any instant of its day. */
+  long getLastStartBeside(Fact other) {
+    return hasDayPrecision() && !other.hasDayPrecision() ? validFromEnd - 1 : validFrom;
+  }
+
+  private boolean hasDayPrecision() {
+    return validFromEnd > validFrom && !hasYearOrMonthPrecision();
   }
 
   long getSupplyEnd() {

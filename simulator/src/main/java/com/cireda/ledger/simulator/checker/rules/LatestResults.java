@@ -15,8 +15,7 @@ record LatestResults(Terms terms, ValueSet set, List<Fact> results, List<Fact> u
         set,
         results,
         Terms.filterFacts(
-            terms.selectUnknownTests(set),
-            test -> results.isEmpty() || test.validFrom() >= results.getFirst().validFrom()));
+            terms.selectUnknownTests(set), test -> Terms.mayFollowAll(test, results)));
   }
 
   LatestResults selectWithinDays(int days) {
@@ -45,5 +44,11 @@ record LatestResults(Terms terms, ValueSet set, List<Fact> results, List<Fact> u
             || unknownTests.stream()
                 .anyMatch(test -> Quantity.compareToThreshold(test, set, threshold) != Truth.FALSE);
     return known.or(terms.markUnknown(mayMeet));
+  }
+
+  /** Returns the results that certainly meet {@code threshold}, and notes any other that may. */
+  List<Fact> selectMeeting(DoublePredicate threshold) {
+    var _ = meetsThreshold(threshold);
+    return Quantity.selectMeeting(results, threshold);
   }
 }

@@ -45,8 +45,22 @@ final class Quantity {
               "g",
               value -> value * 0.00220462262));
 
-  private static final Map<ValueSet, Double> MAX_VALUES =
-      Map.of(ValueSet.POTASSIUM, 15.0, ValueSet.INR, 20.0, ValueSet.HBA1C, 25.0);
+  private record Range(double minimum, double maximum) {}
+
+  private static final Map<ValueSet, Range> POSSIBLE_VALUES =
+      Map.of(
+          ValueSet.EGFR,
+          new Range(0, 300),
+          ValueSet.POTASSIUM,
+          new Range(1, 15),
+          ValueSet.INR,
+          new Range(0.3, 30),
+          ValueSet.HBA1C,
+          new Range(2.5, 25),
+          ValueSet.LDL,
+          new Range(Double.NEGATIVE_INFINITY, 2000),
+          ValueSet.WEIGHT,
+          new Range(0.5, 1500));
 
   private Quantity() {}
 
@@ -64,8 +78,14 @@ final class Quantity {
       return test.unit().isEmpty()
           || CONVERSIONS.keySet().stream().allMatch(other -> findConversion(test, other) == null);
     }
-    double maxValue = MAX_VALUES.getOrDefault(set, Double.POSITIVE_INFINITY);
-    return compareToThreshold(test, set, value -> value <= maxValue) != Truth.FALSE;
+    return !isImpossible(test, set);
+  }
+
+  static boolean isImpossible(Fact test, ValueSet set) {
+    Range range = POSSIBLE_VALUES.get(set);
+    return range != null
+        && (compareToThreshold(test, set, value -> value < range.minimum()) == Truth.TRUE
+            || compareToThreshold(test, set, value -> value > range.maximum()) == Truth.TRUE);
   }
 
   private static @Nullable DoubleUnaryOperator findConversion(Fact fact, ValueSet set) {

@@ -76,37 +76,61 @@ public enum Rule {
     return !Collections.disjoint(neededKinds, behindKinds);
   }
 
-  /** Evaluates the rule at {@code now}. The dispenses in {@code retained} do not expire. */
+  /**
+   * Evaluates the rule at {@code now}. The dispenses in {@code retained} do not expire. Without
+   * {@code readsUnclassified}, a late source only prevents new conclusions from absence.
+   */
   public Evaluation evaluate(
       Chart chart,
       long now,
       Set<String> behindKinds,
       Set<Evidence> retained,
       boolean readsUnclassified) {
+    return evaluate(chart, now, behindKinds, retained, readsUnclassified, true);
+  }
+
+  private Evaluation evaluate(
+      Chart chart,
+      long now,
+      Set<String> behindKinds,
+      Set<Evidence> retained,
+      boolean readsUnclassified,
+      boolean triesAlternatives) {
     List<Fact> unclassified = readsUnclassified ? chart.getUnclassifiedFacts() : List.of();
-    var terms = new Terms(chart, unclassified, now, isBehind(behindKinds), retained);
+    var terms =
+        new Terms(chart, unclassified, now, readsUnclassified && isBehind(behindKinds), retained);
+    terms.setLateSource(isBehind(behindKinds));
     Outcome outcome = terms.hasReached(chart.getDeceasedAt()) ? Outcome.CLEAR : logic.apply(terms);
     Conclusion conclusion =
         outcome.truth() == Truth.TRUE ? outcome.finding().get().toConclusion(chart) : null;
     long nextChangeTime = terms.getNextChangeTime();
-    Chart lateAlternative = chart.getLateAlternative();
-    if (lateAlternative != null) {
-      Evaluation late = evaluate(lateAlternative, now, behindKinds, retained, readsUnclassified);
+    boolean isFlagged = terms.hasUnknownRecord();
+    for (Chart alternative :
+        triesAlternatives ? chart.listAlternatives(terms::mayHaveRead) : List.<Chart>of()) {
+      Evaluation late = evaluate(alternative, now, behindKinds, retained, readsUnclassified, false);
       nextChangeTime = Math.min(nextChangeTime, late.nextChangeTime());
       if (late.truth() != outcome.truth()) {
         return new Evaluation(Truth.UNKNOWN, null, terms.hasUnknownRecord(), nextChangeTime);
       }
+      if (conclusion != null
+          && late.conclusion() != null
+          && !conclusion.severity().equals(late.conclusion().severity())) {
+        isFlagged = true;
+        conclusion = conclusion.severity().equals("critical") ? late.conclusion() : conclusion;
+      }
     }
-    return new Evaluation(outcome.truth(), conclusion, terms.hasUnknownRecord(), nextChangeTime);
+    return new Evaluation(outcome.truth(), conclusion, isFlagged, nextChangeTime);
   }
 
   /**
    * Returns what replaces {@code standing}, whose supporting facts do not expire, when the rule is
    * unknown and the facts in hand do not fire it.
    */
-  public Evaluation evaluateStanding(Chart chart, long now, Conclusion standing) {
+  public Evaluation evaluateStanding(
+      Chart chart, long now, Set<String> behindKinds, Set<Evidence> retained, Conclusion standing) {
     Set<Evidence> supporting = standing.supporting();
-    var terms = new Terms(chart, List.of(), now, false, supporting);
+    var terms = new Terms(chart, List.of(), now, false, retained);
+    terms.setLateSource(isBehind(behindKinds));
     terms.suspendExpiry(supporting);
     Outcome outcome = logic.apply(terms);
     Outcome.Finding finding = outcome.finding().get();
@@ -117,13 +141,15 @@ public enum Rule {
       contradicting.addAll(
           Terms.filterFacts(
               chart.getFacts(), fact -> standing.contradicting().contains(fact.toEvidence())));
+      Set<Fact> support = new HashSet<>(Terms.filterFacts(chart.getFacts(), terms::isNonExpiring));
+      if (finding.supporting().stream().anyMatch(terms::isNonExpiring)) {
+        finding.supporting().stream()
+            .filter(fact -> !standing.contradicting().contains(fact.toEvidence()))
+            .forEach(support::add);
+      }
       revised =
-          new Outcome.Finding(
-                  standing.severity(),
-                  Set.copyOf(Terms.filterFacts(chart.getFacts(), terms::isNonExpiring)),
-                  contradicting)
-              .toConclusion(chart);
-      if (!revised.supporting().equals(supporting)) {
+          new Outcome.Finding(standing.severity(), support, contradicting).toConclusion(chart);
+      if (!revised.supporting().containsAll(supporting)) {
         revised = null;
       }
     }

@@ -4,7 +4,6 @@ import static com.cireda.ledger.simulator.checker.rules.Outcome.createFinding;
 import static com.cireda.ledger.simulator.checker.rules.Quantity.selectMeeting;
 import static com.cireda.ledger.simulator.checker.rules.Terms.filterFacts;
 import static com.cireda.ledger.simulator.checker.rules.Terms.selectLatest;
-import static com.cireda.ledger.simulator.checker.rules.Terms.selectPreceding;
 import static com.cireda.ledger.simulator.checker.rules.Terms.subtractFacts;
 import static com.cireda.ledger.simulator.checker.wire.Micros.DAY;
 import static com.cireda.ledger.simulator.checker.wire.Micros.HOUR;
@@ -38,7 +37,7 @@ final class SafetyRules {
     return new Outcome(
         terms.isTaking(ValueSet.METFORMIN).and(recent.meetsThreshold(value -> value < 45)),
         () -> {
-          List<Fact> critical = selectMeeting(latest, value -> value < 30);
+          List<Fact> critical = recent.selectMeeting(value -> value < 30);
           List<Fact> low =
               critical.isEmpty() ? selectMeeting(latest, value -> value < 45) : critical;
           return createFinding(
@@ -60,7 +59,7 @@ final class SafetyRules {
     return new Outcome(
         terms.isTaking(ValueSet.RAAS_INHIBITOR).and(recent.meetsThreshold(value -> value > 5.5)),
         () -> {
-          List<Fact> critical = selectMeeting(latest, value -> value >= 6);
+          List<Fact> critical = recent.selectMeeting(value -> value >= 6);
           List<Fact> high =
               critical.isEmpty() ? selectMeeting(latest, value -> value > 5.5) : critical;
           return createFinding(
@@ -88,6 +87,10 @@ final class SafetyRules {
         () -> {
           List<Fact> bleeds = terms.selectDiagnoses(ValueSet.BLEEDING);
           List<Fact> steroids = terms.selectActiveMedications(ValueSet.CORTICOSTEROID);
+          if (!terms.hasReachedAge(66) && steroids.isEmpty()) {
+            terms.markPossible(
+                bleeds, fact -> terms.isCurrentDiagnosis(fact) || terms.isCurrent(fact, false, 0));
+          }
           return createFinding(
               terms.hasReachedAge(66) || !bleeds.isEmpty() || !steroids.isEmpty()
                   ? "critical"
@@ -102,6 +105,9 @@ final class SafetyRules {
 
   static Outcome evaluateOpioidBenzodiazepine(Terms terms) {
     List<Fact> opioids = terms.selectActiveMedications(ValueSet.OPIOID);
+    terms.markPossible(
+        List.of(),
+        fact -> List.of("procedure", "claim").contains(fact.type()) && terms.isWithin(90, fact));
     List<Fact> benzodiazepines = terms.selectActiveMedications(ValueSet.BENZODIAZEPINE);
     return new Outcome(
         Truth.of(
@@ -152,7 +158,8 @@ final class SafetyRules {
     List<Fact> baselines =
         highest.isEmpty()
             ? List.of()
-            : filterFacts(earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst()));
+            : filterFacts(
+                earlier, fact -> isExact(fact) && isGain(fact, highest.getFirst(), latest));
     boolean mayHaveGained =
         !recent.unknownTests().isEmpty()
             || (highest.isEmpty()
@@ -240,7 +247,9 @@ final class SafetyRules {
         (fact, threshold) ->
             Quantity.compareToThreshold(fact, ValueSet.WEIGHT, threshold) != Truth.FALSE;
     List<Fact> baselines =
-        selectPreceding(terms.selectUnknownTests(ValueSet.WEIGHT), highest, 180 * HOUR);
+        new ArrayList<>(
+            Terms.selectPrecedingLatest(
+                terms.selectUnknownTests(ValueSet.WEIGHT), latest, 180 * HOUR));
     baselines.addAll(filterFacts(earlier, fact -> !isExact(fact)));
     return latest.stream()
             .anyMatch(fact -> !isExact(fact) && mayMeet.test(fact, value -> value >= peak))
@@ -248,7 +257,7 @@ final class SafetyRules {
             .anyMatch(fact ->
                 mayMeet.test(
                     fact,
-                    value -> Quantity.roundValue(peak - value) >= getGainLimit(fact, highest)));
+                    value -> Quantity.roundValue(peak - value) >= getGainLimit(fact, latest)));
   }
 
   private static boolean isExact(Fact weight) {
@@ -256,15 +265,15 @@ final class SafetyRules {
         && !Double.isNaN(Quantity.convertUnit(weight, ValueSet.WEIGHT));
   }
 
-  private static boolean isGain(Fact earlier, Fact later) {
+  private static boolean isGain(Fact earlier, Fact later, List<Fact> latest) {
     double pounds =
         Quantity.roundValue(
             Quantity.convertUnit(later, ValueSet.WEIGHT)
                 - Quantity.convertUnit(earlier, ValueSet.WEIGHT));
-    return pounds >= getGainLimit(earlier, later);
+    return pounds >= getGainLimit(earlier, latest);
   }
 
-  private static int getGainLimit(Fact earlier, Fact later) {
-    return later.validFrom() - earlier.validFrom() <= 36 * HOUR ? 3 : 5;
+  private static int getGainLimit(Fact earlier, List<Fact> latest) {
+    return Terms.selectPrecedingLatest(List.of(earlier), latest, 36 * HOUR).isEmpty() ? 5 : 3;
   }
 }

@@ -7,6 +7,8 @@ import com.cireda.ledger.simulator.checker.wire.Micros;
 import java.time.LocalDate;
 import java.time.Period;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -28,6 +30,8 @@ final class Terms {
   private final Set<Evidence> retainedDispenses;
   private long nextChangeTime = Micros.NEVER;
   private boolean hasUnknownRecord;
+  private boolean hasLateSource;
+  private final Set<ValueSet> readSets = EnumSet.noneOf(ValueSet.class);
   private Set<Evidence> nonExpiring = Set.of();
 
   /**
@@ -48,6 +52,24 @@ final class Terms {
     this.now = now;
     this.isBehind = isBehind;
     this.retainedDispenses = retainedDispenses;
+  }
+
+  /** In a revision on the facts in hand, records that a needed kind is really behind. */
+  void setLateSource(boolean isLate) {
+    hasLateSource = isLate;
+  }
+
+  /** Whether a gap in {@code fills} would be a new conclusion from a late source's silence. */
+  boolean isNewAbsence(List<Fact> fills) {
+    return hasLateSource && fills.stream().noneMatch(this::isRetained);
+  }
+
+  /**
+   * Records that an unclassified record could be among {@code facts}, an exclusion or a risk
+   * factor.
+   */
+  void markPossible(List<Fact> facts, Predicate<Fact> mayCount) {
+    hasUnknownRecord |= facts.isEmpty() && !selectUnclassified(mayCount).isEmpty();
   }
 
   void suspendExpiry(Set<Evidence> evidence) {
@@ -121,11 +143,14 @@ final class Terms {
     if (!selectMedicationsActiveDaysAgo(set, daysAgo).isEmpty()) {
       return Truth.TRUE;
     }
-    // Any current fact of the set itself is now an unconfirmed order.
+    // Any current fact of the set itself is now an unconfirmed order, or a tablet said to be
+    // topical.
     boolean mayTake =
-        Stream.concat(chart.getFacts(set).stream(), unclassifiedFacts.stream())
+        Stream.concat(getFacts(set).stream(), unclassifiedFacts.stream())
             .anyMatch(fact ->
-                !fact.qualifiers().contains("topical")
+                (!fact.qualifiers().contains("topical")
+                        || !ValueSet.isUnclassified(fact)
+                        || set.hasTransdermalDrug())
                     && isCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY));
     return concludeFromAbsence(false).or(markUnknown(mayTake));
   }
@@ -148,7 +173,7 @@ final class Terms {
 
   /** Returns the set's tests without a value, and the unclassified tests that could be in it. */
   List<Fact> selectUnknownTests(ValueSet set) {
-    List<Fact> tests = selectFacts(set, fact -> isFinishedTest(fact) && fact.number() == null);
+    List<Fact> tests = selectFacts(set, fact -> isFinishedTest(fact) && !hasValue(fact, set));
     tests.addAll(
         selectUnclassified(fact -> isFinishedTest(fact) && Quantity.mayBelongTo(fact, set)));
     return tests;
@@ -160,7 +185,7 @@ final class Terms {
 
   List<Fact> selectFacts(ValueSet set, Predicate<Fact> predicate) {
     return filterFacts(
-        chart.getFacts(set),
+        getFacts(set),
         fact -> !fact.negated() && predicate.test(fact) && hasReached(fact.validFrom()));
   }
 
@@ -183,8 +208,7 @@ final class Terms {
 
   List<Fact> selectMedicationsActiveDaysAgo(ValueSet set, int days) {
     return selectTaken(
-        filterFacts(chart.getFacts(set), fact -> !fact.qualifiers().contains("topical")),
-        days * DAY);
+        filterFacts(getFacts(set), fact -> !fact.qualifiers().contains("topical")), days * DAY);
   }
 
   List<Fact> selectActiveMedicationsOfAnyRoute(List<Fact> drugClass) {
@@ -192,7 +216,16 @@ final class Terms {
   }
 
   List<Fact> getFacts(ValueSet set) {
+    readSets.add(set);
     return chart.getFacts(set);
+  }
+
+  /** Whether the evaluation so far could have read {@code fact}. */
+  boolean mayHaveRead(Fact fact) {
+    return ValueSet.isUnclassified(fact)
+        || !Collections.disjoint(readSets, ValueSet.findAll(fact))
+        || (readSets.contains(ValueSet.PENICILLIN_ALLERGY)
+            && (fact.isMedication() || fact.type().equals("allergy")));
   }
 
   /** Returns the facts with a code outside opioid that an allergy and a current drug share. */
@@ -219,8 +252,11 @@ final class Terms {
   }
 
   List<Fact> selectNegatedSince(List<Fact> candidates, List<Fact> taking) {
-    long start = taking.stream().mapToLong(Fact::validFrom).min().orElse(Micros.NEVER);
-    return selectNegated(candidates, fact -> fact.isMedication() && fact.validFrom() >= start);
+    return selectNegated(
+        candidates,
+        fact ->
+            fact.isMedication()
+                && taking.stream().anyMatch(drug -> mayFollowAll(fact, List.of(drug))));
   }
 
   List<Fact> selectDiagnoses(ValueSet set) {
@@ -246,7 +282,11 @@ final class Terms {
   }
 
   List<Fact> selectResults(ValueSet set) {
-    return selectFacts(set, fact -> isFinishedTest(fact) && fact.number() != null);
+    return selectFacts(set, fact -> isFinishedTest(fact) && hasValue(fact, set));
+  }
+
+  private static boolean hasValue(Fact test, ValueSet set) {
+    return test.number() != null && !Quantity.isImpossible(test, set);
   }
 
   private static boolean isFinishedTest(Fact fact) {
@@ -258,11 +298,19 @@ final class Terms {
   }
 
   List<Fact> selectPalliativeCare() {
-    return selectWithinDays(365, selectLatest(selectEvents(ValueSet.PALLIATIVE_CARE)));
+    List<Fact> care = selectWithinDays(365, selectLatest(selectEvents(ValueSet.PALLIATIVE_CARE)));
+    markPossible(
+        care, fact -> fact.isEvent() && !fact.type().equals("encounter") && isWithin(365, fact));
+    return care;
   }
 
   static List<Fact> selectLatest(List<Fact> facts) {
-    return selectMaximal(facts, Fact::validFrom);
+    List<Fact> newest = selectMaximal(facts, Fact::validFrom);
+    return filterFacts(facts, fact -> mayFollowAll(fact, newest));
+  }
+
+  static boolean mayFollowAll(Fact fact, List<Fact> others) {
+    return others.stream().allMatch(other -> fact.getLastStartBeside(other) >= other.validFrom());
   }
 
   static List<Fact> selectMaximal(List<Fact> facts, ToLongFunction<Fact> key) {
@@ -278,12 +326,15 @@ final class Terms {
     return filterFacts(
         facts,
         fact ->
-            fact.validFrom() < reference.validFrom()
-                && fact.validFrom() >= reference.validFrom() - duration);
+            fact.validFrom() < reference.getLastStartBeside(fact)
+                && fact.getLastStartBeside(reference) >= reference.validFrom() - duration);
   }
 
   static List<Fact> selectPrecedingLatest(List<Fact> facts, List<Fact> latest, long duration) {
-    return latest.isEmpty() ? List.of() : selectPreceding(facts, latest.getFirst(), duration);
+    return latest.stream()
+        .flatMap(reference -> selectPreceding(facts, reference, duration).stream())
+        .distinct()
+        .toList();
   }
 
   static List<Fact> subtractFacts(List<Fact> facts, List<Fact> excluded) {

@@ -1,0 +1,77 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecommendationVersion;
+import com.cireda.ledger.core.rules.RuleBundle;
+import com.cireda.ledger.core.rules.RuleOutcome;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.Timeline;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Relates a finding's evidence to the variants that a timeline has of its records. */
+final class StandingEvidence {
+  private StandingEvidence() {}
+
+  static RuleOutcome.Fires toFinding(RecommendationVersion version) {
+    return new RuleOutcome.Fires(
+        version.getSeverity(),
+        version.getSummary(),
+        version.getSupportingList(),
+        version.getContradictingList(),
+        List.of());
+  }
+
+  /**
+   * Returns the finding of {@code version}, with each fact that was sent again with further codings
+   * in its new form.
+   */
+  static RuleOutcome.Fires resolveVariants(RecommendationVersion version, Timeline timeline) {
+    List<Fact> supporting =
+        version.getSupportingList().stream().map(fact -> resolveVariant(fact, timeline)).toList();
+    var contradicting = new LinkedHashSet<Fact>();
+    for (Fact cited : version.getContradictingList()) {
+      Fact resolved = resolveVariant(cited, timeline);
+      if (!supporting.contains(resolved) || version.getSupportingList().contains(cited)) {
+        contradicting.add(resolved);
+      }
+    }
+    return toFinding(version).withEvidence(supporting, List.copyOf(contradicting));
+  }
+
+  /** Omits the other variants of supporting records, which could otherwise displace them. */
+  static List<Fact> listRetainable(RuleOutcome.Fires finding) {
+    Set<RecordKey> supportingKeys =
+        finding.supporting().stream().map(RecordKey::of).collect(Collectors.toSet());
+    return Stream.concat(
+            finding.supporting().stream(),
+            finding.contradicting().stream()
+                .filter(fact -> !supportingKeys.contains(RecordKey.of(fact))))
+        .toList();
+  }
+
+  /** A variant of a supporting record contradicts it even if no rule reads its code. */
+  static RuleOutcome.Fires addUnreadVariants(
+      RuleOutcome.Fires finding, Timeline timeline, RuleBundle rules) {
+    var contradicting = new ArrayList<>(finding.contradicting());
+    for (Fact fact : finding.supporting()) {
+      RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
+      if (history != null && history.isContradicted(fact)) {
+        history.listEffective().stream()
+            .filter(variant -> !rules.isRelevant(variant))
+            .forEach(contradicting::add);
+      }
+    }
+    return finding.withEvidence(finding.supporting(), contradicting);
+  }
+
+  private static Fact resolveVariant(Fact fact, Timeline timeline) {
+    RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
+    return history == null ? fact : history.resolveVariant(fact);
+  }
+}

@@ -1,0 +1,90 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.cireda.ledger.core.service.rules.TerminologyService;
+import com.cireda.ledger.core.view.CodeReport;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The first start of this release on a cluster with an earlier one's rules. */
+class BundleUpgradeTest {
+  @Test
+  void uneditedRulesGainTheCorrectedListsAndKeepTheirDecisions() throws IOException {
+    var scenario = new ScenarioLedger(2, readRules("0.2.0"));
+    scenario.enrollMember("m");
+    scenario.ingestFacts(
+        "m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5; c condition icd:E09.9 9");
+    List<Action> offlineActions = scenario.createAcceptances("tablet");
+    assertThat(scenario.formatStanding("m", "hba1c-overdue")).isEqualTo("none");
+
+    upgradeCluster(scenario);
+
+    assertThat(scenario.formatStanding("m", "hba1c-overdue")).isEqualTo("1 info +c");
+    assertThat(scenario.syncDevice("tablet", offlineActions, 0).results())
+        .map(result -> result.verdict().getReason())
+        .containsExactly(Verdict.Reason.APPLIED);
+    assertThat(scenario.ledger.getRules().getActive(ROOT, OptionalLong.empty()).value().text())
+        .isEqualTo(RuleBundles.readBundledSource());
+    assertThat(scenario.ledger.getRules().hasInheritedRules()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drugThatFormatOneDoesNotListIsResolvedOrFlagged(boolean isEdited) throws IOException {
+    var scenario = new ScenarioLedger(1, readRules("0.1.0") + (isEdited ? "# Reviewed.\n" : ""));
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:861769 5");
+
+    upgradeCluster(scenario);
+
+    assertThat(scenario.formatStanding("m", "metformin-renal"))
+        .isEqualTo(isEdited ? "none" : "1 critical +e +d");
+    assertThat(
+            scenario.readAdvice("m").cannotAssess().stream()
+                .anyMatch(item -> item.ruleId().equals("metformin-renal")))
+        .isEqualTo(isEdited);
+    assertThat(scenario.ledger.getRules().hasInheritedRules()).isEqualTo(isEdited);
+  }
+
+  @Test
+  void codeReportOfAnEarlierSourceIsIncomplete() throws IOException {
+    var scenario = new ScenarioLedger(1, readRules("0.1.0"));
+    scenario.ingestFacts("m", "d fill local:1 5");
+
+    upgradeCluster(scenario);
+
+    scenario
+        .ledger
+        .getAccess()
+        .putSource(ROOT, Source.newBuilder().setSourceId("new").setKind(Source.Kind.LAB).build());
+    TerminologyService terminology = scenario.ledger.getTerminology(null);
+    assertThat(terminology.reportUnclassified(ROOT, "clinic", OptionalLong.empty()).value())
+        .isEqualTo(new CodeReport(List.of(), false));
+    assertThat(terminology.reportUnclassified(ROOT, "new", OptionalLong.empty()).value())
+        .isEqualTo(new CodeReport(List.of(), true));
+  }
+
+  static void upgradeCluster(ScenarioLedger scenario) {
+    scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
+    scenario.ledger.getRules().upgradeUneditedRules();
+  }
+
+  static String readRules(String release) throws IOException {
+    return Resources.toString(
+        Resources.getResource(BundleUpgradeTest.class, "rules-" + release + ".yaml"),
+        StandardCharsets.UTF_8);
+  }
+}
