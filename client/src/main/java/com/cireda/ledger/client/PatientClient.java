@@ -39,6 +39,17 @@ public final class PatientClient {
   /** Returns whether the ledger changed. {@code kind} is merge, rename, link or unlink. */
   public boolean sendIdentityEvent(
       String kind, String patientId, String otherPatientId, Instant occurredAt, boolean enroll) {
+    return sendIdentityEvent(kind, patientId, otherPatientId, occurredAt, enroll, "");
+  }
+
+  /** {@code eventId} tells a new event from a repeat with the same kind and time. */
+  public boolean sendIdentityEvent(
+      String kind,
+      String patientId,
+      String otherPatientId,
+      Instant occurredAt,
+      boolean enroll,
+      String eventId) {
     return api.post(
             sourcePath + "/identity-events",
             Map.of(
@@ -50,6 +61,8 @@ public final class PatientClient {
                 otherPatientId,
                 "occurredAt",
                 occurredAt,
+                "eventId",
+                eventId,
                 "enroll",
                 enroll))
         .required("changed")

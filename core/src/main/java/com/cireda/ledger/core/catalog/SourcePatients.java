@@ -12,6 +12,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
@@ -39,6 +40,14 @@ public final class SourcePatients {
     return stored == null
         ? SourcePatient.getDefaultInstance()
         : Messages.parse(SourcePatient.parser(), stored);
+  }
+
+  /** As {@link #get}, for those of {@code identifiers} about which their source has spoken. */
+  public List<SourcePatient> listStored(Collection<Identifier> identifiers) {
+    return identifiers.stream()
+        .map(identifier -> get(identifier.getSourceId(), identifier.getPatientId()))
+        .filter(SourcePatient::hasIdentifier)
+        .toList();
   }
 
   /** Lists the strong identifiers that have had several holders and pass {@code filter}. */

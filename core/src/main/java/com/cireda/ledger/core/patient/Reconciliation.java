@@ -1,16 +1,13 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.core.model.DemographicsOrBuilder;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.SourcePatient.DeathStatus;
 import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -21,58 +18,44 @@ import java.util.stream.Stream;
  */
 public final class Reconciliation {
   private static final int MAX_ACCEPTED_COUNT = 8;
+  private static final int MAX_CORRECTION_COUNT = 16;
+  private static final List<DemographicField> FIELDS = List.of(DemographicField.values());
 
-  private record Field(
-      Function<DemographicsOrBuilder, String> getter,
-      BiConsumer<Demographics.Builder, String> setter,
-      BiFunction<String, String, Agreement> comparator) {
-    Agreement compareValues(DemographicsOrBuilder first, DemographicsOrBuilder second) {
-      return comparator.apply(getter.apply(first), getter.apply(second));
-    }
+  /** The member's past, which stands in for the statements that earlier releases did not keep. */
+  public interface History {
+    /** Streams the demographics that release 0.1.0 stored at or after {@code systemTime}. */
+    Stream<Demographics> streamUnattributed(long systemTime);
 
-    boolean isStated(DemographicsOrBuilder demographics) {
-      return compareValues(demographics, demographics) != Agreement.UNKNOWN;
-    }
+    /** Returns whether a death was ever removed from the member, or from one merged into it. */
+    boolean hasRemovedDeath();
   }
-
-  private static final List<Field> FIELDS =
-      List.of(
-          new Field(
-              DemographicsOrBuilder::getName,
-              Reconciliation::refineName,
-              DemographicMatch::compareNames),
-          new Field(
-              DemographicsOrBuilder::getBirthDate,
-              Reconciliation::refineBirthDate,
-              DemographicMatch::compareDates),
-          new Field(
-              DemographicsOrBuilder::getSex,
-              Demographics.Builder::setSex,
-              DemographicMatch::compareSexes));
 
   private final PatientStatement statement;
   private final Demographics stated;
   private final SourcePatient.Builder known;
   private final Demographics.Builder member;
-  private final Supplier<Stream<Demographics>> otherDescriptions;
+  private final Supplier<Stream<SourcePatient>> otherPatients;
+  private final History history;
   private final boolean confirmed;
 
   /**
    * @param known the source's earlier statements, which {@link #applyStatement} updates
    * @param member likewise; for an unlinked patient, a copy of the source's own description
-   * @param otherDescriptions what the member's other identifiers currently have
+   * @param otherPatients those of the member's other identifiers
    * @param confirmed whether a steward vouches for the statement
    */
   public Reconciliation(
       PatientStatement statement,
       SourcePatient.Builder known,
       Demographics.Builder member,
-      Supplier<Stream<Demographics>> otherDescriptions,
+      Supplier<Stream<SourcePatient>> otherPatients,
+      History history,
       boolean confirmed) {
     this.statement = statement;
     this.known = known;
     this.member = member;
-    this.otherDescriptions = otherDescriptions;
+    this.otherPatients = otherPatients;
+    this.history = history;
     this.confirmed = confirmed;
     stated = statement.demographics();
   }
@@ -83,7 +66,8 @@ public final class Reconciliation {
     boolean corrects =
         statement.purpose() == Purpose.UPDATE
             && match.isSingleError()
-            && (known.hasCurrent() || (match.name() == Agreement.SAME && isOnlyDescription()));
+            && (FIELDS.stream().anyMatch(field -> field.isStated(known.getCurrent()))
+                || (match.name() == Agreement.SAME && isOnlyDescription()));
     return !match.isContradiction() || corrects || confirmed || isAccepted(stated)
         ? Optional.empty()
         : Optional.of(match.describeDifferences());
@@ -96,8 +80,14 @@ public final class Reconciliation {
       Demographics before = known.getCurrent();
       // Records that precede a correction may still arrive, or be imported again.
       addAccepted(member.build());
-      FIELDS.stream().filter(field -> field.isStated(stated)).forEach(this::mergeField);
-      disputesDeath = mergeDeath(statement.statedAt().orElse(systemTime));
+      mergeFields(systemTime);
+      long statedAt = statement.statedAt().orElse(systemTime);
+      if (statement.vitalStatus() == VitalStatus.DECEASED) {
+        // An undated death is not later than its first report.
+        reportDeath(Math.min(statedAt, systemTime), systemTime);
+      } else if (statement.vitalStatus() != VitalStatus.UNCHANGED) {
+        disputesDeath = reverseDeath(statedAt, systemTime);
+      }
       if (statement.purpose() == Purpose.UPDATE
           || before.getDeceasedAt() != known.getCurrent().getDeceasedAt()) {
         // A time in the future would outrank every later correction.
@@ -109,58 +99,110 @@ public final class Reconciliation {
     return disputesDeath;
   }
 
-  private void mergeField(Field field) {
-    String value = field.getter().apply(stated);
+  private void mergeFields(long systemTime) {
+    var correction = SourcePatient.Correction.newBuilder().setSystemTime(systemTime);
+    for (DemographicField field : FIELDS) {
+      if (field.isStated(stated) && mergeField(field)) {
+        field.setValue(correction.getValuesBuilder(), field.getValue(stated));
+      }
+    }
+    if (correction.hasValues()) {
+      if (known.getCorrectionsCount() == MAX_CORRECTION_COUNT) {
+        known.removeCorrections(0);
+      }
+      known.addCorrections(correction);
+    }
+  }
+
+  /** Returns whether the statement corrects {@code field}. */
+  private boolean mergeField(DemographicField field) {
     boolean isFirst = !field.isStated(known.getCurrent());
     boolean changed =
         statement.purpose() == Purpose.UPDATE
             && (isFirst
                 ? field.compareValues(stated, member) != Agreement.SAME && isOnlyDescription()
-                : !value.equals(field.getter().apply(known.getCurrent())));
-    if (changed || !field.isStated(member)) {
-      field.setter().accept(member, value);
+                : !field.hasEqualValues(stated, known.getCurrent()));
+    boolean corrects =
+        changed && streamEarlierImports().noneMatch(stored -> field.hasEqualValues(stated, stored));
+    if (corrects || !field.isStated(member)) {
+      field.refineValue(member, field.getValue(stated));
     }
     if (changed || isFirst) {
-      field.setter().accept(known.getCurrentBuilder(), value);
+      field.refineValue(known.getCurrentBuilder(), field.getValue(stated));
     }
+    return corrects;
   }
 
-  private boolean mergeDeath(long statedAt) {
+  private void reportDeath(long defaultTime, long systemTime) {
     Demographics own = known.getCurrent();
-    if (statement.vitalStatus() == VitalStatus.UNCHANGED) {
-      return false;
+    long time =
+        stated.hasDeceasedAt()
+            ? stated.getDeceasedAt()
+            : own.hasDeceasedAt() ? own.getDeceasedAt() : defaultTime;
+    boolean isRepeat = own.hasDeceasedAt() && own.getDeceasedAt() == time;
+    if (isRepeat && (member.hasDeceasedAt() || !(confirmed || isDroppedReport()))) {
+      return;
     }
-    if (statement.vitalStatus() == VitalStatus.DECEASED) {
-      if (!own.hasDeceasedAt() || stated.hasDeceasedAt()) {
-        // An undated death is not later than its first report.
-        long time = stated.hasDeceasedAt() ? stated.getDeceasedAt() : statedAt;
-        if (member.getDeceasedAt() == own.getDeceasedAt()) {
-          member.setDeceasedAt(time);
-        }
-        known.getCurrentBuilder().setDeceasedAt(time);
+    if (member.hasDeceasedAt()) {
+      if (isOwnDeath()) {
+        member.setDeceasedAt(time);
+      } else {
+        known.setDeathStatus(
+            otherPatients.get().anyMatch(DeathReports::isEffective)
+                ? DeathStatus.EFFECTIVE
+                : DeathStatus.REDUNDANT);
       }
-      return false;
+    } else if (!confirmed && streamEarlierImports().anyMatch(Demographics::hasDeceasedAt)) {
+      known.setDeathStatus(DeathStatus.OVERRULED);
+    } else {
+      member.setDeceasedAt(time);
+      known.setDeathStatus(DeathStatus.EFFECTIVE);
     }
-    known.getCurrentBuilder().clearDeceasedAt();
+    known.setDeathChangedAt(systemTime).getCurrentBuilder().setDeceasedAt(time);
+  }
+
+  /** Release 0.2.0 did not carry a reported death over a merge, a split or an enrolment. */
+  private boolean isDroppedReport() {
+    return known.getDeathChangedAt() == 0
+        && DeathReports.isStanding(known)
+        && !history.hasRemovedDeath();
+  }
+
+  private boolean reverseDeath(long statedAt, long systemTime) {
     boolean denies =
         statement.vitalStatus() == VitalStatus.ALIVE
             && statement.purpose() == Purpose.UPDATE
             && statedAt >= member.getDeceasedAt();
-    if (!member.hasDeceasedAt() || !(own.hasDeceasedAt() || denies)) {
-      return false;
+    if (confirmed && (denies || known.getCurrent().hasDeceasedAt())) {
+      member.clearDeceasedAt();
+    } else if (isOwnDeath()) {
+      member.clearDeceasedAt();
+      DeathReports.applyEarliest(member, otherPatients.get());
     }
-    // A death that precedes the source's first update may be its own report from before an upgrade.
-    boolean mayBeOwn = own.hasDeceasedAt() || known.getUpdatedAt() == 0;
-    if (!confirmed
-        && (!mayBeOwn || otherDescriptions.get().anyMatch(Demographics::hasDeceasedAt))) {
-      return denies;
+    if (known.getCurrent().hasDeceasedAt()) {
+      known.setDeathChangedAt(DeathReports.isEffective(known) ? systemTime : 0);
     }
-    member.clearDeceasedAt();
-    return false;
+    known.clearDeathStatus().getCurrentBuilder().clearDeceasedAt();
+    return denies && member.hasDeceasedAt();
+  }
+
+  private boolean isOwnDeath() {
+    return DeathReports.isEffective(known)
+        && member.hasDeceasedAt()
+        && member.getDeceasedAt() == known.getCurrent().getDeceasedAt();
+  }
+
+  /** Streams what release 0.1.0 may have stored from this same statement. */
+  private Stream<Demographics> streamEarlierImports() {
+    return history.streamUnattributed(statement.statedAt().orElse(Long.MAX_VALUE));
   }
 
   private boolean isOnlyDescription() {
-    return otherDescriptions.get().findAny().isEmpty();
+    String sourceId = known.getIdentifier().getSourceId();
+    return otherPatients
+        .get()
+        .noneMatch(
+            other -> other.hasCurrent() && !other.getIdentifier().getSourceId().equals(sourceId));
   }
 
   private boolean isAccepted(Demographics demographics) {
@@ -168,7 +210,7 @@ public final class Reconciliation {
         .anyMatch(accepted ->
             FIELDS.stream()
                 .allMatch(field ->
-                    field.getter().apply(demographics).equals(field.getter().apply(accepted))
+                    field.hasEqualValues(demographics, accepted)
                         || !field.isStated(demographics)
                         || field.compareValues(demographics, accepted) == Agreement.SAME));
   }
@@ -179,20 +221,6 @@ public final class Reconciliation {
         known.removeAccepted(0);
       }
       known.addAccepted(demographics.toBuilder().clearDeceasedAt());
-    }
-  }
-
-  /** A part of a name, as from a file with a blank column, never replaces the whole. */
-  private static void refineName(Demographics.Builder demographics, String name) {
-    if (!(" " + demographics.getName() + " ").contains(" " + name + " ")) {
-      demographics.setName(name);
-    }
-  }
-
-  /** A year or month never replaces a date within it. */
-  private static void refineBirthDate(Demographics.Builder demographics, String birthDate) {
-    if (!demographics.getBirthDate().startsWith(birthDate)) {
-      demographics.setBirthDate(birthDate);
     }
   }
 }

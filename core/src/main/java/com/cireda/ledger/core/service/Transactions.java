@@ -83,6 +83,10 @@ public final class Transactions {
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
   }
 
+  public boolean hasRequestId() {
+    return requestId != null;
+  }
+
   /** Returns the reply of this request's applied attempt, if the local catalog has one. */
   public Optional<PatientReply> findPatientReply() {
     Snapshot snapshot = getLocalSnapshot();

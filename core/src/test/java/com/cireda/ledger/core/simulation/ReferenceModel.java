@@ -16,6 +16,8 @@ import com.cireda.ledger.core.simulation.MemberModel.Version;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +53,12 @@ final class ReferenceModel {
   long rulesActivatedAt;
 
   private final Map<List<Object>, String> packageIds;
+
+  /** What each merged-away member brought to its merge, in the order of the merges. */
+  private final Map<MemberModel, Set<Identifier>> broughtIdentifiers = new LinkedHashMap<>();
+
+  /** The same, less what it had from members merged into it. */
+  private final Map<MemberModel, Set<Identifier>> ownIdentifiers = new HashMap<>();
 
   /** {@code packageIds} are opaque, and are learned from replies, by member and system time. */
   ReferenceModel(Map<List<Object>, String> packageIds) {
@@ -118,19 +126,28 @@ final class ReferenceModel {
     MemberModel into =
         members.computeIfAbsent(request.getIntoMemberId(), id -> new MemberModel(id, facts));
     if (into.demographics == null) {
-      into.demographics = from.demographics;
+      into.demographics = findOrigin(from, request.getIdentifiersList()).demographics;
     }
     List<Identifier> moved = isMerge ? List.copyOf(from.identifiers) : request.getIdentifiersList();
     var change =
         new LinkChange(
             request, time, facts.listRevisions(moved), new TreeMap<>(), new ArrayList<>());
     changes.put(request.getChangeId(), change);
+    var parentIds = new HashMap<MemberModel, String>();
     for (MemberModel member : members.values()) {
       List<MemberModel> mergeChain = listMergeChain(member);
+      MemberModel root = mergeChain.getLast();
       var citable = new ArrayList<>(moved);
-      if (!isMerge && mergeChain.getLast() == from) {
-        var separated = new ArrayList<>(from.identifiers);
-        separated.removeIf(identifier -> moved.contains(identifier) == mergeChain.contains(into));
+      if (!isMerge && (root == from || (root != into && mergeChain.contains(into)))) {
+        MemberModel side = findSide(member, into, moved);
+        if (member != root && side != findSide(mergeChain.get(1), into, moved)) {
+          parentIds.put(member, side.memberId);
+        }
+        var separated = new ArrayList<>(root.identifiers);
+        MemberModel ancestor = mergeChain.contains(into) ? into : root;
+        if (mergeChain.subList(0, mergeChain.indexOf(ancestor)).stream().allMatch(merged -> findSide(merged, into, moved) == ancestor)) {
+          separated.removeIf(identifier -> moved.contains(identifier) == (side == into));
+        }
         member
             .listAffectedVersions(separated)
             .forEach(version -> actionsUnderminedBySplit.addAll(member.listApplied(version)));
@@ -146,6 +163,18 @@ final class ReferenceModel {
                   || issued.shown().stream().anyMatch(affected::contains))
           .forEach(change.packages::add);
     }
+    parentIds.forEach((member, parentId) -> member.mergedInto = parentId);
+    broughtIdentifiers.remove(into);
+    if (isMerge) {
+      var own = new HashSet<>(moved);
+      broughtIdentifiers.forEach((member, brought) -> {
+        if (member.mergedInto.equals(from.memberId)) {
+          own.removeAll(brought);
+        }
+      });
+      ownIdentifiers.put(from, own);
+      broughtIdentifiers.put(from, Set.copyOf(moved));
+    }
     from.identityVersion++;
     into.identityVersion++;
     moved.forEach(from.identifiers::remove);
@@ -154,6 +183,33 @@ final class ReferenceModel {
     into.mergedInto = "";
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
+  }
+
+  private MemberModel findOrigin(MemberModel from, List<Identifier> moved) {
+    return moved.stream()
+        .flatMap(identifier ->
+            List.copyOf(broughtIdentifiers.keySet()).reversed().stream()
+                .filter(member -> listMergeChain(member).getLast() == from)
+                .filter(member -> ownIdentifiers.get(member).contains(identifier)))
+        .findFirst()
+        .orElse(from);
+  }
+
+  /** Returns who stands for {@code member} once {@code moved} are with {@code into}. */
+  private MemberModel findSide(MemberModel member, MemberModel into, List<Identifier> moved) {
+    if (member == into || member.mergedInto.isEmpty()) {
+      return member;
+    }
+    MemberModel root = listMergeChain(member).getLast();
+    Set<Identifier> own = ownIdentifiers.get(member);
+    boolean hasMoved =
+        own.stream().anyMatch(id -> moved.contains(id) || into.identifiers.contains(id));
+    boolean hasKept =
+        own.stream().anyMatch(id -> !moved.contains(id) && root.identifiers.contains(id));
+    if (hasMoved == hasKept) {
+      return findSide(members.get(member.mergedInto), into, moved);
+    }
+    return hasMoved ? into : root;
   }
 
   /** Lists {@code member} and those that it is merged into, the survivor last. */

@@ -3,24 +3,46 @@ package com.cireda.ledger.simulator.checker;
 import com.cireda.ledger.simulator.checker.model.Members;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.SyncRequest;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
  * When a device synced, and which packages of members with identity changes it then held.
  *
  * @param isComplete false if the device may have synced at times that no reply shows
+ * @param receiptsByTime the latest package that each sync shows to precede it, as {@link #toOrder}
  */
-record DeviceSyncs(boolean isComplete, NavigableMap<Long, Set<String>> heldByTime) {
+record DeviceSyncs(
+    boolean isComplete,
+    NavigableMap<Long, Set<String>> heldByTime,
+    Map<Long, String> receiptsByTime) {
+  /** New actions follow every earlier sync. */
+  private static final String LAST_ORDER = "~";
+
   static DeviceSyncs of(List<SyncAttempt> attempts, Members members) {
     NavigableMap<Long, Set<String>> heldByTime = new TreeMap<>();
+    Map<Long, String> receiptsByTime = new HashMap<>();
+    long sentThrough = 0;
     for (SyncAttempt attempt : attempts) {
+      boolean hasNewActions = attempt.getLastSequence() > sentThrough;
+      if (hasNewActions && attempt.operation().mayHaveCommitted()) {
+        sentThrough = attempt.getLastSequence();
+      }
       if (attempt.isFinal()) {
+        receiptsByTime.put(
+            attempt.operation().systemTime(),
+            hasNewActions
+                ? LAST_ORDER
+                : attempt.request().held().stream()
+                    .map(held -> toOrder(held.packageId()))
+                    .max(Comparator.naturalOrder())
+                    .orElse(""));
         heldByTime.put(
             attempt.operation().systemTime(),
             attempt.request().held().stream()
@@ -32,15 +54,32 @@ record DeviceSyncs(boolean isComplete, NavigableMap<Long, Set<String>> heldByTim
     return new DeviceSyncs(
         attempts.stream()
             .allMatch(attempt -> attempt.isFinal() || !attempt.operation().mayHaveCommitted()),
-        heldByTime);
+        heldByTime,
+        receiptsByTime);
   }
 
-  /** Returns the first known sync in ({@code after}, {@code through}] that {@code held} accepts. */
-  long findFirstTime(long after, long through, Predicate<Set<String>> held) {
-    return heldByTime.subMap(after, false, through, true).entrySet().stream()
-        .filter(sync -> held.test(sync.getValue()))
-        .mapToLong(Map.Entry::getKey)
-        .findFirst()
-        .orElse(Micros.NEVER);
+  /** Returns the first known sync in ({@code after}, {@code through}]. */
+  long findFirstTime(long after, long through) {
+    Long time = heldByTime.higherKey(after);
+    return time == null || time > through ? Micros.NEVER : time;
+  }
+
+  /** Returns the first such sync that lacks the package, and cannot have been sent before it. */
+  long findConfirmationTime(long after, long through, String packageId) {
+    boolean isRecalled = false;
+    for (var sync : heldByTime.subMap(after, false, through, true).entrySet()) {
+      if (sync.getValue().contains(packageId)) {
+        isRecalled = true;
+      } else if (isRecalled
+          || receiptsByTime.getOrDefault(sync.getKey(), "").compareTo(toOrder(packageId)) >= 0) {
+        return sync.getKey();
+      }
+    }
+    return Micros.NEVER;
+  }
+
+  /** Returns the part of the id that one sync's packages share, and that sorts by time. */
+  private static String toOrder(String packageId) {
+    return packageId.substring(0, packageId.indexOf('-') + 1);
   }
 }

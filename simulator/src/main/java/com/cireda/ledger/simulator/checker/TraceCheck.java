@@ -1,5 +1,6 @@
 package com.cireda.ledger.simulator.checker;
 
+import java.util.Optional;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.FactTimeline;
 import com.cireda.ledger.simulator.checker.model.IdentityChange;
@@ -71,7 +72,7 @@ record TraceCheck(
         versions,
         endedIdentityVersions,
         replays,
-        memberId -> isRestored(memberId) ? listFactsOfSplitMember(facts) : movedFacts);
+        memberId -> isRestoredOrMoved(memberId) ? listFactsOfSplitMember(facts) : movedFacts);
     Set<String> packageIds =
         checkPackages(trace, packages, shown -> isAffected(shown, endedIdentityVersions, versions));
 
@@ -97,9 +98,14 @@ record TraceCheck(
         && members.findSurvivor(memberId, change.time() - 1).equals(fromId);
   }
 
-  private boolean isRestored(String memberId) {
+  private boolean isRestoredOrMoved(String memberId) {
+    Optional<String> parentId = findParent(memberId, change.time() - 1);
     return isMergedIntoSplitMember(memberId)
-        && catalog.members().findSurvivor(memberId, change.time()).equals(change.intoMemberId());
+        && (!parentId.equals(findParent(memberId, change.time())) || parentId.filter(this::isRestoredOrMoved).isPresent());
+  }
+
+  private Optional<String> findParent(String memberId, long time) {
+    return catalog.members().findState(memberId, time).map(MemberState::mergedInto);
   }
 
   private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
@@ -192,8 +198,13 @@ record TraceCheck(
       if (!syncs.isComplete() && !knownIds.contains(item.packageId())) {
         fromLostReplies.add(item.packageId());
       }
-      checkSyncTime(item, item.recalledAt(), syncs, _ -> true);
-      checkSyncTime(item, item.confirmedAt(), syncs, held -> !held.contains(item.packageId()));
+      checkSyncTime(
+          item, item.recalledAt(), syncs, syncs.findFirstTime(change.time(), read.getTime()));
+      checkSyncTime(
+          item,
+          item.confirmedAt(),
+          syncs,
+          syncs.findConfirmationTime(change.time(), read.getTime(), item.packageId()));
     }
     Set<String> required =
         packages.stream().filter(isAffected).map(ShownState::packageId).collect(Collectors.toSet());
@@ -202,12 +213,8 @@ record TraceCheck(
   }
 
   private void checkSyncTime(
-      Trace.TracedPackage item,
-      @Nullable String timestamp,
-      DeviceSyncs syncs,
-      Predicate<Set<String>> held) {
+      Trace.TracedPackage item, @Nullable String timestamp, DeviceSyncs syncs, long expected) {
     long actual = timestamp == null ? Micros.NEVER : Micros.parse(timestamp);
-    long expected = syncs.findFirstTime(change.time(), read.getTime(), held);
     if (syncs.isComplete() ? actual != expected : actual > expected || actual <= change.time()) {
       findings.reportViolation(
           Violation.Kind.RECALL,

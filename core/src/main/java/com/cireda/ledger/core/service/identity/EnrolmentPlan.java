@@ -1,8 +1,12 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
+import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Plans one request's enrolments, again after each void entry. */
 final class EnrolmentPlan {
@@ -35,16 +40,11 @@ final class EnrolmentPlan {
   /** A member as it will be, and the identifiers that it gains. */
   private record Enrolment(Member member, List<Identifier> added) {}
 
-  private final List<MemberPatch> members;
   private int attemptCount;
 
-  EnrolmentPlan(List<MemberPatch> members) {
-    this.members = members;
-  }
-
-  Proposal createProposal(Snapshot snapshot) {
+  Proposal createProposal(Snapshot snapshot, List<MemberPatch> members) {
     var proposal = new Proposal();
-    List<Enrolment> enrolments = listEnrolments(snapshot, proposal);
+    List<Enrolment> enrolments = listEnrolments(snapshot, members, proposal);
     List<Identifier> added = new ArrayList<>();
     enrolments.forEach(enrolment -> added.addAll(enrolment.added()));
     List<String> sourceIds = added.stream().map(Identifier::getSourceId).distinct().toList();
@@ -94,7 +94,8 @@ final class EnrolmentPlan {
   }
 
   /** Omits the members that the request leaves as they are. */
-  private List<Enrolment> listEnrolments(Snapshot snapshot, Proposal proposal) {
+  private static List<Enrolment> listEnrolments(
+      Snapshot snapshot, List<MemberPatch> members, Proposal proposal) {
     var enrolments = new ArrayList<Enrolment>(members.size());
     Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
     int identifierCount = 0;
@@ -106,10 +107,11 @@ final class EnrolmentPlan {
       if (existing != null && !added.isEmpty()) {
         IdentityPlan.requireNotMerged(existing);
       }
+      Demographics demographics = planDemographics(snapshot, patch, existing, added, proposal);
       Member member =
           (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
               .setMemberId(requested.getMemberId())
-              .setDemographics(patch.mergeDemographics(existing))
+              .setDemographics(demographics)
               .addAllIdentifiers(added)
               .build();
       if (!member.equals(existing)) {
@@ -125,6 +127,36 @@ final class EnrolmentPlan {
       }
     }
     return enrolments;
+  }
+
+  /** A death that was reported before its identifier is {@code added} reaches the member. */
+  private static Demographics planDemographics(
+      Snapshot snapshot,
+      MemberPatch patch,
+      @Nullable Member existing,
+      List<Identifier> added,
+      Proposal proposal) {
+    Demographics.Builder demographics =
+        patch.mergeDemographics(existing, snapshot.asOf()).toBuilder();
+    var identifiers = new ArrayList<>(added);
+    if (patch.alive() && existing != null && existing.getDemographics().hasDeceasedAt()) {
+      identifiers.addAll(existing.getIdentifiersList());
+    }
+    var reports = new ArrayList<SourcePatient>();
+    for (SourcePatient patient :
+        snapshot.catalog().getDirectory().getSourcePatients().listStored(identifiers)) {
+      if (!patch.alive()
+          && !DemographicMatch.of(patient.getCurrent(), demographics.build()).isContradiction()) {
+        reports.add(patient);
+      } else if (DeathReports.isStanding(patient)) {
+        proposal
+            .editCatalog()
+            .addSourcePatients(
+                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED));
+      }
+    }
+    DeathReports.applyEarliest(demographics, reports.stream());
+    return demographics.build();
   }
 
   private static List<Identifier> listNewIdentifiers(

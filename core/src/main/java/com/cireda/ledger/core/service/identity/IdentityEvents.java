@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.patient.IdentityEvent;
@@ -13,25 +14,21 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.base.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns a source's merges and links into the ledger's merges and splits.
- *
- * <p>A change id names the pair of patient ids, the event's time and its kind. So the ledger's own
- * history tells whether an event is repeated or outdated, and whether a pair was linked or merged.
- */
+/** Turns a source's merges and links into the ledger's merges and splits. */
 record IdentityEvents(Snapshot snapshot, String sourceId) {
+  private static final int MAX_MEMBER_ID_BYTES = 128;
+
   /** What an event needs next. */
   sealed interface Step {
-    record None() implements Step {}
+    /** The pair is saved all the same, so that the event is known when it is repeated. */
+    record None(PatientPair pair) implements Step {}
 
     /**
      * An unlinked id first becomes a member. Merging that records the change, so that it can be
@@ -39,35 +36,35 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
      */
     record Enrol(List<Member> members) implements Step {}
 
-    record Change(IdentityChange change) implements Step {}
+    record Change(IdentityChange change, PatientPair pair) implements Step {}
   }
 
-  Step planStep(IdentityEvent event, boolean enroll) {
-    String prefix = formatChangePrefix(event.patientId(), event.otherPatientId());
-    var change =
-        IdentityChange.newBuilder()
-            .setChangeId(
-                String.format(
-                    Locale.ROOT,
-                    "%s%012d-%s",
-                    prefix,
-                    Math.max(0, TimeUnit.MICROSECONDS.toSeconds(event.occurredAt())),
-                    event.kind()))
+  /** {@code mayEnroll} is the caller's right, and {@code enroll} its request. */
+  Step planStep(IdentityEvent event, boolean enroll, boolean mayEnroll) {
+    var pairs = new PatientPairs(snapshot, sourceId);
+    PatientPairs.Update update = pairs.addEvent(event);
+    PatientPair pair = update.pair();
+    boolean isUnlink = event.kind() == Kind.UNLINK;
+    if (!update.isNew()
+        || event.patientId().equals(event.otherPatientId())
+        || snapshot.hasSameHolder(sourceId, event.patientId(), event.otherPatientId())
+            != isUnlink) {
+      return new Step.None(pair);
+    }
+    IdentityChange.Builder change =
+        (isUnlink ? planUnlink(event, mayEnroll) : IdentityChange.newBuilder())
+            .setChangeId(pairs.createChangeId(pair, event))
             .setReason(
                 event.kind().name().toLowerCase(Locale.ROOT)
                     + " of patient ids reported by source "
                     + sourceId);
-    IdentityChange latest = findLatestChange(prefix);
-    if (event.patientId().equals(event.otherPatientId())
-        || (latest != null && latest.getChangeId().compareTo(change.getChangeId()) >= 0)) {
-      return new Step.None();
-    }
-    if (snapshot.hasSameHolder(sourceId, event.patientId(), event.otherPatientId())) {
-      return event.kind() == Kind.UNLINK
-          ? planUnlink(change, latest, Objects.requireNonNull(findMember(event.patientId())))
-          : new Step.None();
-    }
-    return event.kind() == Kind.UNLINK ? new Step.None() : planJoin(event, change, enroll);
+    PatientPair changed =
+        pair.toBuilder()
+            .setLinkChangeId(event.kind() == Kind.LINK ? change.getChangeId() : "")
+            .build();
+    return isUnlink
+        ? new Step.Change(change.build(), changed)
+        : planJoin(event, change, changed, enroll);
   }
 
   /**
@@ -80,14 +77,13 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
     List<String> mergedIds = new ArrayList<>(List.of(patientId));
     for (int index = 0; member != null && index < mergedIds.size(); index++) {
       for (Identifier other : member.getIdentifiersList()) {
-        if (other.getSourceId().equals(sourceId) && !mergedIds.contains(other.getPatientId())) {
-          IdentityChange change =
-              findLatestChange(formatChangePrefix(mergedIds.get(index), other.getPatientId()));
-          if (change != null
-              && (hasKind(change, Kind.MERGE) || hasKind(change, Kind.RENAME))
-              && getEventSecond(change) <= eventSecond) {
-            mergedIds.add(other.getPatientId());
-          }
+        if (other.getSourceId().equals(sourceId)
+            && !mergedIds.contains(other.getPatientId())
+            && PatientPairs.isMerged(
+                new PatientPairs(snapshot, sourceId)
+                    .getPair(mergedIds.get(index), other.getPatientId()),
+                eventSecond)) {
+          mergedIds.add(other.getPatientId());
         }
       }
     }
@@ -98,12 +94,13 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
     return Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
   }
 
-  private Step planJoin(IdentityEvent event, IdentityChange.Builder change, boolean enroll) {
+  private Step planJoin(
+      IdentityEvent event, IdentityChange.Builder change, PatientPair pair, boolean enroll) {
     Member kept = findMember(event.patientId());
     Member other = findMember(event.otherPatientId());
     requireSamePerson(event);
-    String keptTransientId = sourceId + ":" + event.patientId();
-    String otherTransientId = sourceId + ":" + event.otherPatientId();
+    String keptTransientId = formatTransientId(event.patientId());
+    String otherTransientId = formatTransientId(event.otherPatientId());
     if (kept == null || other == null) {
       boolean enrolsKept =
           enroll
@@ -118,10 +115,12 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
       if (kept == null) {
         members.add(
             createMember(
-                enrolsKept ? event.patientId() : keptTransientId, event.patientId(), event));
+                enrolsKept ? event.patientId() : keptTransientId,
+                event.patientId(),
+                event.otherPatientId()));
       }
       if (other == null) {
-        members.add(createMember(otherTransientId, event.otherPatientId(), event));
+        members.add(createMember(otherTransientId, event.otherPatientId(), event.patientId()));
       }
       return new Step.Enrol(members);
     }
@@ -138,7 +137,8 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
         change
             .setFromMemberId((keptIsTransient ? kept : other).getMemberId())
             .setIntoMemberId((keptIsTransient ? other : kept).getMemberId())
-            .build());
+            .build(),
+        pair);
   }
 
   private void requireSamePerson(IdentityEvent event) {
@@ -163,29 +163,37 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
     }
   }
 
-  /** Returns every identifier that the link moved, including those of other sources. */
-  private static Step planUnlink(
-      IdentityChange.Builder change, @Nullable IdentityChange link, Member member) {
-    if (link == null || !hasKind(link, Kind.LINK)) {
-      throw new LedgerException(
-          Code.IDENTIFIER_NOT_LINKED,
-          "the patients were not joined by a link from this source, and an unlink does not undo a merge; a steward must decide whether to split member '"
-              + member.getMemberId()
-              + "'");
+  private IdentityChange.Builder planUnlink(IdentityEvent event, boolean mayEnroll) {
+    IdentityChange.Builder change =
+        new UnlinkPlan(
+                snapshot,
+                Objects.requireNonNull(findMember(event.patientId())),
+                toIdentifier(event.patientId()),
+                toIdentifier(event.otherPatientId()))
+            .createChange();
+    Member target = snapshot.getMember(change.getIntoMemberId());
+    for (String patientId : List.of(event.patientId(), event.otherPatientId())) {
+      // Its only identity change is the merge that followed its creation.
+      if (!mayEnroll
+          && target.getMemberId().equals(formatTransientId(patientId))
+          && target.getIdentityVersion() == 2) {
+        throw new LedgerException(
+            Code.IDENTIFIER_NOT_LINKED,
+            "the unlink would enroll patient '%s', and this source may not enroll; a steward must split member '%s'"
+                .formatted(patientId, change.getFromMemberId()));
+      }
     }
-    return new Step.Change(
-        change
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId(member.getMemberId())
-            .setIntoMemberId(link.getFromMemberId())
-            .addAllIdentifiers(
-                link.getIdentifiersList().stream()
-                    .filter(member.getIdentifiersList()::contains)
-                    .toList())
-            .build());
+    return change;
   }
 
-  private Member createMember(String memberId, String patientId, IdentityEvent event) {
+  private String formatTransientId(String patientId) {
+    String memberId = sourceId + ":" + patientId;
+    return Utf8.encodedLength(memberId) <= MAX_MEMBER_ID_BYTES
+        ? memberId
+        : "patient:" + Keys.computeDigest(memberId);
+  }
+
+  private Member createMember(String memberId, String patientId, String otherPatientId) {
     if (snapshot.findMember(memberId) != null) {
       throw new LedgerException(
           Code.IDENTIFIER_TAKEN,
@@ -196,8 +204,9 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
               + "' with POST /v1/members");
     }
     Demographics demographics =
-        getDemographics(event.otherPatientId()).toBuilder()
-            .mergeFrom(getDemographics(event.patientId()))
+        getDemographics(otherPatientId).toBuilder()
+            .clearDeceasedAt()
+            .mergeFrom(getDemographics(patientId))
             .build();
     return Member.newBuilder()
         .setMemberId(memberId)
@@ -218,34 +227,5 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
   private @Nullable Member findMember(String patientId) {
     String holder = snapshot.getHolder(sourceId, patientId);
     return Keys.isMember(holder) ? snapshot.getMember(holder) : null;
-  }
-
-  private String formatChangePrefix(String patientId, String otherPatientId) {
-    String pair = Stream.of(patientId, otherPatientId).sorted().collect(Collectors.joining("\n"));
-    return "feed-" + Keys.computeDigest(sourceId + "\n" + pair) + "-";
-  }
-
-  /** Within one second, the kinds sort as LINK, MERGE, RENAME, UNLINK. */
-  private @Nullable IdentityChange findLatestChange(String prefix) {
-    IdentityChange latest = null;
-    while (true) {
-      List<IdentityChange> page =
-          snapshot
-              .catalog()
-              .getDirectory()
-              .listChanges(prefix, latest == null ? "" : latest.getChangeId(), snapshot.asOf(), 64);
-      if (page.isEmpty()) {
-        return latest;
-      }
-      latest = page.getLast();
-    }
-  }
-
-  private static long getEventSecond(IdentityChange change) {
-    return Long.parseLong(change.getChangeId().replaceFirst(".*-(\\d+)-\\w+", "$1"));
-  }
-
-  private static boolean hasKind(IdentityChange change, Kind kind) {
-    return change.getChangeId().endsWith("-" + kind);
   }
 }

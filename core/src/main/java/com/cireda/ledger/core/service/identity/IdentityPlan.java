@@ -1,5 +1,8 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.patient.LifeDates;
+import java.util.Optional;
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -7,7 +10,7 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
-import com.cireda.ledger.core.model.Separation;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
@@ -15,16 +18,29 @@ import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.identity.Separations.Placement;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * A validated merge or split: both members as they will be.
  *
  * @param change with the identifiers that move
+ * @param placements of the merged members that a split concerns
+ * @param patients those that a split moves or changes
  */
-public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from, Member into) {
+public record IdentityPlan(
+    Snapshot snapshot,
+    IdentityChange change,
+    Member from,
+    Member into,
+    List<Placement> placements,
+    List<SourcePatient> patients) {
   private static final int MAX_LINK_COUNT = 5000;
 
   public static IdentityPlan of(Snapshot snapshot, IdentityChange requested) {
@@ -58,22 +74,31 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
   static void addUpdate(
       Snapshot snapshot, MemberUpdate update, List<Identifier> linked, Proposal proposal) {
     String memberId = update.getMember().getMemberId();
-    int linkCount =
-        update.getMember().getIdentifiersCount() + update.getMember().getMergedFromCount();
-    if (linkCount > MAX_LINK_COUNT && (!linked.isEmpty() || update.getImportsCount() > 0)) {
-      throw new LedgerException(
-          Code.REQUEST_TOO_LARGE,
-          "member '"
-              + memberId
-              + "' would have "
-              + linkCount
-              + " identifiers and merged members, and the limit is "
-              + MAX_LINK_COUNT);
+    if (!linked.isEmpty() || update.getImportsCount() > 0) {
+      checkLinkCount(snapshot, update.getMember());
     }
     proposal.editSlice(snapshot.catalog().getPartition(memberId)).addMemberUpdates(update);
     CatalogChange.Builder catalog = proposal.editCatalog().addMembers(update.getMember());
     for (Identifier identifier : linked) {
       catalog.addLinks(Link.newBuilder().setIdentifier(identifier).setMemberId(memberId));
+    }
+  }
+
+  private static void checkLinkCount(Snapshot snapshot, Member member) {
+    int linkCount =
+        member.getIdentifiersCount()
+            + Iterables.size(
+                snapshot.catalog().getDirectory().iterateMergeTree(member, snapshot.asOf()))
+            - 1;
+    if (linkCount > MAX_LINK_COUNT) {
+      throw new LedgerException(
+          Code.REQUEST_TOO_LARGE,
+          "member '"
+              + member.getMemberId()
+              + "' would have "
+              + linkCount
+              + " identifiers and merged members, and the limit is "
+              + MAX_LINK_COUNT);
     }
   }
 
@@ -97,10 +122,12 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
         MemberUpdate.newBuilder().setMember(into).addImports(source).build(),
         moved,
         proposal);
-    proposal.editCatalog().setIdentityChange(change);
-    for (Separation separation : Separations.listAll(snapshot, change)) {
-      String memberId = separation.getMemberId();
-      proposal.editSlice(snapshot.catalog().getPartition(memberId)).addSeparations(separation);
+    proposal.editCatalog().setIdentityChange(change).addAllSourcePatients(patients);
+    for (Placement placement : placements) {
+      String memberId = placement.member().getMemberId();
+      proposal
+          .editSlice(snapshot.catalog().getPartition(memberId))
+          .addSeparations(placement.toSeparation());
       if (!memberId.equals(into.getMemberId())) {
         // A concurrent split may restore it.
         proposal.claimShared(ClaimKeys.hashMember(memberId));
@@ -111,26 +138,49 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
     if (!split) {
       VisitLimit.checkMerge(snapshot, from, into);
     }
-    // Visits follow a merge, and return when a split restores the merged member.
-    for (Visit visit :
-        snapshot.catalog().getSchedule().listMemberVisits(split ? into : from, snapshot.asOf())) {
-      registers.add(Registers.formatSchedule(visit.getClinicianId()));
+    // Visits follow a merge, and the merged members that a split moves.
+    for (Member member :
+        split
+            ? listRelocated(placements).stream().map(Placement::member).toList()
+            : List.of(from)) {
+      for (Visit visit :
+          snapshot.catalog().getSchedule().listMemberVisits(member, snapshot.asOf())) {
+        registers.add(Registers.formatSchedule(visit.getClinicianId()));
+      }
     }
     registers.forEach(proposal::markChanged);
-    Member revived = snapshot.findMember(into.getMemberId());
-    if (revived != null
-        && !revived.getMergedInto().isEmpty()
-        && !revived.getMergedInto().equals(from.getMemberId())) {
-      Member parent = snapshot.getMember(revived.getMergedInto());
-      proposal.claimExclusive(ClaimKeys.hashMember(parent.getMemberId()));
-      proposal.editCatalog().addMembers(removeMergedFrom(parent, into.getMemberId()));
-    }
+    addRelocations(proposal);
     return proposal;
+  }
+
+  /** Updates the other members whose {@code mergedInto} or {@code mergedFrom} changes. */
+  private void addRelocations(Proposal proposal) {
+    var memberIds = new TreeSet<String>();
+    for (Placement placement : listRelocated(placements)) {
+      Member member = placement.member();
+      Collections.addAll(
+          memberIds, member.getMemberId(), member.getMergedInto(), placement.parentId());
+      proposal.claimShared(
+          ClaimKeys.hashMember(
+              snapshot
+                  .catalog()
+                  .getDirectory()
+                  .resolveMerges(member.getMemberId(), snapshot.asOf())));
+    }
+    memberIds.removeAll(Set.of("", from.getMemberId(), into.getMemberId()));
+    for (String memberId : memberIds) {
+      proposal.claimExclusive(ClaimKeys.hashMember(memberId));
+      proposal.editCatalog().addMembers(applyPlacements(snapshot.getMember(memberId), placements));
+    }
   }
 
   private static IdentityPlan planMerge(Snapshot snapshot, IdentityChange requested, Member from) {
     Member into = snapshot.getMember(requested.getIntoMemberId());
     requireNotMerged(into);
+    Member.Builder survivor = into.toBuilder();
+    if (from.getDemographics().hasDeceasedAt() && !into.getDemographics().hasDeceasedAt()) {
+      survivor.getDemographicsBuilder().setDeceasedAt(from.getDemographics().getDeceasedAt());
+    }
     return new IdentityPlan(
         snapshot,
         requested.toBuilder()
@@ -139,9 +189,11 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
             .build(),
         raiseVersion(from.toBuilder().clearIdentifiers().setMergedInto(into.getMemberId())),
         raiseVersion(
-            into.toBuilder()
+            survivor
                 .addAllIdentifiers(from.getIdentifiersList())
-                .addMergedFrom(from.getMemberId())));
+                .addMergedFrom(from.getMemberId())),
+        List.of(),
+        List.of());
   }
 
   private static IdentityPlan planSplit(Snapshot snapshot, IdentityChange requested, Member from) {
@@ -163,22 +215,31 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
     if (existing != null && requested.hasDemographics()) {
       requireSamePerson(existing, requested.getDemographics());
     }
-    Member.Builder into =
+    Optional<String> dateError = LifeDates.findError(requested.getDemographics(), snapshot.asOf());
+    if (existing == null && dateError.isPresent()) {
+      throw new LedgerException(Code.INVALID_REQUEST, "member." + dateError.get());
+    }
+    List<Placement> placements =
+        Separations.listAll(snapshot, requested, Environment.ENGINE_VERSION);
+    var demographics = new SplitDemographics(snapshot, requested, kept, placements);
+    Member into =
         existing == null
-            ? Member.newBuilder()
-                .setMemberId(requested.getIntoMemberId())
-                .setDemographics(
-                    requested.hasDemographics()
-                        ? requested.getDemographics()
-                        // A death recorded on the merged chart may be the other person's.
-                        : from.getDemographics().toBuilder().clearDeceasedAt().build())
-            : existing.toBuilder().clearMergedInto();
+            ? Member.newBuilder().setMemberId(requested.getIntoMemberId()).build()
+            : existing;
     return new IdentityPlan(
         snapshot,
         requested,
         raiseVersion(
-            removeMergedFrom(from, into.getMemberId()).clearIdentifiers().addAllIdentifiers(kept)),
-        raiseVersion(into.addAllIdentifiers(requested.getIdentifiersList())));
+            applyPlacements(from, placements)
+                .setDemographics(demographics.getKept())
+                .clearIdentifiers()
+                .addAllIdentifiers(kept)),
+        raiseVersion(
+            applyPlacements(into, placements)
+                .setDemographics(demographics.getTarget())
+                .addAllIdentifiers(requested.getIdentifiersList())),
+        placements,
+        demographics.listPatients());
   }
 
   /** A mistyped target id must not move the facts to a stranger. */
@@ -202,11 +263,25 @@ public record IdentityPlan(Snapshot snapshot, IdentityChange change, Member from
     }
   }
 
-  private static Member.Builder removeMergedFrom(Member member, String mergedId) {
-    return member.toBuilder()
-        .clearMergedFrom()
-        .addAllMergedFrom(
-            member.getMergedFromList().stream().filter(id -> !id.equals(mergedId)).toList());
+  private static List<Placement> listRelocated(List<Placement> placements) {
+    return placements.stream()
+        .filter(placement -> !placement.parentId().equals(placement.member().getMergedInto()))
+        .toList();
+  }
+
+  private static Member.Builder applyPlacements(Member member, List<Placement> placements) {
+    Member.Builder updated = member.toBuilder();
+    var mergedIds = new LinkedHashSet<>(member.getMergedFromList());
+    for (Placement placement : listRelocated(placements)) {
+      String placedId = placement.member().getMemberId();
+      mergedIds.remove(placedId);
+      if (placedId.equals(member.getMemberId())) {
+        updated.setMergedInto(placement.parentId());
+      } else if (placement.parentId().equals(member.getMemberId())) {
+        mergedIds.add(placedId);
+      }
+    }
+    return updated.clearMergedFrom().addAllMergedFrom(mergedIds);
   }
 
   private static Member raiseVersion(Member.Builder member) {

@@ -1,9 +1,11 @@
 package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Link;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.PageRequest;
@@ -70,11 +72,22 @@ public final class IdentityService {
             user, page.asOf(), "previewChange", requested.getFromMemberId(), "");
     IdentityPlan plan = IdentityPlan.of(snapshot, requested);
     IdentityChange next = plan.change().toBuilder().setSystemTime(snapshot.asOf() + 1).build();
-    boolean targetExists = snapshot.findMember(requested.getIntoMemberId()) != null;
+    Member existing = snapshot.findMember(requested.getIntoMemberId());
+    Member.Builder target = plan.into().toBuilder();
+    if (snapshot.getEnvironment().engineVersion() < 3) {
+      // Earlier engine versions moved no demographics, and a preview as of then keeps its answer.
+      Demographics shared = snapshot.getMember(requested.getFromMemberId()).getDemographics();
+      target.setDemographics(
+          existing != null
+              ? existing.getDemographics()
+              : requested.hasDemographics()
+                  ? requested.getDemographics()
+                  : shared.toBuilder().clearDeceasedAt().build());
+    }
     AsOf<Trace> trace = new Tracer(snapshot, next, page).computeTrace();
     return new AsOf<>(
         trace.asOf(),
-        new ChangePreview(trace.value(), plan.into(), targetExists),
+        new ChangePreview(trace.value(), target.build(), existing != null),
         trace.nextCursor());
   }
 

@@ -2,9 +2,11 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.LedgerException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +23,20 @@ public record MemberPatch(Member member, boolean complete, boolean alive) {
         .toList();
   }
 
-  Demographics mergeDemographics(@Nullable Member existing) {
+  /** Refuses impossible dates, unless the member has them already. */
+  Demographics mergeDemographics(@Nullable Member existing, long now) {
+    Demographics merged = mergeFields(existing);
+    Member stored = existing == null ? Member.getDefaultInstance() : existing;
+    Optional<String> error = LifeDates.findNewError(stored.getDemographics(), merged, now);
+    if (error.isPresent()) {
+      throw new LedgerException(
+          LedgerException.Code.INVALID_REQUEST,
+          "member '" + member.getMemberId() + "': " + error.get());
+    }
+    return merged;
+  }
+
+  private Demographics mergeFields(@Nullable Member existing) {
     if (existing == null) {
       if (!complete) {
         throw new LedgerException(

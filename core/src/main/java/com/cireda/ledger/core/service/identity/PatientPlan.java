@@ -4,7 +4,9 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.DemographicMatch;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
@@ -39,6 +41,7 @@ final class PatientPlan {
   private final Map<String, SourcePatient> changedPatients = new LinkedHashMap<>();
   private final Map<String, String> newLinks = new HashMap<>();
   private final Set<String> readMemberIds = new HashSet<>();
+  private final Set<Identifier> readIdentifiers = new HashSet<>();
   private final Map<String, Member> changedMembers = new LinkedHashMap<>();
 
   PatientPlan(Snapshot snapshot, String sourceId, PatientService.Options options) {
@@ -98,15 +101,17 @@ final class PatientPlan {
             + "' exists, and the birth date, sex and name do not confirm that this is the same person; link the patient with POST /v1/members");
   }
 
-  Proposal createProposal() {
+  /** All attempts of a request share {@code enrolments}. */
+  Proposal createProposal(EnrolmentPlan enrolments) {
     Proposal proposal =
-        new EnrolmentPlan(MemberPatch.ofMembers(changedMembers.values())).createProposal(snapshot);
+        enrolments.createProposal(snapshot, MemberPatch.ofMembers(changedMembers.values()));
     addPatientChanges(proposal);
     return proposal;
   }
 
   void addPatientChanges(Proposal proposal) {
     readMemberIds.forEach(memberId -> proposal.claimShared(ClaimKeys.hashMember(memberId)));
+    readIdentifiers.forEach(id -> proposal.claimShared(ClaimKeys.hashIdentifier(id)));
     storedPatients
         .keySet()
         .forEach(id -> proposal.claimShared(ClaimKeys.hashIdentifier(toIdentifier(id))));
@@ -178,18 +183,29 @@ final class PatientPlan {
               .resolveMerges(known.getMemberId(), snapshot.asOf())
               .equals(member.getMemberId())) {
         // What was accepted while unlinked, or before a split, says nothing about this member.
+        Demographics earlier = known.getCurrent();
         known.clearCurrent().clearAccepted();
+        if (earlier.hasDeceasedAt()) {
+          known.getCurrentBuilder().setDeceasedAt(earlier.getDeceasedAt());
+        }
       }
       known.setMemberId(member.getMemberId());
     }
+    Member enrolled = member == null ? null : findMember(member.getMemberId());
+    Demographics stored =
+        enrolled == null ? Demographics.getDefaultInstance() : enrolled.getDemographics();
     Demographics.Builder demographics =
         (member == null ? known.getCurrent() : member.getDemographics()).toBuilder();
+    if (member != null && !member.getIdentifiersList().contains(identifier)) {
+      DeathReports.applyEarliest(demographics, Stream.of(known));
+    }
     var reconciliation =
         new Reconciliation(
             statement,
             known,
             demographics,
-            () -> streamOtherDescriptions(member),
+            () -> streamOtherPatients(member, identifier),
+            new MemberHistory(snapshot, known.getMemberId()),
             options.confirm());
     Optional<String> fields = reconciliation.findContradiction();
     if (fields.isPresent()) {
@@ -199,11 +215,18 @@ final class PatientPlan {
           describeContradiction(statement, patientId, fields.get()));
     }
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
+    Optional<String> dateError =
+        LifeDates.findError(statement.demographics(), snapshot.asOf())
+            .or(() -> LifeDates.findNewError(stored, demographics, snapshot.asOf()));
+    if (dateError.isPresent()) {
+      return new PatientOutcome(
+          patientId, Status.CONTRADICTED, "patient '" + patientId + "': " + dateError.get());
+    }
     addIdentifiers(statement, known);
     if (member == null) {
       return new PatientOutcome(patientId, Status.UNLINKED, "");
     }
-    Status status = findMember(member.getMemberId()) == null ? Status.ENROLLED : Status.LINKED;
+    Status status = enrolled == null ? Status.ENROLLED : Status.LINKED;
     Member.Builder updated = member.toBuilder().setDemographics(demographics);
     if (!member.getIdentifiersList().contains(identifier)) {
       updated.addIdentifiers(identifier);
@@ -262,20 +285,23 @@ final class PatientPlan {
     putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
   }
 
-  private Stream<Demographics> streamOtherDescriptions(@Nullable Member member) {
+  private Stream<SourcePatient> streamOtherPatients(@Nullable Member member, Identifier own) {
     if (member == null) {
       return Stream.empty();
     }
     return member.getIdentifiersList().stream()
-        .filter(other -> !other.getSourceId().equals(sourceId))
-        .map(other ->
-            snapshot
-                .catalog()
-                .getDirectory()
-                .getSourcePatients()
-                .get(other.getSourceId(), other.getPatientId()))
-        .filter(SourcePatient::hasCurrent)
-        .map(SourcePatient::getCurrent);
+        .filter(other -> !other.equals(own))
+        .map(other -> {
+          if (other.getSourceId().equals(sourceId)) {
+            return getPatient(other.getPatientId());
+          }
+          readIdentifiers.add(other);
+          return snapshot
+              .catalog()
+              .getDirectory()
+              .getSourcePatients()
+              .get(other.getSourceId(), other.getPatientId());
+        });
   }
 
   private SourcePatient getPatient(String patientId) {

@@ -1,8 +1,11 @@
 package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.PatientPair;
+import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome;
@@ -61,6 +64,7 @@ public final class PatientService {
   public Committed<List<PatientOutcome>> registerPatients(
       Principal principal, String sourceId, List<PatientStatement> statements, Options options) {
     var outcomes = new ArrayList<PatientOutcome>();
+    var enrolments = new EnrolmentPlan();
     Position position =
         transactions.commitPlan(
             principal,
@@ -68,42 +72,59 @@ public final class PatientService {
               var plan = new PatientPlan(snapshot, sourceId, options);
               outcomes.clear();
               statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
+              Proposal proposal = plan.createProposal(enrolments);
+              if (transactions.hasRequestId()) {
+                proposal
+                    .editCatalog()
+                    .setPatientReply(PatientReplies.encodeOutcomes(statements, outcomes));
+              }
               return options.confirm()
                   ? Transactions.addAudit(
-                      plan.createProposal(),
+                      proposal,
                       snapshot,
                       principal,
                       "confirmPatients",
                       "",
                       sourceId + ": " + outcomes.stream().map(PatientOutcome::patientId).toList())
-                  : plan.createProposal();
+                  : proposal;
             });
-    if (outcomes.isEmpty()) {
-      // Another attempt of the request was applied, so this one only needs the answers.
-      var plan = new PatientPlan(transactions.getLocalSnapshot(), sourceId, options);
-      statements.forEach(statement -> outcomes.add(plan.addStatement(statement)));
-    }
-    return new Committed<>(position.systemTime(), outcomes);
+    return new Committed<>(
+        position.systemTime(),
+        transactions
+            .findPatientReply()
+            .map(reply -> PatientReplies.decodeOutcomes(statements, reply))
+            .orElse(outcomes));
   }
 
   /** Returns whether the ledger changed. An event that first enrols a patient takes two entries. */
   public Committed<Boolean> applyEvent(
       Principal principal, String sourceId, IdentityEvent event, boolean enroll) {
     var step = new AtomicReference<Step>();
+    var enrolments = new EnrolmentPlan();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           var events = new IdentityEvents(snapshot, sourceId);
-          Step next = events.planStep(event, enroll);
+          boolean mayEnroll =
+              snapshot.getSource(sourceId).getMayEnroll()
+                  || principal.kind() != Credential.Kind.SOURCE;
+          Step next = events.planStep(event, enroll, mayEnroll);
           step.set(next);
           Proposal proposal =
               switch (next) {
-                case Step.None() -> new Proposal();
+                case Step.None(PatientPair pair) -> addPair(snapshot, pair, new Proposal());
                 case Step.Enrol(List<Member> members) ->
-                    new EnrolmentPlan(MemberPatch.ofMembers(members)).createProposal(snapshot);
-                case Step.Change(IdentityChange change) ->
-                    IdentityPlan.of(
-                            snapshot, change.toBuilder().setUserId(principal.formatActor()).build())
-                        .createProposal();
+                    enrolments
+                        .createProposal(snapshot, MemberPatch.ofMembers(members))
+                        .markPreliminary();
+                case Step.Change(IdentityChange change, PatientPair pair) -> {
+                  Proposal changing =
+                      IdentityPlan.of(
+                              snapshot,
+                              change.toBuilder().setUserId(principal.formatActor()).build())
+                          .createProposal();
+                  changing.editCatalog().getPatientReplyBuilder().setChanged(true);
+                  yield addPair(snapshot, pair, changing);
+                }
               };
           for (String patientId : List.of(event.patientId(), event.otherPatientId())) {
             proposal.claimShared(ClaimKeys.hashIdentifier(events.toIdentifier(patientId)));
@@ -112,7 +133,7 @@ public final class PatientService {
           return proposal;
         };
     Position position = transactions.commitPlan(principal, planner);
-    while (step.get() instanceof Step.Enrol) {
+    while (step.get() instanceof Step.Enrol && transactions.findPatientReply().isEmpty()) {
       try {
         transactions.awaitSnapshot(position);
         position = transactions.commitPlan(principal, planner);
@@ -122,7 +143,21 @@ public final class PatientService {
             Code.OUTCOME_UNKNOWN, "the patients were enrolled, but not yet merged");
       }
     }
-    return new Committed<>(position.systemTime(), step.get() instanceof Step.Change);
+    return new Committed<>(
+        position.systemTime(),
+        transactions
+            .findPatientReply()
+            .map(PatientReply::getChanged)
+            .orElse(step.get() instanceof Step.Change));
+  }
+
+  private static Proposal addPair(Snapshot snapshot, PatientPair pair, Proposal proposal) {
+    if (!pair.equals(
+        snapshot.catalog().getDirectory().getPatientPair(pair.getPairId(), snapshot.asOf()))) {
+      proposal.editCatalog().setPatientPair(pair);
+    }
+    proposal.claimExclusive(ClaimKeys.hashChange(pair.getPairId()));
+    return proposal;
   }
 
   /**

@@ -1,50 +1,127 @@
 package com.cireda.ledger.core.service.identity;
 
+import java.util.HashSet;
+import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * What a split means for the members that were merged into the split one. Their versions and
- * actions stay under their own ids, and may cite facts that turn out to be another person's.
+ * What a split means for the members that were merged into the split one, or into its target. Each
+ * follows its own identifiers, and so do its visits. Their versions and actions stay under their
+ * own ids, and may cite facts that turn out to be another person's.
  */
 final class Separations {
-  private Separations() {}
-
-  /** {@code before} precedes {@code change}. A merge separates nothing. */
-  static List<Separation> listAll(Snapshot before, IdentityChange change) {
-    var separations = new ArrayList<Separation>();
-    if (change.getKind() == IdentityChange.Kind.SPLIT) {
-      Member from = before.getMember(change.getFromMemberId());
-      addMergedMembers(before, change, from, change.getIdentifiersList(), separations);
+  /**
+   * Where a split leaves a member that was merged away.
+   *
+   * @param parentId its {@code mergedInto} after the split; empty for the target
+   * @param survivorId the member that stands for it after the split
+   * @param separated the identifiers that were on its side, and no longer are; all of them
+   *     if it changes sides, because the split does not state whose it was
+   */
+  record Placement(Member member, String parentId, String survivorId, List<Identifier> separated) {
+    Separation toSeparation() {
+      return Separation.newBuilder()
+          .setMemberId(member.getMemberId())
+          .addAllIdentifiers(separated)
+          .build();
     }
-    return separations;
   }
 
-  private static void addMergedMembers(
-      Snapshot before,
-      IdentityChange change,
-      Member parent,
-      List<Identifier> separatedFromParent,
-      List<Separation> separations) {
-    for (String memberId : parent.getMergedFromList()) {
+  private final Snapshot before;
+  private final IdentityChange change;
+  private final Set<Identifier> moved;
+  private final boolean followsIdentifiers;
+  private final List<Placement> placements = new ArrayList<>();
+
+  private Separations(Snapshot before, IdentityChange change, int engineVersion) {
+    this.before = before;
+    this.change = change;
+    moved = new LinkedHashSet<>(change.getIdentifiersList());
+    followsIdentifiers = engineVersion >= 3;
+  }
+
+  /**
+   * Lists each member before those merged into it. {@code before} precedes {@code change}, which
+   * {@code engineVersion} decides. A merge separates nothing.
+   */
+  static List<Placement> listAll(Snapshot before, IdentityChange change, int engineVersion) {
+    if (change.getKind() != IdentityChange.Kind.SPLIT) {
+      return List.of();
+    }
+    var separations = new Separations(before, change, engineVersion);
+    Directory directory = before.catalog().getDirectory();
+    Member from = before.getMember(change.getFromMemberId());
+    separations.addMembers(
+        from, Iterables.skip(directory.iterateMergeTree(from, before.asOf()), 1));
+    String targetId = change.getIntoMemberId();
+    String survivorId = directory.resolveMerges(targetId, before.asOf());
+    if (separations.followsIdentifiers
+        && !survivorId.equals(targetId)
+        && !survivorId.equals(from.getMemberId())) {
+      separations.addMembers(
+          before.getMember(survivorId),
+          directory.iterateMergeTree(before.getMember(targetId), before.asOf()));
+    }
+    return separations.placements;
+  }
+
+  private void addMembers(Member root, Iterable<Member> mergedMembers) {
+    var survivorIds = new HashMap<String, String>();
+    var reassignedIds = new HashSet<String>();
+    var separatedBySurvivor = new HashMap<String, List<Identifier>>();
+    for (Member member : mergedMembers) {
+      String parentId = "";
+      String survivorId = member.getMemberId();
+      if (!survivorId.equals(change.getIntoMemberId())) {
+        String parentSurvivorId =
+            survivorIds.getOrDefault(member.getMergedInto(), root.getMemberId());
+        survivorId = findSurvivor(member, parentSurvivorId, root.getMemberId());
+        parentId = survivorId.equals(parentSurvivorId) ? member.getMergedInto() : survivorId;
+      }
+      if (!parentId.isEmpty() && (!parentId.equals(member.getMergedInto()) || reassignedIds.contains(parentId))) {
+        reassignedIds.add(member.getMemberId());
+      }
+      survivorIds.put(member.getMemberId(), survivorId);
       List<Identifier> separated =
-          memberId.equals(change.getIntoMemberId())
-              ? listKeptIdentifiers(before, change)
-              : separatedFromParent;
-      separations.add(
-          Separation.newBuilder().setMemberId(memberId).addAllIdentifiers(separated).build());
-      addMergedMembers(before, change, before.getMember(memberId), separated, separations);
+          reassignedIds.contains(member.getMemberId()) ? root.getIdentifiersList() : separatedBySurvivor.computeIfAbsent(
+              survivorId,
+              id ->
+                  root.getIdentifiersList().stream()
+                      .filter(identifier -> !getNextHolder(identifier).equals(id))
+                      .toList());
+      placements.add(new Placement(member, parentId, survivorId, separated));
     }
   }
 
-  private static List<Identifier> listKeptIdentifiers(Snapshot before, IdentityChange change) {
-    return before.getMember(change.getFromMemberId()).getIdentifiersList().stream()
-        .filter(identifier -> !change.getIdentifiersList().contains(identifier))
-        .toList();
+  /** A member stays with its parent unless only the other side has any of its identifiers. */
+  private String findSurvivor(Member member, String parentSurvivorId, String rootId) {
+    if (!followsIdentifiers) {
+      return parentSurvivorId;
+    }
+    Set<String> holders =
+        new MemberHistory(before, member.getMemberId())
+            .findOwnIdentifiers().stream().map(this::getNextHolder).collect(Collectors.toSet());
+    return Stream.of(parentSurvivorId, change.getIntoMemberId(), rootId)
+        .filter(holders::contains)
+        .findFirst()
+        .orElse(parentSurvivorId);
+  }
+
+  private String getNextHolder(Identifier identifier) {
+    return moved.contains(identifier)
+        ? change.getIntoMemberId()
+        : before.getHolder(identifier.getSourceId(), identifier.getPatientId());
   }
 }

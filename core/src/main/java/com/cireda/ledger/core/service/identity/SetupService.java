@@ -31,7 +31,8 @@ public final class SetupService {
   /** Creates or updates members. It adds identifiers and never removes one. */
   public long applyEnrolments(Principal admin, List<MemberPatch> patches) {
     requireDistinct("memberId", patches, patch -> patch.member().getMemberId());
-    return commitChange(admin, new EnrolmentPlan(patches)::createProposal);
+    var plan = new EnrolmentPlan();
+    return commitChange(admin, snapshot -> plan.createProposal(snapshot, patches));
   }
 
   public long putVisits(Principal admin, List<Visit> visits) {

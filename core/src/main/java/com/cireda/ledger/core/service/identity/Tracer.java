@@ -7,7 +7,6 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
-import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.partition.FlatEvent;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.Recommendations;
@@ -73,10 +72,12 @@ final class Tracer {
     var identifiersByMember = new LinkedHashMap<String, List<Identifier>>();
     identifiersByMember.put(change.getFromMemberId(), moved);
     identifiersByMember.put(change.getIntoMemberId(), moved);
-    for (Separation separation : Separations.listAll(before, change)) {
+    // A preview's change is later than its snapshot.
+    int engineVersion = getEngineVersion(Math.min(change.getSystemTime(), snapshot.asOf()));
+    for (Separations.Placement placement : Separations.listAll(before, change, engineVersion)) {
       identifiersByMember.put(
-          separation.getMemberId(),
-          Stream.concat(moved.stream(), separation.getIdentifiersList().stream()).toList());
+          placement.member().getMemberId(),
+          Stream.concat(moved.stream(), placement.separated().stream()).toList());
     }
     var movedSet = new HashSet<>(moved);
     List<Fact> facts =
@@ -107,6 +108,7 @@ final class Tracer {
     var unconfirmedByDevice = new LinkedHashMap<String, Set<Issued>>();
     packages.forEach(issued ->
         unconfirmedByDevice.computeIfAbsent(issued.deviceId(), _ -> new HashSet<>()).add(issued));
+    var recalled = new HashSet<Issued>();
     var recallTimes = new HashMap<String, OptionalLong>();
     var confirmationTimes = new HashMap<Issued, OptionalLong>();
     for (List<String> deviceIds :
@@ -124,9 +126,13 @@ final class Tracer {
           Set<Issued> unconfirmed =
               Objects.requireNonNull(unconfirmedByDevice.get(sync.getDeviceId()));
           var heldIds = new HashSet<>(sync.getHeldPackageIdsList());
-          unconfirmed.stream()
-              .filter(issued -> !heldIds.contains(issued.packageId()))
-              .forEach(issued -> confirmationTimes.put(issued, time));
+          for (Issued issued : unconfirmed) {
+            if (heldIds.contains(issued.packageId())) {
+              recalled.add(issued);
+            } else if (isSentAfterReceipt(sync, issued, recalled.contains(issued))) {
+              confirmationTimes.put(issued, time);
+            }
+          }
           unconfirmed.removeIf(confirmationTimes::containsKey);
           if (unconfirmed.isEmpty()) {
             break;
@@ -143,6 +149,23 @@ final class Tracer {
                 recallTimes.getOrDefault(issued.deviceId(), OptionalLong.empty()),
                 confirmationTimes.getOrDefault(issued, OptionalLong.empty())))
         .toList();
+  }
+
+  /**
+   * A request that the device abandoned can commit at any later time, and lacks the packages that
+   * its resend got. So an omission counts only if the request shows that it is newer.
+   */
+  private boolean isSentAfterReceipt(DeviceSync sync, Issued issued, boolean isRecalled) {
+    long issuedAt = PackageIds.parseSystemTime(issued.packageId());
+    return isRecalled
+        || sync.getFirstSequence() != 0
+        || sync.getHeldPackageIdsList().stream()
+            .anyMatch(id -> PackageIds.parseSystemTime(id) >= issuedAt)
+        || getEngineVersion(sync.getSystemTime()) < 3;
+  }
+
+  private int getEngineVersion(long systemTime) {
+    return snapshot.catalog().getEnvironments().get(systemTime).engineVersion();
   }
 
   private Read.Scan planSyncScan(String deviceId) {

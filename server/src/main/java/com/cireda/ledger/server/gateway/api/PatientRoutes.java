@@ -61,16 +61,9 @@ public final class PatientRoutes {
     if (body.options().confirm() && isSource(request)) {
       throw Problem.FORBIDDEN.toException("confirm requires a steward's or an admin's token");
     }
-    // Only an undated overwrite can undo a later one, and a request id costs a row on every node.
-    boolean overwrites =
-        body.statements().stream()
-            .anyMatch(statement ->
-                statement.statedAt().isEmpty()
-                    && (statement.purpose() == PatientStatement.Purpose.UPDATE
-                        || statement.vitalStatus() != PatientStatement.VitalStatus.UNCHANGED));
     var result =
         ledger
-            .getRequestServices(overwrites ? request.computeRequestId() : null)
+            .getRequestServices(request.computeRequestId())
             .patients()
             .registerPatients(
                 request.getCaller(),
@@ -89,7 +82,8 @@ public final class PatientRoutes {
             fields -> new Body(PatientJson.readEvent(fields), readEnroll(request, fields)));
     var result =
         ledger
-            .getPatients()
+            .getRequestServices(request.computeRequestId())
+            .patients()
             .applyEvent(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),

@@ -68,7 +68,8 @@ public final class PatientJson {
         fields.get("kind", EVENT_KINDS::parse),
         fields.getIdentifier("patientId"),
         fields.getIdentifier("otherPatientId"),
-        fields.get("occurredAt", Times::parseTime));
+        fields.get("occurredAt", Times::parseTime),
+        fields.find("eventId", Texts::checkLabel).orElse(""));
   }
 
   public static void writeOutcome(JsonWriter json, PatientOutcome outcome) throws IOException {

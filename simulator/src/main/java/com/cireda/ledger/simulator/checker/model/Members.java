@@ -4,6 +4,7 @@ import com.cireda.ledger.simulator.checker.wire.Demographics;
 import com.cireda.ledger.simulator.checker.wire.Identifier;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.population.Population;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,10 +16,12 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,17 @@ public final class Members {
   private final Map<String, NavigableSet<String>> groups = new HashMap<>();
   private final Map<String, Long> undecidedTimes = new HashMap<>();
   private final Map<String, IdentityChange> changes = new LinkedHashMap<>();
+
+  /** The members that are merged away so far, in the order of their merges. */
+  private final SequencedMap<String, Merged> mergedMembers = new LinkedHashMap<>();
+
+  /**
+   * What a member brought to its merge.
+   *
+   * @param own its identifiers less those of members merged into it
+   * @param givesDeath whether the survivor was alive, and took this member's death
+   */
+  private record Merged(Set<Identifier> identifiers, Set<Identifier> own, boolean givesDeath) {}
 
   private record Enrolment(
       String memberId,
@@ -198,37 +212,126 @@ public final class Members {
                         .formatted(request.changeId, fromId)));
     boolean isMerge = write.matches(MERGE);
     Set<Identifier> moved = isMerge ? from.identifiers() : Set.copyOf(request.identifiers);
+    List<String> mergedIds =
+        mergedMembers.keySet().stream()
+            .filter(getGroup(fromId)::contains)
+            .filter(memberId -> findSurvivor(memberId, time).equals(fromId))
+            .toList();
+    String originId =
+        request.identifiers.stream()
+            .flatMap(identifier ->
+                mergedIds.reversed().stream().filter(id -> getMerged(id).own.contains(identifier)))
+            .findFirst()
+            .orElse(fromId);
     MemberState into =
         findPossibleState(request.intoMemberId, time)
             .orElse(
                 new MemberState(
                     0,
                     Set.of(),
-                    Objects.requireNonNullElse(request.member, from.demographics().withoutDeath()),
+                    Objects.requireNonNullElse(
+                        request.member,
+                        originId.equals(fromId)
+                            ? from.demographics().withoutDeath()
+                            : getState(originId, time).demographics()),
                     null,
                     true));
     Set<Identifier> kept = new HashSet<>(from.identifiers());
     kept.removeAll(moved);
     Set<Identifier> joined = new HashSet<>(into.identifiers());
     joined.addAll(moved);
+    Demographics fromDemographics = from.demographics();
+    boolean movesDeath;
+    if (isMerge) {
+      movesDeath =
+          fromDemographics.deceasedAt() != null && into.demographics().deceasedAt() == null;
+      Set<Identifier> own = new HashSet<>(moved);
+      mergedIds.stream()
+          .filter(memberId -> fromId.equals(getState(memberId, time).mergedInto()))
+          .forEach(memberId -> own.removeAll(getMerged(memberId).identifiers));
+      mergedMembers.put(fromId, new Merged(moved, own, movesDeath));
+    } else {
+      List<String> followerIds = relocateMembers(request, mergedIds, kept, joined, time);
+      movesDeath =
+          followerIds.stream()
+              .anyMatch(memberId ->
+                  getMerged(memberId).givesDeath
+                      && Objects.equals(
+                          getState(memberId, time).demographics().deceasedAt(),
+                          from.demographics().deceasedAt()));
+      fromDemographics = movesDeath ? fromDemographics.withoutDeath() : fromDemographics;
+      mergedMembers.remove(request.intoMemberId);
+    }
+    Demographics target = into.demographics();
+    if (movesDeath && target.deceasedAt() == null) {
+      target =
+          new Demographics(
+              target.name(), target.birthDate(), target.sex(), from.demographics().deceasedAt());
+    }
     putState(
         fromId,
         time,
         new MemberState(
             from.identityVersion() + 1,
             kept,
-            from.demographics(),
+            fromDemographics,
             isMerge ? request.intoMemberId : null,
             from.isDecided()));
     putState(
         request.intoMemberId,
         time,
-        new MemberState(
-            into.identityVersion() + 1, joined, into.demographics(), null, into.isDecided()));
+        new MemberState(into.identityVersion() + 1, joined, target, null, into.isDecided()));
     changes.put(
         request.changeId,
         new IdentityChange(request.changeId, time, fromId, request.intoMemberId, moved));
     joinGroups(fromId, request.intoMemberId);
+  }
+
+  /** Moves merged members to the side that alone has their identifiers. Returns the target's. */
+  private List<String> relocateMembers(
+      ChangeRequest split,
+      List<String> mergedIds,
+      Set<Identifier> kept,
+      Set<Identifier> joined,
+      long time) {
+    Predicate<String> followsTarget =
+        memberId -> {
+          for (String id = memberId;
+              id != null && mergedIds.contains(id);
+              id = getState(id, time - 1).mergedInto()) {
+            boolean hasJoined = !Collections.disjoint(getMerged(id).own, joined);
+            boolean hasKept = !Collections.disjoint(getMerged(id).own, kept);
+            if (id.equals(split.intoMemberId) || hasJoined != hasKept) {
+              return id.equals(split.intoMemberId) || hasJoined;
+            }
+          }
+          return false;
+        };
+    List<String> followerIds = mergedIds.stream().filter(followsTarget).toList();
+    for (String memberId : mergedIds) {
+      MemberState state = getState(memberId, time - 1);
+      boolean follows = followerIds.contains(memberId);
+      if (follows != followerIds.contains(state.mergedInto())) {
+        putState(
+            memberId,
+            time,
+            new MemberState(
+                state.identityVersion(),
+                state.identifiers(),
+                state.demographics(),
+                follows ? split.intoMemberId : split.getFromMemberId(),
+                state.isDecided()));
+      }
+    }
+    return followerIds;
+  }
+
+  private Merged getMerged(String memberId) {
+    return Objects.requireNonNull(mergedMembers.get(memberId));
+  }
+
+  private MemberState getState(String memberId, long time) {
+    return findPossibleState(memberId, time).orElseThrow();
   }
 
   private void recordUnresolvedChange(Operation write) {

@@ -1,0 +1,209 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.PatientPair;
+import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Orders a source's identity events about each pair of its patient ids. */
+record PatientPairs(Snapshot snapshot, String sourceId) {
+  private static final int MAX_TIED_EVENT_COUNT = 64;
+  private static final Pattern CHANGE_SUFFIX =
+      Pattern.compile("(\\d{12})-(LINK|UNLINK|MERGE|RENAME)");
+
+  /** Covers a sender with the wrong time zone. */
+  private static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  /**
+   * The pair after an event.
+   *
+   * @param isNew false if the event is repeated or outdated
+   */
+  record Update(PatientPair pair, boolean isNew) {}
+
+  PatientPair getPair(String patientId, String otherPatientId) {
+    String ids = Stream.of(patientId, otherPatientId).sorted().collect(Collectors.joining("\n"));
+    String pairId = Keys.computeDigest(sourceId + "\n" + ids);
+    PatientPair stored = getDirectory().getPatientPair(pairId, snapshot.asOf());
+    return stored == null ? inferPair(pairId) : stored;
+  }
+
+  /** Returns the change by which a link joined the pair, unless the source has merged it since. */
+  @Nullable IdentityChange findLink(PatientPair pair) {
+    return pair.getLinkChangeId().isEmpty()
+        ? null
+        : getDirectory().getChange(pair.getLinkChangeId(), snapshot.asOf());
+  }
+
+  /** Returns whether the source's last word is that the two are one person. */
+  static boolean isJoined(PatientPair pair) {
+    return pair.getEventsCount() > 0
+        && pair.getEventsList().getLast().getKind() != PatientPair.Kind.UNLINK;
+  }
+
+  static boolean isMerged(PatientPair pair, long eventSecond) {
+    return isJoined(pair)
+        && pair.hasMergedAt()
+        && pair.getLinkChangeId().isEmpty()
+        && TimeUnit.MICROSECONDS.toSeconds(pair.getFirstMergedAt()) <= eventSecond;
+  }
+
+  /** Names the pair, the event's second and its kind. */
+  String createChangeId(PatientPair pair, IdentityEvent event) {
+    String baseId =
+        String.format(
+            Locale.ROOT,
+            "%s%012d-%s",
+            formatChangePrefix(pair.getPairId()),
+            Math.max(0, TimeUnit.MICROSECONDS.toSeconds(event.occurredAt())),
+            event.kind());
+    String changeId = baseId;
+    for (int number = 2; getDirectory().getChange(changeId, snapshot.asOf()) != null; number++) {
+      changeId = baseId + "-" + number;
+    }
+    return changeId;
+  }
+
+  Update addEvent(IdentityEvent event) {
+    PatientPair pair = getPair(event.patientId(), event.otherPatientId());
+    long time = event.occurredAt();
+    if (pair.getIsTruncated() && truncateToSecond(time) == pair.getOccurredAt()) {
+      time = pair.getOccurredAt();
+    }
+    var added =
+        PatientPair.Event.newBuilder()
+            .setKind(toKind(event.kind()))
+            .setEventId(event.eventId())
+            .build();
+    boolean isMerge = added.getKind() == PatientPair.Kind.MERGE;
+    PatientPair.Builder updated = pair.toBuilder();
+    if (isMerge) {
+      updated.setFirstMergedAt(pair.hasMergedAt() ? Math.min(time, pair.getFirstMergedAt()) : time);
+      if (pair.hasMergedAt() && truncateToSecond(time) <= pair.getMergedAt()) {
+        return new Update(updated.build(), false);
+      }
+      updated.setMergedAt(time).clearLinkChangeId();
+    }
+    if (pair.getEventsCount() == 0 || time > pair.getOccurredAt()) {
+      requirePossibleTime(time);
+      updated.setOccurredAt(time).clearIsTruncated().clearEvents();
+    } else if (time < pair.getOccurredAt()) {
+      requireOutdated(pair, time, isMerge);
+      return new Update(updated.build(), false);
+    } else if (!isMerge && isRepeat(pair, added)) {
+      // A resend with a new id must still be known after the opposite event.
+      boolean isRecorded =
+          pair.getEventsList().contains(added)
+              || pair.getEventsList().getLast().getKind() != added.getKind()
+              || pair.getEventsCount() >= MAX_TIED_EVENT_COUNT;
+      return new Update(isRecorded ? pair : updated.addEvents(added).build(), false);
+    }
+    return new Update(updated.addEvents(added).build(), true);
+  }
+
+  /** Events of one time apply in their order of arrival, each kind once. */
+  private static boolean isRepeat(PatientPair pair, PatientPair.Event added) {
+    List<String> knownIds =
+        pair.getEventsList().stream()
+            .filter(known -> known.getKind() == added.getKind())
+            .map(PatientPair.Event::getEventId)
+            .toList();
+    if (!knownIds.isEmpty()
+        && pair.getEventsList().getLast().getKind() != added.getKind()
+        && !added.getEventId().isEmpty()
+        && knownIds.stream().noneMatch(id -> id.isEmpty() || id.equals(added.getEventId()))) {
+      throw createRefusal(
+          "the patients were linked and unlinked with this same occurredAt, so the event may be new or a resend");
+    }
+    return !knownIds.isEmpty();
+  }
+
+  private void requirePossibleTime(long time) {
+    if (time > snapshot.asOf() + MAX_FUTURE_MICROS) {
+      throw new LedgerException(
+          Code.INVALID_REQUEST,
+          "occurredAt " + Transactions.formatTime(time) + " is more than a day in the future");
+    }
+  }
+
+  /** Refuses an event that precedes the pair's latest, but must not be dropped for that. */
+  private void requireOutdated(PatientPair pair, long time, boolean isMerge) {
+    if (isMerge && !isJoined(pair)) {
+      throw createRefusal("the source has unlinked the patients since this merge");
+    }
+    if (!isMerge && pair.getOccurredAt() > snapshot.asOf() && time <= snapshot.asOf()) {
+      throw createRefusal(
+          "an earlier event about the patients has the future occurredAt "
+              + Transactions.formatTime(pair.getOccurredAt()));
+    }
+  }
+
+  private static LedgerException createRefusal(String cause) {
+    return new LedgerException(
+        Code.IDENTIFIER_NOT_LINKED, cause + "; a steward must decide whether they are one person");
+  }
+
+  /** Releases before 0.3.0 recorded an event only in the id of the change that it caused. */
+  private PatientPair inferPair(String pairId) {
+    String prefix = formatChangePrefix(pairId);
+    var pair = PatientPair.newBuilder().setPairId(pairId);
+    List<IdentityChange> page = getDirectory().listChanges(prefix, "", snapshot.asOf(), 64);
+    while (!page.isEmpty()) {
+      for (IdentityChange change : page) {
+        addChange(pair, change, prefix.length());
+      }
+      page = getDirectory().listChanges(prefix, page.getLast().getChangeId(), snapshot.asOf(), 64);
+    }
+    return pair.build();
+  }
+
+  private static void addChange(PatientPair.Builder pair, IdentityChange change, int prefixLength) {
+    Matcher suffix = CHANGE_SUFFIX.matcher(change.getChangeId().substring(prefixLength));
+    if (!suffix.matches()) {
+      return;
+    }
+    PatientPair.Kind kind = toKind(IdentityEvent.Kind.valueOf(suffix.group(2)));
+    long time = TimeUnit.SECONDS.toMicros(Long.parseLong(suffix.group(1)));
+    if (time != pair.getOccurredAt()) {
+      pair.clearEvents();
+    }
+    pair.setOccurredAt(time).setIsTruncated(true).addEventsBuilder().setKind(kind);
+    pair.setLinkChangeId(kind == PatientPair.Kind.LINK ? change.getChangeId() : "");
+    if (kind == PatientPair.Kind.MERGE) {
+      pair.setMergedAt(time);
+    }
+  }
+
+  private static PatientPair.Kind toKind(IdentityEvent.Kind kind) {
+    return switch (kind) {
+      case LINK -> PatientPair.Kind.LINK;
+      case UNLINK -> PatientPair.Kind.UNLINK;
+      case MERGE, RENAME -> PatientPair.Kind.MERGE;
+    };
+  }
+
+  private static long truncateToSecond(long micros) {
+    return TimeUnit.SECONDS.toMicros(TimeUnit.MICROSECONDS.toSeconds(micros));
+  }
+
+  private static String formatChangePrefix(String pairId) {
+    return "feed-" + pairId + "-";
+  }
+
+  private Directory getDirectory() {
+    return snapshot.catalog().getDirectory();
+  }
+}

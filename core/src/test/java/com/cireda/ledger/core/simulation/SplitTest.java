@@ -1,0 +1,191 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
+import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
+import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
+import static com.cireda.ledger.core.simulation.IdentityLedger.SOURCE_IDS;
+import static com.cireda.ledger.core.simulation.IdentityLedger.addDeath;
+import static com.cireda.ledger.core.simulation.IdentityLedger.createUpdate;
+import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
+import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.Trace;
+import java.util.HashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SplitTest {
+  private static final PageRequest FIRST_PAGE = new PageRequest(OptionalLong.empty(), "", 100);
+  private static final Demographics DECEASED = addDeath(MARY, 5);
+
+  private final IdentityLedger ledger = new IdentityLedger("a", "b", "c");
+
+  @Test
+  void deathAndCorrectionFollowTheirIdentifier() {
+    Demographics corrected = addDeath(withBirthDate("1985-03-04"), 5);
+    ledger.sendUpdate("ehr", "b", MARY);
+    ledger.mergeMember("b", "a");
+    ledger.sendUpdate("ehr", "b", corrected);
+    ledger.restoreMember("b");
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("b")).isEqualTo(corrected);
+    assertThat(ledger.sendUpdate("lab", "a", MARY)).isEqualTo(Status.LINKED);
+  }
+
+  @Test
+  void stewardsDeathReturnsThroughAMergeChain() {
+    ledger.putMember("a", DECEASED);
+    ledger.mergeMember("a", "b");
+    ledger.mergeMember("b", "c");
+    ledger.restoreMember("b");
+    assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("c")).isEqualTo(DECEASED);
+    ledger.splitMember("c", listIdentifiers("a"), "new");
+    assertThat(ledger.readDemographics("c")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("new")).isEqualTo(DECEASED);
+  }
+
+  /** Merge, write and split gives the demographics that the writes alone give. */
+  @Test
+  void restoresMembersAfterSplit() {
+    var unmerged = new IdentityLedger();
+    for (int seed = 0; seed < 400; seed++) {
+      var random = new Random(31L * seed + 1000L * seed * seed);
+      List<String> ids = List.of("a" + seed, "b" + seed);
+      var statedByIdentifier = new HashMap<Identifier, Demographics>();
+      for (IdentityLedger target : List.of(ledger, unmerged)) {
+        for (String id : ids) {
+          target.putMember(id, MARY);
+          SOURCE_IDS.forEach(sourceId -> target.sendUpdate(sourceId, id, MARY));
+        }
+      }
+      int mergeStep = random.nextInt(4);
+      for (int step = 0; step < 8; step++) {
+        if (step == mergeStep) {
+          ledger.mergeMember(ids.getLast(), ids.getFirst());
+        }
+        Identifier sender = listIdentifiers(ids.get(random.nextInt(2))).get(random.nextInt(2));
+        Demographics.Builder stated = statedByIdentifier.getOrDefault(sender, MARY).toBuilder();
+        switch (random.nextInt(3)) {
+          case 0 -> stated.setBirthDate(1960 + step + "-03-04");
+          case 1 -> stated.setDeceasedAt(NOW - random.nextInt(1, 4) * HOUR);
+          default -> stated.clearDeceasedAt();
+        }
+        statedByIdentifier.put(sender, stated.build());
+        for (IdentityLedger target : List.of(ledger, unmerged)) {
+          target.sendUpdate(sender.getSourceId(), sender.getPatientId(), stated.build());
+        }
+      }
+      String targetId = random.nextBoolean() ? ids.getLast() : "new" + seed;
+      ledger.splitMember(ids.getFirst(), listIdentifiers(ids.getLast()), targetId);
+      for (String id : ids) {
+        assertThat(describePerson(ledger, id))
+            .as("patient %s", id)
+            .isEqualTo(describePerson(unmerged, id));
+      }
+    }
+  }
+
+  /** Omits the date of death, about which two sources may disagree. */
+  private static List<Object> describePerson(IdentityLedger target, String patientId) {
+    Demographics demographics = target.readDemographics(target.readHolder(patientId));
+    return List.of(demographics.getBirthDate(), demographics.hasDeceasedAt());
+  }
+
+  @Test
+  void visitFollowsItsMembersIdentifiersThroughAMergeChain() {
+    addVisit("a");
+    ledger.mergeMember("a", "b");
+    ledger.mergeMember("b", "c");
+    ledger.restoreMember("b");
+    assertThat(readCaseload()).containsExactly("c");
+  }
+
+  @Test
+  void newTargetGetsTheMergedMembersDemographicsAndVisit() {
+    ledger.putMember("b", Demographics.newBuilder().setName("Al Roe").setSex("male").build());
+    addVisit("a");
+    ledger.mergeMember("a", "b");
+    ledger.splitMember("b", listIdentifiers("a"), "new");
+    assertThat(ledger.readDemographics("new")).isEqualTo(MARY);
+    assertThat(readCaseload()).containsExactly("new");
+  }
+
+  @Test
+  void abandonedSyncDoesNotConfirmARecall() {
+    addVisit("a");
+    ledger.mergeMember("b", "a");
+    Principal device = ledger.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    syncDevice(device);
+    String changeId = ledger.restoreMember("b");
+    syncDevice(device);
+    Trace trace = readTrace(changeId);
+    assertThat(trace.listUncorrectedDevices()).containsExactly("tablet");
+
+    syncDevice(device, new HeldPackage("a", trace.packages().getFirst().packageId()));
+    syncDevice(device);
+    assertThat(readTrace(changeId).listUncorrectedDevices()).isEmpty();
+  }
+
+  @Test
+  void membersThatShareANumberAfterASplitAreDuplicates() {
+    ledger.mergeMember("b", "a");
+    ledger.sendStatement(null, "ehr", createUpdate("a", MARY, "medicareNumber:1"));
+    ledger.sendStatement(null, "ehr", createUpdate("b", MARY, "medicareNumber:1"));
+    ledger.restoreMember("b");
+    assertThat(ledger.ledger.getPatients().listDuplicates(ROOT, FIRST_PAGE).items()).hasSize(1);
+  }
+
+  @Test
+  void linkLimitCountsAWholeMergeChain() {
+    List<Identifier> identifiers =
+        IntStream.range(0, 4993)
+            .mapToObj(index -> listIdentifiers("p" + index).getFirst())
+            .toList();
+    ledger
+        .ledger
+        .getSetup()
+        .enrollMembers(
+            ROOT,
+            List.of(Member.newBuilder().setMemberId("c").addAllIdentifiers(identifiers).build()));
+    ledger.mergeMember("a", "b");
+    assertThatThrownBy(() -> ledger.mergeMember("b", "c")).hasMessageContaining("would have 5001");
+  }
+
+  private void addVisit(String memberId) {
+    var visit = Visit.newBuilder().setVisitId("visit").setClinicianId("nurse").setStart(NOW + HOUR);
+    ledger.ledger.getSetup().putVisits(ROOT, List.of(visit.setMemberId(memberId).build()));
+  }
+
+  private Set<String> readCaseload() {
+    var snapshot = ledger.readSnapshot();
+    return snapshot.catalog().getSchedule().listCaseload("nurse", snapshot.asOf()).keySet();
+  }
+
+  private void syncDevice(Principal device, HeldPackage... held) {
+    ledger
+        .ledger
+        .getSync()
+        .syncDevice(device, new SyncService.Request(List.of(), List.of(held), true));
+  }
+
+  private Trace readTrace(String changeId) {
+    return ledger.ledger.getIdentity().traceChange(ROOT, changeId, FIRST_PAGE).value();
+  }
+}
