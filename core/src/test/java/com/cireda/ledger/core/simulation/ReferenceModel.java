@@ -144,8 +144,7 @@ final class ReferenceModel {
           parentIds.put(member, side.memberId);
         }
         var separated = new ArrayList<>(root.identifiers);
-        MemberModel ancestor = mergeChain.contains(into) ? into : root;
-        if (mergeChain.subList(0, mergeChain.indexOf(ancestor)).stream().allMatch(merged -> findSide(merged, into, moved) == ancestor)) {
+        if (mergeChain.contains(into) == (side == into)) {
           separated.removeIf(identifier -> moved.contains(identifier) == (side == into));
         }
         member

@@ -21,7 +21,8 @@ class ResentStatementTest {
     assertThat(node.get("/v1/members/resent-death", ADMIN).json().has("deceasedAt")).isTrue();
     node.post(path, ADMIN, body.formatted("alive"));
 
-    assertThat(node.postWithKey(path, ADMIN, body.formatted("deceased"), "report").json()).isEqualTo(report.json());
+    assertThat(node.postWithKey(path, ADMIN, body.formatted("deceased"), "report").json())
+        .isEqualTo(report.json());
     assertThat(node.get("/v1/members/resent-death", ADMIN).json().has("deceasedAt")).isFalse();
   }
 }

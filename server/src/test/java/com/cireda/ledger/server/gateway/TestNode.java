@@ -111,6 +111,10 @@ final class TestNode implements AutoCloseable {
     return requireOk(tryPost(uri, token, json));
   }
 
+  Response postWithKey(String uri, String token, String json, String idempotencyKey) {
+    return requireOk(sendUnchecked("POST", uri, token, json, "Idempotency-Key", idempotencyKey));
+  }
+
   Response tryPost(String uri, String token, String json) {
     return send("POST", uri, token, json.replace('\'', '"'));
   }
@@ -131,7 +135,8 @@ final class TestNode implements AutoCloseable {
     return response.headers().firstValue("Content-Type").orElse("").split(";", -1)[0];
   }
 
-  private Response sendUnchecked(String method, String uri, String token, String body) {
+  private Response sendUnchecked(
+      String method, String uri, String token, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(config.node().toUrl() + uri))
             .timeout(Duration.ofMinutes(1))
@@ -140,6 +145,9 @@ final class TestNode implements AutoCloseable {
                 body == null
                     ? HttpRequest.BodyPublishers.noBody()
                     : HttpRequest.BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.simulator.checker;
 
-import java.util.Optional;
 import com.cireda.ledger.simulator.checker.model.Catalog;
 import com.cireda.ledger.simulator.checker.model.FactTimeline;
 import com.cireda.ledger.simulator.checker.model.IdentityChange;
@@ -23,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -99,13 +99,9 @@ record TraceCheck(
   }
 
   private boolean isRestoredOrMoved(String memberId) {
-    Optional<String> parentId = findParent(memberId, change.time() - 1);
     return isMergedIntoSplitMember(memberId)
-        && (!parentId.equals(findParent(memberId, change.time())) || parentId.filter(this::isRestoredOrMoved).isPresent());
-  }
-
-  private Optional<String> findParent(String memberId, long time) {
-    return catalog.members().findState(memberId, time).map(MemberState::mergedInto);
+        && (catalog.members().findSurvivor(memberId, change.time()).equals(change.intoMemberId())
+            || catalog.members().findState(memberId, change.time() - 1).map(MemberState::mergedInto).filter(this::isRestoredOrMoved).isPresent());
   }
 
   private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
@@ -194,7 +190,7 @@ record TraceCheck(
     for (Trace.TracedPackage item : trace.packages()) {
       listed.add(item.packageId());
       DeviceSyncs syncs =
-          syncsByDevice.getOrDefault(item.deviceId(), new DeviceSyncs(true, new TreeMap<>()));
+          syncsByDevice.getOrDefault(item.deviceId(), new DeviceSyncs(true, new TreeMap<>(), Map.of()));
       if (!syncs.isComplete() && !knownIds.contains(item.packageId())) {
         fromLostReplies.add(item.packageId());
       }

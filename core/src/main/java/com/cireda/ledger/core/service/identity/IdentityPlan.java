@@ -1,7 +1,5 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.patient.LifeDates;
-import java.util.Optional;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Demographics;
@@ -12,6 +10,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 

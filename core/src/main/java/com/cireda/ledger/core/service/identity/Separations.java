@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service.identity;
 
-import java.util.HashSet;
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -10,6 +9,7 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,8 +27,8 @@ final class Separations {
    *
    * @param parentId its {@code mergedInto} after the split; empty for the target
    * @param survivorId the member that stands for it after the split
-   * @param separated the identifiers that were on its side, and no longer are; all of them
-   *     if it changes sides, because the split does not state whose it was
+   * @param separated the identifiers that were on its side, and no longer are; all of them if it
+   *     changes sides, because the split does not state whose it was
    */
   record Placement(Member member, String parentId, String survivorId, List<Identifier> separated) {
     Separation toSeparation() {
@@ -79,7 +79,7 @@ final class Separations {
 
   private void addMembers(Member root, Iterable<Member> mergedMembers) {
     var survivorIds = new HashMap<String, String>();
-    var reassignedIds = new HashSet<String>();
+    var targetTreeIds = new HashSet<String>();
     var separatedBySurvivor = new HashMap<String, List<Identifier>>();
     for (Member member : mergedMembers) {
       String parentId = "";
@@ -90,17 +90,20 @@ final class Separations {
         survivorId = findSurvivor(member, parentSurvivorId, root.getMemberId());
         parentId = survivorId.equals(parentSurvivorId) ? member.getMergedInto() : survivorId;
       }
-      if (!parentId.isEmpty() && (!parentId.equals(member.getMergedInto()) || reassignedIds.contains(parentId))) {
-        reassignedIds.add(member.getMemberId());
+      if (parentId.isEmpty() || targetTreeIds.contains(member.getMergedInto())) {
+        targetTreeIds.add(member.getMemberId());
       }
+      boolean changesSides = targetTreeIds.contains(member.getMemberId()) != survivorId.equals(change.getIntoMemberId());
       survivorIds.put(member.getMemberId(), survivorId);
       List<Identifier> separated =
-          reassignedIds.contains(member.getMemberId()) ? root.getIdentifiersList() : separatedBySurvivor.computeIfAbsent(
-              survivorId,
-              id ->
-                  root.getIdentifiersList().stream()
-                      .filter(identifier -> !getNextHolder(identifier).equals(id))
-                      .toList());
+          changesSides
+              ? root.getIdentifiersList()
+              : separatedBySurvivor.computeIfAbsent(
+                  survivorId,
+                  id ->
+                      root.getIdentifiersList().stream()
+                          .filter(identifier -> !getNextHolder(identifier).equals(id))
+                          .toList());
       placements.add(new Placement(member, parentId, survivorId, separated));
     }
   }
