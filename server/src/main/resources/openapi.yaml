@@ -1263,7 +1263,8 @@ components:
         kind: {enum: [merge, rename, link, unlink], description: Merge and rename retire otherPatientId. Unlink undoes only a link.}
         patientId: {$ref: "#/components/schemas/Id"}
         otherPatientId: {$ref: "#/components/schemas/Id"}
-        occurredAt: {$ref: "#/components/schemas/Time"}
+        occurredAt: {$ref: "#/components/schemas/Time", description: At most a day ahead.}
+        eventId: {type: string, description: "Tells a new event from a repeat of the same kind and occurredAt. If the opposite event came between them, a new id gets 409."}
         enroll: {type: boolean}
     IdentityEventReply:
       type: object
@@ -1421,6 +1422,7 @@ components:
         sex: {type: string}
         deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
         alive: {type: boolean, description: "True removes a recorded death."}
+        confirm: {type: boolean, description: "Links an identifier although its waiting facts state demographics that contradict the member, which otherwise gets 409."}
         memberId: {$ref: "#/components/schemas/Id"}
         identifiers: {type: array, items: {$ref: "#/components/schemas/Identifier"}, description: "At most 1,000 in a request."}
     MemberBatch:
@@ -1926,7 +1928,7 @@ components:
         identifiers: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Identifier"}}
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
-        member: {$ref: "#/components/schemas/Demographics", description: "Defaults to a copy for a new target. An existing target must match, or the reply is 409 memberExists."}
+        member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, or else to a copy. An existing target must match, or the reply is 409 memberExists."}
     IdentityChange:
       type: object
       allOf: [{$ref: "#/components/schemas/MergeRequest"}]
@@ -1952,7 +1954,7 @@ components:
         recommendationVersions: {type: array, items: {$ref: "#/components/schemas/VersionReference"}}
         packages: {type: array, items: {$ref: "#/components/schemas/TracedPackage"}}
         actions: {type: array, items: {$ref: "#/components/schemas/DecidedAction"}}
-        uncorrectedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}}
+        uncorrectedDevices: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "Of this page's packages."}
     SplitPreview:
       type: object
       allOf: [{$ref: "#/components/schemas/Trace"}]
@@ -1967,7 +1969,7 @@ components:
       properties:
         deviceId: {$ref: "#/components/schemas/Id"}
         recalledAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "The device's first sync after the change."}
-        confirmedAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "Its first such sync that did not hold the package."}
+        confirmedAt: {oneOf: [{$ref: "#/components/schemas/SystemTime"}, {type: "null"}], description: "Its first such sync that did not hold the package, and that followed the recall, held a package at least as new or saved an action."}
     LookupRequest:
       type: object
       required: [identifiers]

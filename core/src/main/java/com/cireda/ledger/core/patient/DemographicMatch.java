@@ -51,6 +51,11 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
         && (name == Agreement.SAME || name == Agreement.UNKNOWN);
   }
 
+  /** Whether the names have the same words. A further one may be a relative's given name. */
+  public static boolean hasEqualNames(Demographics first, Demographics second) {
+    return splitName(first.getName()).equals(splitName(second.getName()));
+  }
+
   /** Names the fields but not their values, which the sender may not be allowed to see. */
   public String describeDifferences() {
     return Stream.of(

@@ -66,6 +66,9 @@ public final class Reconciliation {
     boolean corrects =
         statement.purpose() == Purpose.UPDATE
             && match.isSingleError()
+            && (match.name() == Agreement.UNKNOWN
+                || DemographicMatch.hasEqualNames(stated, member.build())
+                || DemographicMatch.hasEqualNames(stated, known.getCurrent()))
             && (FIELDS.stream().anyMatch(field -> field.isStated(known.getCurrent()))
                 || (match.name() == Agreement.SAME && isOnlyDescription()));
     return !match.isContradiction() || corrects || confirmed || isAccepted(stated)
@@ -73,10 +76,14 @@ public final class Reconciliation {
         : Optional.of(match.describeDifferences());
   }
 
+  public boolean isOutdated() {
+    return statement.statedAt().orElse(Long.MAX_VALUE) < known.getUpdatedAt();
+  }
+
   /** Returns whether the statement denies a death that it cannot reverse. */
   public boolean applyStatement(long systemTime) {
     boolean disputesDeath = false;
-    if (statement.statedAt().orElse(Long.MAX_VALUE) >= known.getUpdatedAt()) {
+    if (!isOutdated()) {
       Demographics before = known.getCurrent();
       // Records that precede a correction may still arrive, or be imported again.
       addAccepted(member.build());

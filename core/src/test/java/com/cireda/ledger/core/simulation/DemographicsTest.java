@@ -8,7 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +73,69 @@ class DemographicsTest {
     ledger.putMember("d", withBirthDate("1985-03-04"));
     assertThat(ledger.readDemographics("c")).isEqualTo(DECEASED);
     assertThat(ledger.readDemographics("d").hasDeceasedAt()).isFalse();
+  }
+
+  @Test
+  void linkToFactsOfAnotherPersonNeedsAConfirmation() {
+    ledger.sendUpdate("ehr", "c", withBirthDate("1990-11-12"));
+    var fact =
+        Fact.newBuilder()
+            .setSourceId("ehr")
+            .setPatientId("c")
+            .setRecordId("r")
+            .setRevision(1)
+            .build();
+    var batch =
+        new IngestionService.Batch(
+            "ehr", List.of(fact), OptionalLong.empty(), List.of(), List.of());
+    ledger.ledger.getIngestion().ingestBatch(ledger.sources.get("ehr"), "ehr", _ -> batch);
+    assertThatThrownBy(() -> ledger.putMember("c", MARY))
+        .hasMessageContaining("(birth date) contradict");
+
+    var member =
+        Member.newBuilder()
+            .setMemberId("c")
+            .setDemographics(MARY)
+            .addAllIdentifiers(IdentityLedger.listIdentifiers("c"));
+    ledger
+        .ledger
+        .getSetup()
+        .applyEnrolments(
+            Principal.ROOT, List.of(new MemberPatch(member.build(), true, false, true)));
+    assertThat(ledger.readHolder("c")).isEqualTo("c");
+  }
+
+  @Test
+  void updateCannotExtendTheNameAndChangeTheBirthDate() {
+    ledger.sendUpdate("ehr", "a", MARY);
+    Demographics daughter =
+        withBirthDate("1985-03-04").toBuilder().setName("Ann Mary Jones").build();
+    assertThat(ledger.sendUpdate("ehr", "a", daughter)).isEqualTo(Status.CONTRADICTED);
+  }
+
+  @Test
+  void outdatedStatementKeepsACorrectedNumber() {
+    for (long hoursAgo : new long[] {1, 2}) {
+      ledger.sendStatement(
+          null,
+          "ehr",
+          new PatientStatement(
+              List.of(new PatientStatement.Id("a", "")),
+              PatientStatement.Purpose.UPDATE,
+              MARY,
+              PatientStatement.VitalStatus.UNCHANGED,
+              OptionalLong.of(IdentityLedger.NOW - hoursAgo * IdentityLedger.HOUR),
+              List.of("medicareNumber:" + hoursAgo)));
+    }
+    assertThat(
+            ledger
+                .readSnapshot()
+                .catalog()
+                .getDirectory()
+                .getSourcePatients()
+                .get("ehr", "a")
+                .getStrongIdsList())
+        .containsExactly("medicareNumber:1");
   }
 
   static Stream<Demographics> listImpossibleDates() {

@@ -41,14 +41,14 @@ final class IdentityLedger {
 
   final Ledger ledger;
   final Map<String, Principal> sources = new HashMap<>();
+  final SimulatedCluster cluster;
   private final Cluster gateway;
   private int changeCount;
 
   IdentityLedger(String... memberIds) {
     var random = new Random(0);
-    gateway =
-        new SimulatedCluster(random, new Scheduler(random), new Coverage(), NOW)
-            .connectGateway(_ -> {});
+    cluster = new SimulatedCluster(random, new Scheduler(random), new Coverage(), NOW);
+    gateway = cluster.connectGateway(_ -> {});
     ledger = new Ledger(gateway);
     for (String sourceId : SOURCE_IDS) {
       var source = Source.newBuilder().setSourceId(sourceId).setKind(Source.Kind.CLINIC).build();
@@ -96,7 +96,9 @@ final class IdentityLedger {
   }
 
   private void applyPatch(Member.Builder member, boolean alive) {
-    ledger.getSetup().applyEnrolments(ROOT, List.of(new MemberPatch(member.build(), true, alive)));
+    ledger
+        .getSetup()
+        .applyEnrolments(ROOT, List.of(new MemberPatch(member.build(), true, alive, false)));
   }
 
   PatientOutcome.Status sendUpdate(String sourceId, String patientId, Demographics stated) {

@@ -22,7 +22,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -101,7 +100,12 @@ record TraceCheck(
   private boolean isRestoredOrMoved(String memberId) {
     return isMergedIntoSplitMember(memberId)
         && (catalog.members().findSurvivor(memberId, change.time()).equals(change.intoMemberId())
-            || catalog.members().findState(memberId, change.time() - 1).map(MemberState::mergedInto).filter(this::isRestoredOrMoved).isPresent());
+            || catalog
+                .members()
+                .findState(memberId, change.time() - 1)
+                .map(MemberState::mergedInto)
+                .filter(this::isRestoredOrMoved)
+                .isPresent());
   }
 
   private Set<Evidence> listFactsOfSplitMember(FactTimeline facts) {
@@ -190,7 +194,8 @@ record TraceCheck(
     for (Trace.TracedPackage item : trace.packages()) {
       listed.add(item.packageId());
       DeviceSyncs syncs =
-          syncsByDevice.getOrDefault(item.deviceId(), new DeviceSyncs(true, new TreeMap<>(), Map.of()));
+          syncsByDevice.getOrDefault(
+              item.deviceId(), new DeviceSyncs(true, new TreeMap<>(), Map.of()));
       if (!syncs.isComplete() && !knownIds.contains(item.packageId())) {
         fromLostReplies.add(item.packageId());
       }

@@ -38,7 +38,7 @@ final class EnrolmentPlan {
   private static final long MAX_IMPORTED_HEAP_BYTES = 256 << 20;
 
   /** A member as it will be, and the identifiers that it gains. */
-  private record Enrolment(Member member, List<Identifier> added) {}
+  private record Enrolment(Member member, List<Identifier> added, boolean confirmed) {}
 
   private int attemptCount;
 
@@ -67,6 +67,9 @@ final class EnrolmentPlan {
       for (Identifier identifier : enrolment.added()) {
         proposal.claimExclusive(ClaimKeys.hashIdentifier(identifier));
         String holder = Keys.formatHolder(identifier);
+        if (holdersWithFacts.contains(holder) && !enrolment.confirmed()) {
+          requireSamePerson(snapshot, identifier, enrolment.member());
+        }
         if (mayHaveFacts.test(holder)) {
           update.addImportsBuilder().setHolder(holder).addIdentifiers(identifier);
         }
@@ -74,6 +77,26 @@ final class EnrolmentPlan {
       IdentityPlan.addUpdate(snapshot, update.build(), enrolment.added(), proposal);
     }
     return proposal;
+  }
+
+  /** Facts that arrived before the link were compared only with their source's own description. */
+  private static void requireSamePerson(Snapshot snapshot, Identifier identifier, Member member) {
+    SourcePatient patient =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .get(identifier.getSourceId(), identifier.getPatientId());
+    var match = DemographicMatch.of(patient.getCurrent(), member.getDemographics());
+    if (match.isContradiction()) {
+      throw new LedgerException(
+          Code.IDENTIFIER_TAKEN,
+          "%s has facts of a person whose demographics (%s) contradict those of member '%s'; if it is the same person, send the member with confirm: true"
+              .formatted(
+                  IdentityPlan.describeIdentifier(identifier),
+                  match.describeDifferences(),
+                  member.getMemberId()));
+    }
   }
 
   /** A source may be registered after its members, but so many unknown ones are a mistake. */
@@ -115,7 +138,7 @@ final class EnrolmentPlan {
               .addAllIdentifiers(added)
               .build();
       if (!member.equals(existing)) {
-        enrolments.add(new Enrolment(member, added));
+        enrolments.add(new Enrolment(member, added, patch.confirmed()));
         identifierCount += member.getIdentifiersCount();
       }
       if (identifierCount > MAX_IDENTIFIER_COUNT) {
@@ -146,9 +169,12 @@ final class EnrolmentPlan {
     for (SourcePatient patient :
         snapshot.catalog().getDirectory().getSourcePatients().listStored(identifiers)) {
       if (!patch.alive()
-          && !DemographicMatch.of(patient.getCurrent(), demographics.build()).isContradiction()) {
+          && (patch.confirmed()
+              || !DemographicMatch.of(patient.getCurrent(), demographics.build())
+                  .isContradiction())) {
         reports.add(patient);
       } else if (DeathReports.isStanding(patient)) {
+        proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
         proposal
             .editCatalog()
             .addSourcePatients(

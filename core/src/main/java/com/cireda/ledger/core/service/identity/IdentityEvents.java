@@ -152,10 +152,14 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
               + otherId
               + "' is unknown, and its number belongs to a patient of another authority; a steward must decide which is meant");
     }
-    var match = DemographicMatch.of(getDemographics(event.patientId()), getDemographics(otherId));
+    Demographics first = getDemographics(event.patientId());
+    Demographics second = getDemographics(otherId);
+    var match = DemographicMatch.of(first, second);
     // One mistyped field is the usual reason for a duplicate.
     if (match.isContradiction()
-        && !(match.isSingleError() && match.name() == DemographicMatch.Agreement.SAME)) {
+        && !(match.isSingleError()
+            && match.name() == DemographicMatch.Agreement.SAME
+            && DemographicMatch.hasEqualNames(first, second))) {
       throw new LedgerException(
           Code.IDENTIFIER_TAKEN,
           "the demographics (%s) of patients '%s' and '%s' contradict each other; a steward must decide whether to merge them"

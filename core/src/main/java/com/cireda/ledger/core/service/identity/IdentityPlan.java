@@ -123,6 +123,8 @@ public record IdentityPlan(
         moved,
         proposal);
     proposal.editCatalog().setIdentityChange(change).addAllSourcePatients(patients);
+    patients.forEach(
+        patient -> proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier())));
     for (Placement placement : placements) {
       String memberId = placement.member().getMemberId();
       proposal

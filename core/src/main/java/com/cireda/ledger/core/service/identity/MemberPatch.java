@@ -14,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param complete whether the name, birth date and sex are present, as a new member needs
  * @param alive whether the request removes a recorded death
+ * @param confirmed whether the added identifiers are known to be this person's
  */
-public record MemberPatch(Member member, boolean complete, boolean alive) {
+public record MemberPatch(Member member, boolean complete, boolean alive, boolean confirmed) {
   /** Returns patches for whole members, in which the absence of a death is a statement. */
   static List<MemberPatch> ofMembers(Collection<Member> members) {
     return members.stream()
-        .map(member -> new MemberPatch(member, true, !member.getDemographics().hasDeceasedAt()))
+        .map(member ->
+            new MemberPatch(member, true, !member.getDemographics().hasDeceasedAt(), true))
         .toList();
   }
 

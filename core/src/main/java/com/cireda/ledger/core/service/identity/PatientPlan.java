@@ -86,8 +86,10 @@ final class PatientPlan {
     }
     // Two sources may use one id for different people; an equal id alone must never link them.
     if (options.confirm()
-        || DemographicMatch.of(statement.demographics(), namesake.getDemographics())
-            .isConfirmation()) {
+        || (DemographicMatch.of(statement.demographics(), namesake.getDemographics())
+                .isConfirmation()
+            && !DemographicMatch.of(getPatient(patientId).getCurrent(), namesake.getDemographics())
+                .isContradiction())) {
       return reconcileStatement(statement, patientId, namesake);
     }
     if (statement.demographics().equals(Demographics.getDefaultInstance())) {
@@ -105,12 +107,16 @@ final class PatientPlan {
   Proposal createProposal(EnrolmentPlan enrolments) {
     Proposal proposal =
         enrolments.createProposal(snapshot, MemberPatch.ofMembers(changedMembers.values()));
+    claimMembers(proposal);
     addPatientChanges(proposal);
     return proposal;
   }
 
-  void addPatientChanges(Proposal proposal) {
+  void claimMembers(Proposal proposal) {
     readMemberIds.forEach(memberId -> proposal.claimShared(ClaimKeys.hashMember(memberId)));
+  }
+
+  void addPatientChanges(Proposal proposal) {
     readIdentifiers.forEach(id -> proposal.claimShared(ClaimKeys.hashIdentifier(id)));
     storedPatients
         .keySet()
@@ -214,6 +220,7 @@ final class PatientPlan {
           Status.CONTRADICTED,
           describeContradiction(statement, patientId, fields.get()));
     }
+    boolean isOutdated = reconciliation.isOutdated();
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
     Optional<String> dateError =
         LifeDates.findError(statement.demographics(), snapshot.asOf())
@@ -222,7 +229,7 @@ final class PatientPlan {
       return new PatientOutcome(
           patientId, Status.CONTRADICTED, "patient '" + patientId + "': " + dateError.get());
     }
-    addIdentifiers(statement, known);
+    addIdentifiers(statement, known, isOutdated);
     if (member == null) {
       return new PatientOutcome(patientId, Status.UNLINKED, "");
     }
@@ -262,7 +269,8 @@ final class PatientPlan {
    * Saves {@code known} with its authority and strong identifiers, and its other numbers as
    * aliases.
    */
-  private void addIdentifiers(PatientStatement statement, SourcePatient.Builder known) {
+  private void addIdentifiers(
+      PatientStatement statement, SourcePatient.Builder known, boolean isOutdated) {
     String patientId = known.getIdentifier().getPatientId();
     for (PatientStatement.Id id : statement.identifiers()) {
       if (id.authority().isEmpty() || id.formatQualified().equals(patientId)) {
@@ -281,7 +289,11 @@ final class PatientPlan {
     }
     var strongIdsByType = new TreeMap<String, String>();
     Stream.concat(known.getStrongIdsList().stream(), statement.strongIds().stream())
-        .forEach(id -> strongIdsByType.put(PatientStatement.getStrongIdType(id), id));
+        .forEach(id ->
+            strongIdsByType.merge(
+                PatientStatement.getStrongIdType(id),
+                id,
+                (stored, stated) -> isOutdated ? stored : stated));
     putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
   }
 

@@ -35,8 +35,12 @@ public final class ReferenceChecker {
 
   /**
    * Saves the accepted demographics, and voids the entry if what they were compared with changes.
+   * Without {@code claimsMembers}, a concurrent change of a member counts as later than the check.
    */
-  public void addChanges(Proposal proposal) {
+  public void addChanges(Proposal proposal, boolean claimsMembers) {
+    if (claimsMembers) {
+      plan.claimMembers(proposal);
+    }
     plan.addPatientChanges(proposal);
   }
 }

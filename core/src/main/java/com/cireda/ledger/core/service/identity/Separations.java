@@ -93,7 +93,9 @@ final class Separations {
       if (parentId.isEmpty() || targetTreeIds.contains(member.getMergedInto())) {
         targetTreeIds.add(member.getMemberId());
       }
-      boolean changesSides = targetTreeIds.contains(member.getMemberId()) != survivorId.equals(change.getIntoMemberId());
+      boolean changesSides =
+          targetTreeIds.contains(member.getMemberId())
+              != survivorId.equals(change.getIntoMemberId());
       survivorIds.put(member.getMemberId(), survivorId);
       List<Identifier> separated =
           changesSides

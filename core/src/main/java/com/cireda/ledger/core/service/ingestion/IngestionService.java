@@ -205,7 +205,11 @@ public final class IngestionService {
       List<Fact> rows =
           FormerReadings.addUpgradeTime(
               PatientCheck.quarantineContradicted(
-                  snapshot, batch.facts(), batch.patientChecks(), proposal),
+                  snapshot,
+                  batch.facts(),
+                  batch.patientChecks(),
+                  proposal,
+                  staleRoutingCount < MAX_ROUTING_ATTEMPTS),
               () -> snapshot.catalog().getEnvironments().findUpgradeTime(batch.sourceId()));
       if (rows.isEmpty()) {
         return addFacts(snapshot, List.of(), proposal);

@@ -25,7 +25,11 @@ public record PatientCheck(int rowIndex, Demographics demographics, Supplier<Str
    * quarantines.
    */
   static List<Fact> quarantineContradicted(
-      Snapshot snapshot, List<Fact> rows, List<PatientCheck> checks, Proposal proposal) {
+      Snapshot snapshot,
+      List<Fact> rows,
+      List<PatientCheck> checks,
+      Proposal proposal,
+      boolean claimsMembers) {
     if (checks.isEmpty()) {
       return rows;
     }
@@ -44,7 +48,7 @@ public record PatientCheck(int rowIndex, Demographics demographics, Supplier<Str
                 .addQuarantined(check.createItem(row, cause));
           });
     }
-    checker.addChanges(proposal);
+    checker.addChanges(proposal, claimsMembers);
     return IntStream.range(0, rows.size())
         .filter(index -> !contradicted.get(index))
         .mapToObj(rows::get)

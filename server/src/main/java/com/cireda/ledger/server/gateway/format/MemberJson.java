@@ -35,7 +35,11 @@ public final class MemberJson {
     if (alive) {
       fields.refuseField("deceasedAt", "must be absent when alive is true");
     }
-    return new MemberPatch(member, DEMOGRAPHIC_FIELDS.stream().allMatch(fields::hasField), alive);
+    return new MemberPatch(
+        member,
+        DEMOGRAPHIC_FIELDS.stream().allMatch(fields::hasField),
+        alive,
+        fields.getFlag("confirm"));
   }
 
   public static Demographics readDemographics(JsonFields fields) {
