@@ -8,5 +8,7 @@
 
 **Fix.** A death without a report is a steward's, so a source's reversal of what it reported to 0.1.0 is quarantined. A dated
 statement whose value 0.1.0 stored after that date is a repeat, and corrects nothing.
+That alone failed the reproduction, in which 0.1.0 had stored neither birth date. So a first statement dated before the upgrade
+never corrects, and is quarantined if it contradicts.
 
 **Test.** `ReconciliationTest`, `DemographicsTest#sourceCannotRemoveAStewardsDeath`.

@@ -26,6 +26,9 @@ public final class Reconciliation {
     /** Streams the demographics that release 0.1.0 stored at or after {@code systemTime}. */
     Stream<Demographics> streamUnattributed(long systemTime);
 
+    /** Returns whether release 0.1.0 had the member at or after {@code systemTime}. */
+    boolean hasUnattributedPeriod(long systemTime);
+
     /** Returns whether a death was ever removed from the member, or from one merged into it. */
     boolean hasRemovedDeath();
   }
@@ -70,7 +73,7 @@ public final class Reconciliation {
                 || DemographicMatch.hasEqualNames(stated, member.build())
                 || DemographicMatch.hasEqualNames(stated, known.getCurrent()))
             && (FIELDS.stream().anyMatch(field -> field.isStated(known.getCurrent()))
-                || (match.name() == Agreement.SAME && isOnlyDescription()));
+                || (match.name() == Agreement.SAME && mayCorrectAsFirst()));
     return !match.isContradiction() || corrects || confirmed || isAccepted(stated)
         ? Optional.empty()
         : Optional.of(match.describeDifferences());
@@ -127,7 +130,7 @@ public final class Reconciliation {
     boolean changed =
         statement.purpose() == Purpose.UPDATE
             && (isFirst
-                ? field.compareValues(stated, member) != Agreement.SAME && isOnlyDescription()
+                ? field.compareValues(stated, member) != Agreement.SAME && mayCorrectAsFirst()
                 : !field.hasEqualValues(stated, known.getCurrent()));
     boolean corrects =
         changed && streamEarlierImports().noneMatch(stored -> field.hasEqualValues(stated, stored));
@@ -204,12 +207,16 @@ public final class Reconciliation {
     return history.streamUnattributed(statement.statedAt().orElse(Long.MAX_VALUE));
   }
 
-  private boolean isOnlyDescription() {
+  /**
+   * A first statement corrects only if no other source, and no unrecorded later one, may differ.
+   */
+  private boolean mayCorrectAsFirst() {
     String sourceId = known.getIdentifier().getSourceId();
-    return otherPatients
-        .get()
-        .noneMatch(
-            other -> other.hasCurrent() && !other.getIdentifier().getSourceId().equals(sourceId));
+    return !history.hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE))
+        && otherPatients
+            .get()
+            .noneMatch(other ->
+                other.hasCurrent() && !other.getIdentifier().getSourceId().equals(sourceId));
   }
 
   private boolean isAccepted(Demographics demographics) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ReconciliationTest {
   private static final long STORED_AT = 1000;
+  private static final long UPGRADED_AT = 1500;
   private static final Demographics CORRECTED =
       Demographics.newBuilder().setName("Jo Doe").setBirthDate("1958-03-04").build();
   private static final Demographics MISTAKEN =
@@ -19,7 +20,8 @@ class ReconciliationTest {
   @Test
   void statementThatTheFirstReleaseStoredUndoesNoCorrection() {
     assertThat(applyMistakenStatement(STORED_AT - 1)).isEqualTo(CORRECTED);
-    assertThat(applyMistakenStatement(STORED_AT + 1)).isEqualTo(MISTAKEN);
+    assertThat(applyMistakenStatement(STORED_AT + 1).getBirthDate()).isEqualTo("1958-03-04");
+    assertThat(applyMistakenStatement(UPGRADED_AT)).isEqualTo(MISTAKEN);
   }
 
   private static Demographics applyMistakenStatement(long statedAt) {
@@ -28,6 +30,11 @@ class ReconciliationTest {
           @Override
           public Stream<Demographics> streamUnattributed(long systemTime) {
             return Stream.of(MISTAKEN).filter(_ -> systemTime <= STORED_AT);
+          }
+
+          @Override
+          public boolean hasUnattributedPeriod(long systemTime) {
+            return systemTime < UPGRADED_AT;
           }
 
           @Override

@@ -291,14 +291,22 @@ record AnswerChecks(Coverage coverage) {
         model.syncs.stream()
             .filter(sync -> sync.deviceId().equals(issued.deviceId()) && sync.time() > changeTime)
             .toList();
+    Predicate<SyncRecord> holdsPackage =
+        sync ->
+            sync.request().held().stream()
+                .anyMatch(held ->
+                    issued.equals(
+                        model.findPackage(sync.deviceId(), held.memberId(), held.packageId())));
+    long recallTime = findFirstTime(syncs.stream().filter(holdsPackage)).orElse(Long.MAX_VALUE);
     Stream<SyncRecord> confirmations =
         syncs.stream()
+            .filter(holdsPackage.negate())
             .filter(sync ->
-                sync.request().held().stream()
-                    .noneMatch(held ->
-                        issued.equals(
-                            model.findPackage(
-                                sync.deviceId(), held.memberId(), held.packageId()))));
+                sync.time() > recallTime
+                    || model.actions.stream().anyMatch(saved -> saved.time() == sync.time())
+                    || sync.request().held().stream()
+                        .anyMatch(
+                            held -> PackageIds.parseSystemTime(held.packageId()) >= issued.time()));
     return tuple(
         issued.memberId(),
         issued.deviceId(),

@@ -63,11 +63,21 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
 
   @Override
   public Stream<Demographics> streamUnattributed(long systemTime) {
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(2);
     return getDirectory()
-        .streamVersions(memberId, Math.min(snapshot.asOf(), upgradeTime - 1))
+        .streamVersions(memberId, getUnattributedEnd())
         .takeWhile(version -> version.systemTime() >= systemTime)
         .map(version -> version.member().getDemographics());
+  }
+
+  @Override
+  public boolean hasUnattributedPeriod(long systemTime) {
+    return systemTime <= getUnattributedEnd()
+        && getDirectory().getMember(memberId, getUnattributedEnd()) != null;
+  }
+
+  private long getUnattributedEnd() {
+    return Math.min(
+        snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(2) - 1);
   }
 
   @Override
