@@ -241,6 +241,31 @@
         <native.os>osx</native.os>
       </properties>
     </profile>
+    <!-- Tests with the tag "slow" run when -Dtest names them, or side by side with -Dslow. -->
+    <profile>
+      <id>without-slow-tests</id>
+      <activation>
+        <property>
+          <name>!test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+      </properties>
+    </profile>
+    <profile>
+      <id>slow-tests</id>
+      <activation>
+        <property>
+          <name>slow</name>
+        </property>
+      </activation>
+      <properties>
+        <groups>slow</groups>
+        <excludedGroups/>
+        <forkCount>0.2C</forkCount>
+      </properties>
+    </profile>
     <!-- -Dquick only compiles and packages: no tests, no format check, no static analysis. -->
     <profile>
       <id>quick</id>

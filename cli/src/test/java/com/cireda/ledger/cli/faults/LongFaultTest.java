@@ -25,10 +25,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Random faults on a cluster of its own, whose directory is kept after a failure. */
+@Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "faults.seconds", matches = "\\d+")
 class LongFaultTest {

@@ -26,11 +26,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Legal input of extreme shapes on three nodes with 1 GiB heaps, while another tablet syncs. */
+@Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "lopsided.seed", matches = "\\d+")
 class LopsidedInputTest {

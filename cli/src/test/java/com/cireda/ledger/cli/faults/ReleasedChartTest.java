@@ -20,6 +20,7 @@ import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
  * Release 0.1.0 stores a huge chart and is killed during a change of its member. This build must
  * then give the same answers, on 1 GiB heaps.
  */
+@Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "released.command", matches = ".+")
 class ReleasedChartTest {

@@ -56,7 +56,7 @@ record Fixture(Path directory) {
 
   static List<Fixture> listAll() throws IOException {
     try (Stream<Path> directories = Files.list(ROOT)) {
-      return directories.sorted().map(Fixture::new).toList();
+      return directories.filter(Files::isDirectory).sorted().map(Fixture::new).toList();
     }
   }
 
@@ -103,10 +103,7 @@ record Fixture(Path directory) {
   }
 
   List<FixtureAnswer> readAnswers(AnswerFile file) throws IOException {
-    return Json.MAPPER
-        .readerFor(FixtureAnswer.class)
-        .<FixtureAnswer>readValues(directory.resolve(file.getFileName()).toFile())
-        .readAll();
+    return FixtureAnswer.readAll(directory.resolve(file.getFileName()));
   }
 
   static void copyTree(Path source, Path target) throws IOException {

@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -24,6 +26,13 @@ import java.util.Set;
 record FixtureAnswer(
     String path, String token, JsonNode body, int status, String pointer, JsonNode expected) {
   private static final Set<Integer> RESEND_STATUSES = Set.of(202, 429, 503, 504);
+
+  static List<FixtureAnswer> readAll(Path file) throws IOException {
+    return Json.MAPPER
+        .readerFor(FixtureAnswer.class)
+        .<FixtureAnswer>readValues(file.toFile())
+        .readAll();
+  }
 
   /** The SDK's transport cannot repeat the {@code Idempotency-Key} of an earlier call. */
   static HttpClient createHttpClient(ClusterFile cluster) throws IOException {

@@ -18,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Grows a cluster of processes from one node, and then adds and removes nodes among three to seven.
  * A seeded fault interrupts every change, while facts are written.
  */
+@Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @EnabledIfSystemProperty(named = "faults.changeCount", matches = "\\d+")
 class RandomNodeChangesTest {
