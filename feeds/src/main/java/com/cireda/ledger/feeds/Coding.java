@@ -6,10 +6,12 @@ import static java.util.Map.entry;
 import com.cireda.ledger.client.api.Observation;
 import java.net.URLEncoder;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -90,6 +92,24 @@ public record Coding(String system, String code, @Nullable String display, List<
                 first.code,
                 first.display,
                 codings.stream().filter(other -> !other.equals(first)).distinct().toList()));
+  }
+
+  /**
+   * Returns this drug with one coding for each of {@code ingredients} that is another drug, if any
+   * is.
+   */
+  public Optional<Coding> addIngredients(List<Coding> ingredients) {
+    Set<String> codes = new HashSet<>(List.of(code));
+    others.forEach(other -> codes.add(other.code));
+    List<Coding> added =
+        ingredients.stream().filter(ingredient -> codes.add(ingredient.code)).toList();
+    return added.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Coding(system, code, display, added));
+  }
+
+  public boolean isLocal() {
+    return system.startsWith(LOCAL_PREFIX);
   }
 
   public static boolean isCanonicalNdc(String code) {

@@ -9,6 +9,12 @@ public final class Qualifiers {
   public static final String TOPICAL = "topical";
   public static final String NON_DRUG = "nonDrug";
 
+  /** The course was stopped or held at its end. */
+  public static final String STOPPED = "stopped";
+
+  /** Each coding is another ingredient. */
+  public static final String MIXTURE = "mixture";
+
   /** HL7 table 0162, SNOMED CT, NCI and plain words. A transdermal drug is systemic. */
   private static final Pattern TOPICAL_ROUTE =
       Pattern.compile(

@@ -1,17 +1,55 @@
 package com.cireda.ledger.feeds;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the API's time strings, which are RFC 3339 or partial dates. */
 public final class Times {
   private static final int DATE_LENGTH = "2027-01-05".length();
 
+  /** Covers any error of a time zone, and a sender's clock. */
+  private static final Duration CLOCK_TOLERANCE = Duration.ofDays(1);
+
   private Times() {}
+
+  /** Returns {@code time}, which orders versions: from the future, it would outrank corrections. */
+  public static String requirePast(String time, String field) {
+    requireNotAfter(time, field, Instant.now(), "the present");
+    return time;
+  }
+
+  /** Refuses a {@code time} that is more than a day after {@code limit}. */
+  public static void requireNotAfter(String time, String field, Instant limit, String limitName) {
+    if (isFarAfter(time, limit)) {
+      throw new InvalidRecordException(
+          field + " " + time + " is more than a day after " + limitName);
+    }
+  }
+
+  public static boolean isFarAfter(String time, Instant limit) {
+    return toInstant(time, null).isAfter(limit.plus(CLOCK_TOLERANCE));
+  }
+
+  /** Returns the instant after a partial date, or the time itself. */
+  public static Instant toEndInstant(String time, @Nullable ZoneId zone) {
+    if (!isPartialDate(time)) {
+      return toInstant(time, zone);
+    }
+    ChronoUnit precision =
+        time.length() == DATE_LENGTH
+            ? ChronoUnit.DAYS
+            : time.contains("-") ? ChronoUnit.MONTHS : ChronoUnit.YEARS;
+    return toInstant(time, zone)
+        .atZone(zone == null ? ZoneOffset.UTC : zone)
+        .plus(1, precision)
+        .toInstant();
+  }
 
   public static boolean isPartialDate(String time) {
     return time.length() <= DATE_LENGTH;

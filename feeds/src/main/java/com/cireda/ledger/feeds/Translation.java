@@ -3,7 +3,6 @@ package com.cireda.ledger.feeds;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public final class Translation {
 
   /**
    * Returns {@code current}, for which release 0.1.0 read {@code former}. If they differ, the
-   * record is translated once more with the former values, so that its facts replace those that
+   * record is translated once more with the former values, for the record ids and revisions that
    * 0.1.0 stored.
    */
   public <T extends @Nullable Object> T chooseReading(T current, T former) {
@@ -45,14 +44,19 @@ public final class Translation {
   }
 
   void addFormerReadings(Translation former) {
-    var formerById = new HashMap<String, Observation>();
-    former.observations.forEach(fact -> formerById.put(fact.recordId(), fact));
-    observations.replaceAll(fact -> {
-      Observation formerFact = formerById.getOrDefault(fact.recordId(), fact);
-      return formerFact.revision() == fact.revision() && !formerFact.equals(fact)
-          ? fact.withFormerReading(formerFact)
-          : fact;
-    });
+    // The readings differ in values only, so equal counts mean that their facts correspond.
+    for (int index = 0;
+        former.observations.size() == observations.size() && index < observations.size();
+        index++) {
+      Observation fact = observations.get(index);
+      Observation formerFact = former.observations.get(index);
+      observations.set(
+          index,
+          fact.withEarlierReading(
+              new Observation.EarlierReading(
+                  formerFact.recordId().equals(fact.recordId()) ? null : formerFact.recordId(),
+                  formerFact.revision() == fact.revision() ? null : formerFact.revision())));
+    }
   }
 
   public String resolvePatientId(PatientStatement.PatientNumber number) {
@@ -79,6 +83,7 @@ public final class Translation {
   }
 
   public void addObservation(Observation observation) {
+    PlausibleDates.checkDates(observation);
     observations.add(observation);
     if (observation.value() instanceof String && observation.unit() != null) {
       addInstruction(

@@ -86,7 +86,7 @@ class FhirReaderTest {
   }
 
   @Test
-  void aFactCarriesWhatTheFirstReleaseReadFromItsResource() throws IOException {
+  void aFactReplacesWhatAnEarlierReleaseReadFromItsResource() throws IOException {
     Observation allergy =
         readLines(
                 createResource(
@@ -97,9 +97,7 @@ class FhirReaderTest {
     assertThat(allergy)
         .extracting(Observation::code, Observation::qualifiers)
         .containsExactly("Peanut", List.of("nonDrug"));
-    assertThat(allergy.formerReading())
-        .extracting(Observation::code, Observation::qualifiers)
-        .containsExactly("uncoded", null);
+    assertThat(allergy.earlierReading()).isEqualTo(new Observation.EarlierReading(null, null));
   }
 
   @Test
@@ -139,7 +137,7 @@ class FhirReaderTest {
     "active,false,,",
     "stopped,false,,true",
     "stopped,true,2026-03-06T00:00:00Z,",
-    "completed,true,2026-03-06T00:00:00Z,"
+    "completed,true,2026-04-05T00:00:00Z,"
   })
   void anEndedOrderNeverStaysOpen(
       String status, boolean dated, String expectedEnd, Boolean expectedNegated)

@@ -148,7 +148,9 @@ class RecordFilingTest {
     assertThat(feed.readFactField("@", "daysSupply")).containsExactly("30");
 
     importFills(MAPPING, "@3,B2,30").requireSuccess();
-    importFills(MAPPING, "@3,B1,30").requireSuccess();
+    assertThat(importFills(MAPPING, "@3,B1,30").exitCode())
+        .as("the original, or a new bill")
+        .isEqualTo(1);
     assertThat(feed.readFacts("@3")).as("a reversal that precedes its original").isEmpty();
   }
 

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param validFrom RFC 3339, or a partial date in the source's time zone
  * @param patient demographics; if they contradict the member's, the row is quarantined
  * @param formerReading what release 0.1.0 read from the same record, which this row replaces
+ * @param inherits start if {@code validFrom} is an upper bound; content for a retraction that only
+ *     ends the record at {@code validTo}
  */
 public record Observation(
     String patientId,
@@ -42,7 +44,104 @@ public record Observation(
     @Nullable Boolean negated,
     @Nullable List<String> qualifiers,
     @Nullable Patient patient,
-    @Nullable Observation formerReading) {
+    @Nullable Observation formerReading,
+    @Nullable Instance instance,
+    @Nullable Order order,
+    @Nullable String inherits,
+    @Nullable EarlierReading earlierReading) {
+  /** Creates a row that its record id and revision identify and order. */
+  public Observation(
+      String patientId,
+      String recordId,
+      long revision,
+      @Nullable Long reissueRevision,
+      @Nullable String status,
+      @Nullable Boolean prefix,
+      @Nullable String groupPrefix,
+      @Nullable Namespace namespace,
+      @Nullable Tie tie,
+      @Nullable Long restatementRevision,
+      @Nullable String type,
+      @Nullable String system,
+      @Nullable String code,
+      @Nullable String display,
+      @Nullable List<Coding> otherCodings,
+      @Nullable Object value,
+      @Nullable String unit,
+      @Nullable String comparator,
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable Integer daysSupply,
+      @Nullable Boolean negated,
+      @Nullable List<String> qualifiers,
+      @Nullable Patient patient,
+      @Nullable Observation formerReading) {
+    this(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading,
+        null,
+        null,
+        null,
+        null);
+  }
+
+  /**
+   * Tells apart the records that share an id. {@code role} is provisional, original, update or
+   * correction.
+   */
+  public record Instance(
+      String role,
+      @Nullable String id,
+      @Nullable String label,
+      @Nullable String time,
+      @Nullable Boolean recurring,
+      @Nullable String baseId,
+      @Nullable Integer count) {
+    /** Creates an instance without a time. Empty texts are not stated. */
+    public static Instance of(String role, String id, String label) {
+      return new Instance(
+          role, id.isEmpty() ? null : id, label.isEmpty() ? null : label, null, null, null, null);
+    }
+  }
+
+  /** Orders this version and those with revisions in {@code [from, to)}, or with a counter. */
+  public record Order(
+      long from,
+      long to,
+      @Nullable Long counter,
+      @Nullable Boolean dated,
+      @Nullable String sentAt,
+      @Nullable String currentAt) {}
+
+  /**
+   * Marks a row that an earlier release may have read differently. Has the id and revision of
+   * release 0.1.0 where they differ.
+   */
+  public record EarlierReading(@Nullable String recordId, @Nullable Long revision) {}
+
   /** The person whom the sender means. Null fields are not stated. */
   public record Patient(@Nullable String name, @Nullable String birthDate, @Nullable String sex) {}
 
@@ -51,9 +150,13 @@ public record Observation(
 
   /**
    * The revisions {@code [from, to)}, which the source cannot order. {@code rule} is newContent or
-   * arrival.
+   * arrival. The row is also tied with a tied retraction of {@code prefix}.
    */
-  public record Tie(long from, long to, String rule) {}
+  public record Tie(long from, long to, String rule, @Nullable String prefix) {
+    public Tie(long from, long to, String rule) {
+      this(from, to, rule, null);
+    }
+  }
 
   public static Builder builder(String patientId, String recordId, long revision) {
     return new Builder(patientId, recordId, revision);
@@ -76,11 +179,17 @@ public record Observation(
 
   /** Release 0.1.0 kept only the first coding of {@code former}. */
   public Observation withFormerReading(Observation former) {
-    return createCopy(otherCodings, former.createCopy(null, null));
+    return createCopy(otherCodings, former.createCopy(null, null, null), earlierReading);
+  }
+
+  public Observation withEarlierReading(EarlierReading reading) {
+    return createCopy(otherCodings, formerReading, reading);
   }
 
   private Observation createCopy(
-      @Nullable List<Coding> otherCodings, @Nullable Observation formerReading) {
+      @Nullable List<Coding> otherCodings,
+      @Nullable Observation formerReading,
+      @Nullable EarlierReading earlierReading) {
     return new Observation(
         patientId,
         recordId,
@@ -106,7 +215,11 @@ public record Observation(
         negated,
         qualifiers,
         patient,
-        formerReading);
+        formerReading,
+        instance,
+        order,
+        inherits,
+        earlierReading);
   }
 
   /** Sets the optional fields by name. */
@@ -135,6 +248,9 @@ public record Observation(
     private @Nullable Boolean negated;
     private @Nullable List<String> qualifiers;
     private @Nullable Patient patient;
+    private @Nullable Instance instance;
+    private @Nullable Order order;
+    private @Nullable String inherits;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -245,6 +361,21 @@ public record Observation(
       return this;
     }
 
+    public Builder instance(@Nullable Instance instance) {
+      this.instance = instance;
+      return this;
+    }
+
+    public Builder order(@Nullable Order order) {
+      this.order = order;
+      return this;
+    }
+
+    public Builder inherits(@Nullable String inherits) {
+      this.inherits = inherits;
+      return this;
+    }
+
     public Observation build() {
       return new Observation(
           patientId,
@@ -271,6 +402,10 @@ public record Observation(
           negated,
           qualifiers == null ? null : List.copyOf(qualifiers),
           patient,
+          null,
+          instance,
+          order,
+          inherits,
           null);
     }
   }

@@ -2,9 +2,12 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
+import java.text.ParsePosition;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
@@ -24,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses the date spellings that have one reading, and the one that a mapping declares. */
 final class DateParser {
   private static final int CACHE_SIZE_MAX = 20_000;
+  private static final int AGE_MAX = 115;
   private static final Pattern PARTIAL_DATE =
       Pattern.compile("(18|19|20)\\d\\d(-(0[1-9]|1[0-2]))?");
   private static final String TIME = "[['T'][ ]H:mm[:ss[.SSSSSS][.SSS]][ a][ ][XXX][XX]]";
@@ -33,16 +37,19 @@ final class DateParser {
 
   private final List<DateTimeFormatter> formats = new ArrayList<>();
   private final @Nullable ZoneId zone;
+  private final boolean hasTwoDigitYears;
 
   /** A file repeats few dates, and parsing one costs more than the rest of its row. */
   private final Map<String, String> cache = new HashMap<>();
 
   DateParser(@Nullable String dateFormat, @Nullable ZoneId zone) {
     this.zone = zone;
+    hasTwoDigitYears = dateFormat != null && dateFormat.matches(".*(?<![yu])(yy|uu)(?![yu]).*");
     if (dateFormat != null) {
       try {
         formats.add(createFormat(dateFormat));
-      } catch (IllegalArgumentException e) {
+        checkTimeOfDay(formats.getFirst());
+      } catch (IllegalArgumentException | DateTimeException e) {
         throw new IllegalArgumentException(
             "date format '" + dateFormat + "' is invalid: " + e.getMessage(), e);
       }
@@ -81,6 +88,38 @@ final class DateParser {
     String text = cell.readValue(row);
     String date = text.contains(":") ? parseTime(cell.name(), text, true) : findTime(cell, row);
     return date == null || NULL_DATES.contains(date) ? null : date;
+  }
+
+  /** A two-digit year is read as this century's, although a birth may be in the last. */
+  @Nullable String findBirthDate(Cell cell, List<String> row) {
+    String date = findDate(cell, row);
+    if (date == null
+        || !hasTwoDigitYears
+        || formats.getFirst().parseUnresolved(cell.readValue(row), new ParsePosition(0)) == null
+        || cell.readValue(row).startsWith(date.substring(0, 4))) {
+      return date;
+    }
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    LocalDate earlier = LocalDate.parse(date).minusYears(100);
+    if (LocalDate.parse(date).isAfter(today)) {
+      return earlier.toString();
+    }
+    if (earlier.plusYears(AGE_MAX).isAfter(today)) {
+      throw cell.createError(
+          row, "a year with four digits, because it may be " + earlier.getYear());
+    }
+    return date;
+  }
+
+  /** A pattern such as hh:mm parses, but resolves to a date without its time. */
+  private static void checkTimeOfDay(DateTimeFormatter format) {
+    ZonedDateTime midnight = LocalDate.of(2020, 1, 2).atStartOfDay(ZoneId.of("UTC"));
+    String text = format.format(midnight.plusHours(15).plusMinutes(4));
+    if (!text.equals(format.format(midnight))
+        && !format.parse(text).isSupported(ChronoField.HOUR_OF_DAY)) {
+      throw new IllegalArgumentException(
+          "its time of day needs H for a 24-hour clock, or h with a for AM and PM");
+    }
   }
 
   long toRevisionSecond(String time) {

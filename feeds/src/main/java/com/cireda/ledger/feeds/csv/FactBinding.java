@@ -2,10 +2,10 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Course;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
-import com.cireda.ledger.feeds.Translation;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -96,8 +96,7 @@ final class FactBinding {
     return TYPES.get(type.readValue(row).toLowerCase(Locale.ROOT));
   }
 
-  Observation.Builder readFact(
-      List<String> row, String patientId, String recordId, long revision, Translation translation) {
+  Observation.Builder readFact(List<String> row, String patientId, String recordId, long revision) {
     String factType = findType(row);
     if (factType == null) {
       throw type.createError(row, "one of " + new TreeSet<>(TYPES.values()));
@@ -120,13 +119,16 @@ final class FactBinding {
         throw daysSupply.createError(row, "a whole number of days");
       }
       fact.daysSupply(Integer.parseInt(days.group(1)));
+    } else if (factType.equals("medicationDispense") && !validTo.readValue(row).isEmpty()) {
+      new Course(List.of(new Course.Step(null, dates.findTime(validTo, row), null, false)), null)
+          .findDaysSupply(start)
+          .ifPresent(fact::daysSupply);
     }
     if (!quantity.readValue(row).isEmpty()
         && quantity.readValue(row).matches("[-−(].*|.*-|[0.,]+")) {
       throw quantity.createError(row, "a positive amount; a reversal is a cancellation");
     }
-    if (!route.readValue(row).isEmpty()
-        && translation.chooseReading(Qualifiers.isTopicalRoute(route.readValue(row)), false)) {
+    if (!route.readValue(row).isEmpty() && Qualifiers.isTopicalRoute(route.readValue(row))) {
       fact.qualifier(Qualifiers.TOPICAL);
     }
     fact.negated(
@@ -138,6 +140,7 @@ final class FactBinding {
     if (!qualifiers.readValue(row).isEmpty()) {
       Pattern.compile("[\\s,;]+")
           .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))
+          .map(name -> name.equalsIgnoreCase(Qualifiers.NON_DRUG) ? Qualifiers.NON_DRUG : name)
           .forEach(fact::qualifier);
     }
     return fact;

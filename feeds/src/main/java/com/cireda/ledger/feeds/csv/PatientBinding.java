@@ -40,7 +40,7 @@ final class PatientBinding {
             .map(cell -> cell.readValue(row))
             .filter(part -> !part.isEmpty())
             .collect(Collectors.joining(" ")),
-        dates.findDate(birthDate, row),
+        dates.findBirthDate(birthDate, row),
         readSex(row),
         updates && deathTime == null && deceasedAt.index() >= 0 ? "unknown" : null,
         deathTime,

@@ -26,7 +26,8 @@ final class RowOrder {
       String recordId,
       long revision,
       RowAction action,
-      Observation.@Nullable Tie tie) {}
+      Observation.@Nullable Tie tie,
+      @Nullable String time) {}
 
   final Cell revisedAt;
   private final Cell revision;
@@ -37,8 +38,13 @@ final class RowOrder {
   /** Pharmacies reuse each other's prescription numbers. */
   private final boolean tracksFills;
 
-  /** Whether the ledger decides if an original follows a cancellation of the same time. */
-  private final boolean hasTies;
+  private final boolean claimsSource;
+  private final boolean hasLines;
+
+  /**
+   * Whether an original for another patient reuses a number, since a correction would be marked.
+   */
+  private final boolean marksAdjustments;
 
   private final Set<Version> cancelledOriginals = new HashSet<>();
 
@@ -72,10 +78,14 @@ final class RowOrder {
             && layout.facts() != null
             && layout.facts().stream()
                 .anyMatch(fact -> fact.type().equalsIgnoreCase("medicationDispense"));
-    hasTies =
-        !actionColumns.isEmpty()
-            && layout.lineId() == null
-            && (tracksFills || revisedAt.index() >= 0);
+    this.claimsSource = claimsSource;
+    hasLines = layout.lineId() != null;
+    marksAdjustments =
+        !claimsSource
+            && !tracksFills
+            && !hasLines
+            && actionColumns.stream()
+                .anyMatch(column -> column.actionsByValue().containsValue(RowAction.ADJUSTMENT));
   }
 
   Version readVersion(List<String> row, String patientId, String recordId) {
@@ -87,6 +97,7 @@ final class RowOrder {
             recordId,
             revisionOffset + Long.parseUnsignedLong(revision.readValue(row)),
             action,
+            null,
             null);
       } catch (NumberFormatException e) {
         throw revision.createError(row, "a whole number");
@@ -96,9 +107,13 @@ final class RowOrder {
     if (time == null && revisedAt.index() >= 0) {
       throw new InvalidRecordException(revisedAt.name() + " has no date");
     }
-    long base = revisionOffset + (time == null ? 0 : dates.toRevisionSecond(time) * RANK_COUNT);
+    long base =
+        revisionOffset
+            + (time == null
+                ? 0
+                : dates.toRevisionSecond(Times.requirePast(time, revisedAt.name())) * RANK_COUNT);
     Observation.Tie tie = null;
-    if (hasTies) {
+    if (!actionColumns.isEmpty()) {
       tie =
           new Observation.Tie(
               base,
@@ -106,10 +121,13 @@ final class RowOrder {
                   + (time == null || Times.isPartialDate(time)
                       ? SAME_DAY_REVISION_COUNT
                       : RANK_COUNT + 1),
-              "newContent");
-    } else if (time != null
+              "newContent",
+              hasLines ? recordId + "/" : null);
+    }
+    if (hasLines
+        && time != null
         && (action == RowAction.CANCELLATION || !cancelledOriginals.isEmpty())) {
-      checkRebill(new Version(patientId, recordId, base, RowAction.ORIGINAL, null), action);
+      checkRebill(new Version(patientId, recordId, base, RowAction.ORIGINAL, null, null), action);
     }
     return new Version(
         patientId,
@@ -121,7 +139,8 @@ final class RowOrder {
               case CANCELLATION -> 3;
             },
         action,
-        tie);
+        tie,
+        time);
   }
 
   /** Whether the version may follow another, whose facts it then replaces. */
@@ -138,7 +157,30 @@ final class RowOrder {
           new Observation.Namespace(
               version.patientId(), version.action() == RowAction.ADJUSTMENT ? "hint" : "implied"));
     }
-    return fact.tie(version.tie()).build();
+    if (marksAdjustments || (claimsSource && version.action() == RowAction.ADJUSTMENT)) {
+      fact.instance(
+          Observation.Instance.of(
+              version.action() == RowAction.ADJUSTMENT ? "correction" : "update", "", ""));
+    }
+    if (!claimsSource && version.time() != null) {
+      fact.order(new Observation.Order(0, 0, null, true, null, version.time()));
+    }
+    Observation observation =
+        fact.tie(hasLines && version.action() == RowAction.CANCELLATION ? null : version.tie())
+            .build();
+    // Every release has read the other rows alike.
+    return observation.qualifiers() != null
+            || (observation.validTo() != null && observation.daysSupply() != null)
+        ? observation.withEarlierReading(new Observation.EarlierReading(null, null))
+        : observation;
+  }
+
+  Observation buildPrefixRetraction(Version version) {
+    return Observation.builder(version.patientId(), version.recordId() + "/", version.revision())
+        .status("retracted")
+        .prefix()
+        .tie(hasLines && version.action() == RowAction.CANCELLATION ? version.tie() : null)
+        .build();
   }
 
   private void checkRebill(Version original, RowAction action) {

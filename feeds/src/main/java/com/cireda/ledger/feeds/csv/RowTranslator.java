@@ -130,7 +130,7 @@ final class RowTranslator {
         observations.add(
             order.buildObservation(
                 present
-                    ? fact.readFact(row, patientKey, recordId, version.revision(), translation)
+                    ? fact.readFact(row, patientKey, recordId, version.revision())
                     : Observation.builder(patientKey, recordId, version.revision())
                         .status("retracted"),
                 version));
@@ -139,8 +139,7 @@ final class RowTranslator {
     observations.forEach(translation::addObservation);
     if ((multiLine || (remapped && !singleFact)) && replacing && !continuation) {
       // A row does not say which lines the earlier versions had.
-      translation.addObservation(
-          Observation.ofPrefixRetraction(patientKey, version.recordId() + "/", version.revision()));
+      translation.addObservation(order.buildPrefixRetraction(version));
     }
     previousVersion = version;
   }

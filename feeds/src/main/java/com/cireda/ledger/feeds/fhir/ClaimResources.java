@@ -2,11 +2,14 @@ package com.cireda.ledger.feeds.fhir;
 
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Quantity;
@@ -31,10 +34,14 @@ final class ClaimResources {
       facts.addUnsupported(status.equals("draft") ? status : use);
       return;
     }
-    // A pharmacy hands over nothing for a claim that was rejected.
-    boolean active =
-        status.equals("active")
-            && !(hasCode(claim, "type", "pharmacy") && "error".equals(findCode(claim, "outcome")));
+    boolean active = status.equals("active");
+    boolean isPharmacy = hasCode(claim, "type", "pharmacy", "PDE");
+    String outcome = findCode(claim, "outcome");
+    if (active && isPharmacy && "queued".equals(outcome)) {
+      throw new InvalidRecordException(
+          "outcome queued does not say whether the drug was handed over");
+    }
+    boolean isRejected = "error".equals(outcome);
     long revision = facts.getRevision(active ? Stage.CURRENT : Stage.RETRACTED);
     Type period = findChild(claim, "billablePeriod");
     for (String element : List.of("diagnosis", "procedure", "item")) {
@@ -51,14 +58,13 @@ final class ClaimResources {
           facts.addRetraction(suffix);
           continue;
         }
+        // A denial disputes a service, but not the diagnoses. A pharmacy then hands over nothing.
+        if (isRejected || (!element.equals("diagnosis") && isDenied(claim, line))) {
+          addRefusal(facts, suffix);
+          continue;
+        }
         Coding coding = facts.getCoding(concept);
-        boolean fill =
-            hasCode(claim, "type", "pharmacy")
-                && translation.chooseReading(
-                    element.equals("item")
-                        && !coding.system().equals(Coding.CPT)
-                        && !coding.system().equals(Coding.SNOMED),
-                    coding.system().equals(Coding.NDC) || coding.system().equals(Coding.RXNORM));
+        boolean fill = element.equals("item") && isFill(coding, isPharmacy);
         if (fill && findChild(line, "quantity") instanceof Quantity amount) {
           MedicationResources.requirePositive(amount);
         }
@@ -75,16 +81,22 @@ final class ClaimResources {
                         findChild(line, "serviced[x]"),
                         findChild(line, "date"),
                         period))
-                .daysSupply(fill ? findDaysSupply(claim, translation) : null));
+                .daysSupply(fill ? findDaysSupply(claim, line) : null)
+                .tie(createTie(facts))
+                .groupPrefix(facts.recordId + "/"));
       }
     }
     if (hasCode(claim, "subType", "inpatient")) {
-      if (active) {
+      if (active && isRejected) {
+        addRefusal(facts, "/stay");
+      } else if (active) {
         facts.addFact(
             Coding.of(Coding.ACT_CODE, "IMP", null)
                 .startObservation("encounter", facts.patientId, facts.recordId + "/stay", revision)
                 .validFrom(getTime("billablePeriod", period))
-                .validTo(ResourceFacts.findTime(ResourceFacts.getEnd(period))));
+                .validTo(ResourceFacts.findTime(ResourceFacts.getEnd(period)))
+                .tie(createTie(facts))
+                .groupPrefix(facts.recordId + "/"));
       } else {
         facts.addRetraction("/stay");
       }
@@ -108,7 +120,7 @@ final class ClaimResources {
           // The versionIds of two resources have no order.
           facts.addPrefixRetraction(
               prefix,
-              claim.getMeta().hasLastUpdated()
+              facts.findUpdateTime() != null
                   ? facts.getRevision(Stage.RETRACTED)
                   : ResourceFacts.FINAL_REVISION);
         }
@@ -116,14 +128,79 @@ final class ClaimResources {
     }
   }
 
-  private static @Nullable Integer findDaysSupply(Resource claim, Translation translation) {
-    for (Base information : listChildren(claim, "supportingInfo")) {
-      if (hasCode(information, "category", "dayssupply")
-          && findChild(information, "value[x]") instanceof Quantity supply) {
-        return MedicationResources.readDaysSupply(supply, translation);
-      }
+  /** Unlike a cancellation, a refusal can be reversed by a later version. */
+  private static void addRefusal(ResourceFacts facts, String suffix) {
+    long revision =
+        facts.isUndated() ? Stage.RETRACTED.toRevision(0) : facts.getRevision(Stage.RETRACTED);
+    facts.addFact(
+        Observation.builder(facts.patientId, facts.recordId + suffix, revision)
+            .status("retracted")
+            .tie(createTie(facts))
+            .groupPrefix(facts.recordId + "/"));
+  }
+
+  private static Observation.@Nullable Tie createTie(ResourceFacts facts) {
+    return facts.isUndated()
+        ? new Observation.Tie(0, ResourceFacts.UNDATED_REVISION_LIMIT, "arrival")
+        : null;
+  }
+
+  /**
+   * The codes are those of CARIN Blue Button, where a denial reason also explains a partial
+   * payment.
+   */
+  private static boolean isDenied(Resource claim, Base line) {
+    return listChildren(claim, "payment").stream()
+            .anyMatch(payment -> hasCode(payment, "type", "denied"))
+        || Stream.of(claim, line)
+            .flatMap(parent -> listChildren(parent, "adjudication").stream())
+            .anyMatch(adjudication -> hasCode(adjudication, "category", "rejectreason"));
+  }
+
+  /**
+   * Outside a pharmacy, a drug code beside a service code describes a dose that was administered.
+   */
+  private static boolean isFill(Coding coding, boolean isPharmacy) {
+    return isPharmacy
+        ? !coding.system().equals(Coding.CPT) && !coding.system().equals(Coding.SNOMED)
+        : (coding.system().equals(Coding.NDC) || coding.system().equals(Coding.RXNORM))
+            && coding.others().stream().noneMatch(other -> other.system().equals(Coding.CPT));
+  }
+
+  /** An item without informationSequence has the supply that no other item names. */
+  private static @Nullable Integer findDaysSupply(Resource claim, Base item) {
+    List<Base> supplies =
+        listChildren(claim, "supportingInfo").stream()
+            .filter(information -> hasCode(information, "category", "dayssupply"))
+            .toList();
+    List<Base> own = supplies.stream().filter(supply -> refersTo(item, supply)).toList();
+    if (own.isEmpty()) {
+      own =
+          supplies.stream()
+              .filter(supply ->
+                  listChildren(claim, "item").stream().noneMatch(other -> refersTo(other, supply)))
+              .toList();
     }
-    return null;
+    List<Integer> dayCounts =
+        own.stream()
+            .flatMap(supply ->
+                Stream.ofNullable(
+                    findChild(supply, "value[x]") instanceof Quantity quantity
+                        ? Dosages.readDaysSupply(quantity)
+                        : null))
+            .distinct()
+            .toList();
+    if (dayCounts.size() > 1) {
+      throw new InvalidRecordException(
+          "an item has the days' supplies " + dayCounts + "; name one in its informationSequence");
+    }
+    return dayCounts.isEmpty() ? null : dayCounts.getFirst();
+  }
+
+  private static boolean refersTo(Base item, Base information) {
+    return listChildren(item, "informationSequence").stream()
+        .anyMatch(sequence ->
+            Objects.equals(sequence.primitiveValue(), findCode(information, "sequence")));
   }
 
   private static boolean hasCode(Base parent, String name, String... codes) {

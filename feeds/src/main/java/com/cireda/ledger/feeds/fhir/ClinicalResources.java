@@ -14,10 +14,15 @@ import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.AllergyIntolerance;
+import org.hl7.fhir.r4.model.Base;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Condition;
 import org.hl7.fhir.r4.model.Encounter;
@@ -66,7 +71,7 @@ final class ClinicalResources {
           index == 0 ? result.getCode() : result.getComponent().get(index - 1).getCode();
       Observation.Builder fact =
           facts
-              .startFact(type, stage, code, suffix)
+              .startFact(type, stage, facts.getCoding(code), suffix)
               .validFrom(
                   getTime(
                       "effective[x] or issued", result.getEffective(), result.getIssuedElement()));
@@ -81,7 +86,8 @@ final class ClinicalResources {
         fact.qualifier(Qualifiers.PENDING);
       }
       if (result.getNote().stream()
-          .anyMatch(note -> note.hasText() && Qualifiers.mentionsHemolysis(note.getText()))) {
+          .anyMatch(
+              note -> note.getText() != null && Qualifiers.mentionsHemolysis(note.getText()))) {
         fact.qualifier(Qualifiers.HEMOLYZED);
       }
       facts.addFact(fact);
@@ -94,7 +100,8 @@ final class ClinicalResources {
       case null -> {}
       case Quantity quantity ->
           fact.value(
-                  quantity.getValue(), quantity.hasCode() ? quantity.getCode() : quantity.getUnit())
+                  quantity.getValue(),
+                  quantity.getCode() != null ? quantity.getCode() : quantity.getUnit())
               .comparator(quantity.getComparatorElement().getValueAsString());
       case IntegerType integer -> fact.value(integer.getValue(), null);
       case CodeableConcept concept -> {
@@ -115,13 +122,25 @@ final class ClinicalResources {
         new ResourceFacts(condition, condition.getSubject(), translation),
         "condition",
         condition.getCode(),
-        List.of(),
+        Stream.of("unconfirmed", "provisional", "differential")
+            .filter(status -> hasCode(condition.getVerificationStatus(), status))
+            .toList(),
         condition.getVerificationStatus(),
         condition.getClinicalStatus(),
-        condition.hasAbatement() ? condition.getAbatement() : null,
+        hasValue(condition.getAbatement()) ? condition.getAbatement() : null,
         condition.getOnset(),
         condition.getRecordedDateElement(),
         condition.getMeta().getLastUpdatedElement());
+  }
+
+  /** An element with only an extension, such as a reason for its absence, has no value. */
+  private static boolean hasValue(@Nullable Base element) {
+    return element != null
+        && (element.primitiveValue() != null
+            || element.children().stream()
+                .filter(property -> !Set.of("id", "extension").contains(property.getName()))
+                .flatMap(property -> property.getValues().stream())
+                .anyMatch(ClinicalResources::hasValue));
   }
 
   static void translateAllergy(AllergyIntolerance allergy, Translation translation) {
@@ -132,18 +151,31 @@ final class ClinicalResources {
         allergen.setText(reaction.getSubstance().getText());
       }
     }
+    var facts = new ResourceFacts(allergy, allergy.getPatient(), translation);
+    var qualifiers = new ArrayList<String>();
+    // The substance of one reaction may be another than the one that the text names.
+    if (!allergy.getCode().hasCoding()
+        && allergy.getCode().getText() != null
+        && allergen.hasCoding()
+        && allergen.getCoding().stream()
+            .noneMatch(
+                coding -> allergy.getCode().getText().equalsIgnoreCase(coding.getDisplay()))) {
+      allergen.addCoding().setCode(facts.getCoding(allergy.getCode()).code());
+      qualifiers.add(Qualifiers.MIXTURE);
+    }
     boolean nonDrug =
         allergy.hasCategory()
             && allergy.getCategory().stream()
                 .allMatch(category ->
                     "food".equals(category.getCode()) || "environment".equals(category.getCode()));
+    if (nonDrug) {
+      qualifiers.add(Qualifiers.NON_DRUG);
+    }
     translateProblem(
-        new ResourceFacts(allergy, allergy.getPatient(), translation),
+        facts,
         "allergy",
-        allergen.equalsDeep(allergy.getCode())
-            ? allergen
-            : translation.chooseReading(allergen, allergy.getCode()),
-        translation.chooseReading(nonDrug, false) ? List.of(Qualifiers.NON_DRUG) : List.of(),
+        allergen,
+        qualifiers,
         allergy.getVerificationStatus(),
         allergy.getClinicalStatus(),
         null,
@@ -231,8 +263,25 @@ final class ClinicalResources {
                       new CodeableConcept(encounter.getClass_())
                           .setText(encounter.getTypeFirstRep().getText()))
                   .validFrom(getTime("period.start", encounter.getPeriod()))
-                  .validTo(findTime(getEnd(encounter.getPeriod()))));
+                  .validTo(findEncounterEnd(encounter, translation)));
     }
+  }
+
+  private static @Nullable String findEncounterEnd(Encounter encounter, Translation translation) {
+    String end = findTime(getEnd(encounter.getPeriod()));
+    if (end != null
+        || encounter.getStatus() != Encounter.EncounterStatus.FINISHED
+        || !hasCode(new CodeableConcept(encounter.getClass_()), "IMP", "ACUTE", "NONAC")) {
+      return end;
+    }
+    Duration length = Dosages.readDuration(encounter.getLength(), "length");
+    if (length == null) {
+      translation.addError("the stay is finished, but has neither period.end nor length");
+      return null;
+    }
+    return Times.toInstant(getTime("period.start", encounter.getPeriod()), null)
+        .plus(length)
+        .toString();
   }
 
   static void translateProcedure(Procedure procedure, Translation translation) {
@@ -241,13 +290,22 @@ final class ClinicalResources {
     switch (status) {
       case "entered-in-error" -> facts.addRetraction("");
       case "preparation" -> facts.addUnsupported(status);
+      case "unknown" ->
+          throw new InvalidRecordException(
+              "status unknown does not say whether the procedure was performed");
       default -> {
-        // A stopped procedure was partly performed, which must not close a care gap.
-        boolean notDone = status.equals("not-done") || status.equals("stopped");
+        // An interrupted procedure must not close a care gap, unlike days of care that then ended.
+        boolean isInterrupted = status.equals("stopped") || status.equals("on-hold");
+        boolean notDone =
+            status.equals("not-done") || (isInterrupted && !spansDays(procedure.getPerformed()));
         facts.addFact(
             facts
                 .startFact(
-                    "procedure", notDone ? Stage.AMENDED : Stage.CURRENT, procedure.getCode())
+                    "procedure",
+                    status.equals("not-done") || status.equals("stopped")
+                        ? Stage.AMENDED
+                        : Stage.CURRENT,
+                    procedure.getCode())
                 .negated(notDone)
                 .validFrom(
                     getTime(
@@ -256,5 +314,13 @@ final class ClinicalResources {
                         notDone ? procedure.getMeta().getLastUpdatedElement() : null)));
       }
     }
+  }
+
+  private static boolean spansDays(@Nullable Type period) {
+    String start = findTime(period);
+    String end = findTime(getEnd(period));
+    return start != null
+        && end != null
+        && Duration.between(Times.toInstant(start, null), Times.toInstant(end, null)).toDays() > 1;
   }
 }

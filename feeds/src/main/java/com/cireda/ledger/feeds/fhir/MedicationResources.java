@@ -6,31 +6,36 @@ import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.requireStatus;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Course;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.ResourceFacts.Stage;
+import java.time.Duration;
 import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.Dosage;
+import org.hl7.fhir.r4.model.Medication;
 import org.hl7.fhir.r4.model.MedicationDispense;
 import org.hl7.fhir.r4.model.MedicationRequest;
 import org.hl7.fhir.r4.model.MedicationStatement;
 import org.hl7.fhir.r4.model.Quantity;
+import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Translates orders, fills and reported use. */
 final class MedicationResources {
-  /** What rules assume for a fill that does not state it. */
-  private static final int DEFAULT_SUPPLY_DAYS = 30;
 
   private MedicationResources() {}
 
@@ -45,34 +50,58 @@ final class MedicationResources {
       facts.addUnsupported("draft, proposal or option");
     } else {
       Type validity = request.getDispenseRequest().getValidityPeriod();
-      Type bounds =
-          request.getDosageInstruction().isEmpty()
-              ? null
-              : request.getDosageInstruction().getLast().getTiming().getRepeat().getBounds();
+      Course course = Dosages.readCourse(request.getDosageInstruction());
+      String start =
+          Stream.of(
+                  findTime(request.getAuthoredOnElement(), validity),
+                  course.findStart().orElse(null))
+              .filter(Objects::nonNull)
+              .min(Comparator.comparing(time -> Times.toEndInstant(time, null)))
+              .orElseThrow(() ->
+                  new InvalidRecordException(
+                      "no valid time: expected authoredOn or validityPeriod"));
       addCourse(
           facts,
           "medicationOrder",
           status,
-          request.getDoNotPerform(),
+          Boolean.TRUE.equals(request.getDoNotPerformElement().getValue()),
           request.getMedication(),
           request.getDosageInstruction(),
-          getTime("authoredOn or validityPeriod", request.getAuthoredOnElement(), validity, bounds),
-          translation.<@Nullable String>chooseReading(
-              findOrderEnd(request, bounds), findTime(getEnd(bounds), getEnd(validity))));
+          start,
+          course.findEnd(start).orElseGet(() -> findSupplyEnd(request, start, facts)));
     }
   }
 
-  /** The validity period limits dispensing, and the last fill is taken after it. */
-  private static @Nullable String findOrderEnd(MedicationRequest request, @Nullable Type bounds) {
-    String end = findTime(getEnd(bounds));
-    String lastFill = findTime(getEnd(request.getDispenseRequest().getValidityPeriod()));
-    if (end != null || lastFill == null) {
-      return end;
+  /**
+   * Returns when the last fill runs out. An order may be completed as soon as that is dispensed.
+   */
+  private static @Nullable String findSupplyEnd(
+      MedicationRequest request, String start, ResourceFacts facts) {
+    var dispensing = request.getDispenseRequest();
+    Duration supply =
+        Dosages.readDuration(dispensing.getExpectedSupplyDuration(), "expectedSupplyDuration");
+    String lastFill = findTime(getEnd(dispensing.getValidityPeriod()));
+    if (request.getStatus() == MedicationRequest.MedicationRequestStatus.COMPLETED) {
+      lastFill =
+          findEarlier(
+              lastFill,
+              facts.findUpdateTime() == null
+                  ? null
+                  : Objects.requireNonNullElse(facts.findEnd(start), start));
     }
-    int supplyDays =
-        Objects.requireNonNullElse(
-            toDays(request.getDispenseRequest().getExpectedSupplyDuration()), DEFAULT_SUPPLY_DAYS);
-    return Times.toInstant(lastFill, null).plus(supplyDays, ChronoUnit.DAYS).toString();
+    Integer repeatCount = dispensing.getNumberOfRepeatsAllowedElement().getValue();
+    if (lastFill == null && supply != null && repeatCount != null) {
+      // The first fill may be a default supply later than the order.
+      lastFill = Course.addSupply(Course.addSupply(start, null), supply.multipliedBy(repeatCount));
+    }
+    return lastFill == null ? null : Course.addSupply(lastFill, supply);
+  }
+
+  private static @Nullable String findEarlier(@Nullable String first, @Nullable String second) {
+    return Stream.of(first, second)
+        .filter(Objects::nonNull)
+        .min(Comparator.comparing(time -> Times.toInstant(time, ZoneOffset.UTC)))
+        .orElse(null);
   }
 
   static void translateStatement(MedicationStatement statement, Translation translation) {
@@ -81,77 +110,70 @@ final class MedicationResources {
     switch (status) {
       case "entered-in-error" -> facts.addRetraction("");
       case "intended" -> facts.addUnsupported(status);
-      default ->
-          addCourse(
-              facts,
-              "medicationStatement",
-              status,
-              status.equals("not-taken"),
-              statement.getMedication(),
-              statement.getDosage(),
-              getTime(
-                  "effective[x] or dateAsserted",
-                  statement.getEffective(),
-                  statement.getDateAssertedElement()),
-              findTime(getEnd(statement.getEffective())));
+      default -> {
+        String start =
+            getTime(
+                "effective[x] or dateAsserted",
+                statement.getEffective(),
+                statement.getDateAssertedElement());
+        String end = findTime(getEnd(statement.getEffective()));
+        addCourse(
+            facts,
+            "medicationStatement",
+            status,
+            status.equals("not-taken"),
+            statement.getMedication(),
+            statement.getDosage(),
+            start,
+            end != null
+                ? end
+                : Dosages.readCourse(statement.getDosage()).findEnd(start).orElse(null));
+      }
     }
   }
 
   static void translateDispense(MedicationDispense dispense, Translation translation) {
     var facts = new ResourceFacts(dispense, dispense.getSubject(), translation);
     String status = requireStatus(dispense.getStatusElement().getValueAsString());
-    switch (status) {
-      case "cancelled", "declined", "stopped", "entered-in-error" -> facts.addRetraction("");
-      case "preparation", "in-progress", "on-hold" -> facts.addUnsupported(status);
-      default -> {
-        requirePositive(dispense.getQuantity());
-        facts.addFact(
-            addRoute(
-                    facts.startFact("medicationDispense", Stage.CURRENT, dispense.getMedication()),
-                    dispense.getDosageInstruction(),
-                    translation)
-                .validFrom(
-                    getTime(
-                        "whenHandedOver or whenPrepared",
-                        dispense.getWhenHandedOverElement(),
-                        dispense.getWhenPreparedElement()))
-                .daysSupply(readDaysSupply(dispense.getDaysSupply(), translation)));
-      }
+    if (Set.of("cancelled", "declined", "stopped", "entered-in-error").contains(status)) {
+      facts.addRetraction("");
+      return;
     }
+    boolean isPartial = Set.of("preparation", "in-progress", "on-hold").contains(status);
+    if (isPartial && findTime(dispense.getWhenHandedOverElement()) == null) {
+      facts.addUnsupported(status);
+      return;
+    }
+    requirePositive(dispense.getQuantity());
+    String filledAt =
+        getTime(
+            "whenHandedOver or whenPrepared",
+            dispense.getWhenHandedOverElement(),
+            dispense.getWhenPreparedElement());
+    Integer daysSupply = Dosages.readDaysSupply(dispense.getDaysSupply());
+    facts.addFact(
+        startFact(
+                facts,
+                "medicationDispense",
+                isPartial ? Stage.PROVISIONAL : Stage.CURRENT,
+                dispense.getMedication(),
+                dispense.getDosageInstruction())
+            .validFrom(filledAt)
+            .daysSupply(
+                daysSupply != null
+                    ? daysSupply
+                    : Dosages.readCourse(dispense.getDosageInstruction())
+                        .findDaysSupply(filledAt)
+                        .orElse(null)));
   }
 
   static void requirePositive(Quantity amount) {
-    if (amount.hasValue() && amount.getValue().signum() <= 0) {
+    if (amount.getValue() != null && amount.getValue().signum() <= 0) {
       throw new InvalidRecordException(
           "quantity is "
               + amount.getValue()
               + ", which may reverse all or part of a fill; send a reversal with status cancelled");
     }
-  }
-
-  static @Nullable Integer readDaysSupply(Quantity supply, Translation translation) {
-    Integer days = toDays(supply);
-    return days == null && supply.hasValue()
-        ? translation.<@Nullable Integer>chooseReading(null, 0)
-        : days;
-  }
-
-  /** Senders write 0 for an unknown supply. */
-  private static @Nullable Integer toDays(Quantity supply) {
-    if (!supply.hasValue() || supply.getValue().signum() == 0) {
-      return null;
-    }
-    String unit = Objects.toString(supply.hasCode() ? supply.getCode() : supply.getUnit(), "d");
-    int daysPerUnit =
-        switch (unit.toLowerCase(Locale.ROOT)) {
-          case "d", "day", "days" -> 1;
-          case "wk", "week", "weeks" -> 7;
-          case "mo", "month", "months" -> 30;
-          default ->
-              throw new InvalidRecordException(
-                  "daysSupply has unit '" + unit + "'; expected d, wk or mo");
-        };
-    return (int) Math.ceil(supply.getValue().doubleValue() * daysPerUnit);
   }
 
   /** A course that ended at an unknown time is negated, or it would count as taken for ever. */
@@ -167,35 +189,63 @@ final class MedicationResources {
     boolean interrupted = status.equals("stopped") || status.equals("on-hold");
     boolean ended = interrupted || status.equals("completed");
     String end = plannedEnd;
-    if (ended) {
+    if (interrupted || (ended && !type.equals("medicationOrder"))) {
       String updatedAt = facts.findEnd(start);
       // An interrupted course did not reach its planned end.
-      end =
-          Stream.of(interrupted && updatedAt == null ? null : plannedEnd, updatedAt)
-              .filter(Objects::nonNull)
-              .min(Comparator.comparing(time -> Times.toInstant(time, ZoneOffset.UTC)))
-              .orElse(null);
+      end = findEarlier(interrupted && updatedAt == null ? null : plannedEnd, updatedAt);
     }
     Stage stage =
         ended && !status.equals("on-hold")
             ? Stage.ENDED
             : ended || negated ? Stage.AMENDED : Stage.CURRENT;
-    facts.addFact(
-        addRoute(facts.startFact(type, stage, medication), dosages, facts.translation)
-            .validFrom(start)
-            .validTo(end)
-            .negated(negated || (ended && end == null)));
+    Observation.Builder fact = startFact(facts, type, stage, medication, dosages);
+    if (interrupted && end != null && !negated) {
+      fact.qualifier(Qualifiers.STOPPED);
+    }
+    facts.addFact(fact.validFrom(start).validTo(end).negated(negated || (ended && end == null)));
   }
 
-  private static Observation.Builder addRoute(
-      Observation.Builder fact, List<Dosage> dosages, Translation translation) {
+  private static Observation.Builder startFact(
+      ResourceFacts facts,
+      String type,
+      Stage stage,
+      @Nullable Type medication,
+      List<Dosage> dosages) {
+    List<Coding> drugs = listDrugs(medication, facts, new HashSet<>());
+    Optional<Coding> mixture = drugs.getFirst().addIngredients(drugs);
+    Observation.Builder fact = facts.startFact(type, stage, mixture.orElse(drugs.getFirst()), "");
+    if (mixture.isPresent()) {
+      fact.qualifier(Qualifiers.MIXTURE);
+    }
     boolean topical =
         !dosages.isEmpty() && dosages.stream().allMatch(dosage -> isTopical(dosage.getRoute()));
-    boolean hasRouteCode =
-        dosages.stream().allMatch(dosage -> ResourceFacts.hasCode(dosage.getRoute(), "6064005"));
-    return topical && translation.chooseReading(true, hasRouteCode)
-        ? fact.qualifier(Qualifiers.TOPICAL)
-        : fact;
+    return topical ? fact.qualifier(Qualifiers.TOPICAL) : fact;
+  }
+
+  /** Returns the code of a medication, if it has one, and then those of its active ingredients. */
+  private static List<Coding> listDrugs(
+      @Nullable Type item, ResourceFacts facts, Set<Medication> visited) {
+    if (!(item instanceof Reference reference
+        && reference.getResource() instanceof Medication medication)) {
+      return List.of(facts.getCoding(item));
+    }
+    if (medication.getStatus() == Medication.MedicationStatus.ENTEREDINERROR) {
+      throw new InvalidRecordException(
+          "the Medication '" + reference.getReference() + "' was entered in error");
+    }
+    var drugs = new ArrayList<Coding>();
+    if (!visited.add(medication)) {
+      return drugs;
+    }
+    for (var ingredient : medication.getIngredient()) {
+      if (!Boolean.FALSE.equals(ingredient.getIsActiveElement().getValue())) {
+        drugs.addAll(listDrugs(ingredient.getItem(), facts, visited));
+      }
+    }
+    if (medication.hasCode() || drugs.isEmpty()) {
+      drugs.addFirst(facts.getCoding(medication.getCode()));
+    }
+    return drugs;
   }
 
   private static boolean isTopical(CodeableConcept route) {

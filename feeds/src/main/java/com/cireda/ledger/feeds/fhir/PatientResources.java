@@ -63,7 +63,7 @@ final class PatientResources {
       Patient patient, String type, String systemPattern) {
     return patient.getIdentifier().stream()
         .filter(id ->
-            id.hasValue()
+            id.getValue() != null
                 && (ResourceFacts.hasCode(id.getType(), type)
                     || String.valueOf(id.getSystem()).matches(systemPattern)))
         .map(id -> id.getValue())

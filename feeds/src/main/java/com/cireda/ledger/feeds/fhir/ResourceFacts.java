@@ -43,12 +43,23 @@ final class ResourceFacts {
   }
 
   /** Versions without a time or number have lower revisions, unless their status is final. */
-  private static final long UNDATED_REVISION_LIMIT = 1 << 20;
+  static final long UNDATED_REVISION_LIMIT = 1 << 20;
 
   /** Outranks every version of a resource. */
   static final long FINAL_REVISION =
       Stage.RETRACTED.toRevision(Instant.parse("9999-12-31T00:00:00Z").toEpochMilli());
 
+  /**
+   * How a resource was delivered.
+   *
+   * @param isPosted whether a server would assign it a new id
+   */
+  record Origin(@Nullable Instant exportedAt, boolean isPosted) {
+    /** The key of a resource's user data. */
+    static final String KEY = "origin";
+  }
+
+  private final Origin origin;
   final String patientId;
   final String recordId;
   private final Resource resource;
@@ -56,6 +67,7 @@ final class ResourceFacts {
 
   ResourceFacts(Resource resource, Reference patient, Translation translation) {
     this.resource = resource;
+    origin = (Origin) resource.getUserData(Origin.KEY);
     this.translation = translation;
     patientId = getPatientId(patient);
     recordId = resource.fhirType() + "/" + getId(resource);
@@ -69,36 +81,70 @@ final class ResourceFacts {
 
   /** Returns 0 if nothing orders the versions of the resource. */
   private long getVersion() {
-    if (resource.getMeta().hasLastUpdated()) {
-      return resource.getMeta().getLastUpdated().toInstant().toEpochMilli();
+    String time = findUpdateTime();
+    if (time == null && resource instanceof org.hl7.fhir.r4.model.Observation observation) {
+      time = findVersionTime(observation.getIssuedElement(), "issued");
     }
-    if (resource instanceof org.hl7.fhir.r4.model.Observation observation
-        && observation.hasIssued()) {
-      return observation.getIssued().toInstant().toEpochMilli();
-    }
-    // versionId is opaque, but where it is a counter it is the only order left.
+    return time == null ? getCounter() : Instant.parse(time).toEpochMilli();
+  }
+
+  /** A versionId is opaque, but where it is a counter it orders versions. */
+  private long getCounter() {
     String versionId = String.valueOf(resource.getMeta().getVersionId());
     return versionId.matches("\\d{1,9}") ? Long.parseLong(versionId) : 0;
   }
 
+  @Nullable String findUpdateTime() {
+    return findVersionTime(resource.getMeta().getLastUpdatedElement(), "meta.lastUpdated");
+  }
+
+  private static @Nullable String findVersionTime(BaseDateTimeType time, String field) {
+    return time.hasValue()
+        ? Times.requirePast(time.getValue().toInstant().toString(), field)
+        : null;
+  }
+
+  boolean isUndated() {
+    return getVersion() == 0;
+  }
+
+  /** A counter, or no version at all, cannot be compared with a time or with a final status. */
+  private Observation.Order createOrder(long revision) {
+    String updatedAt = findUpdateTime();
+    boolean hasScale = getVersion() > getCounter();
+    return new Observation.Order(
+        hasScale
+            ? 0
+            : Math.max(
+                revision + 1,
+                isUndated() && revision >= UNDATED_REVISION_LIMIT
+                    ? UNDATED_REVISION_LIMIT + 4
+                    : UNDATED_REVISION_LIMIT),
+        hasScale ? 0 : FINAL_REVISION,
+        getCounter() == 0 ? null : getCounter(),
+        updatedAt == null ? null : true,
+        null,
+        origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString());
+  }
+
   boolean mayHaveEarlierVersion() {
     Meta meta = resource.getMeta();
-    return (meta.hasLastUpdated() || meta.hasVersionId()) && !"1".equals(meta.getVersionId());
+    return (findUpdateTime() != null || meta.getVersionId() != null)
+        && !"1".equals(meta.getVersionId());
   }
 
   Observation.Builder startFact(String type, Stage stage, @Nullable Type concept) {
-    return startFact(type, stage, concept, "");
+    return startFact(type, stage, getCoding(concept), "");
   }
 
-  Observation.Builder startFact(
-      String type, Stage stage, @Nullable Type concept, String recordIdSuffix) {
+  Observation.Builder startFact(String type, Stage stage, Coding coding, String recordIdSuffix) {
     // A course can be resumed and a problem can recur, so their statuses have no order.
     String rule =
         Set.of("medicationOrder", "medicationStatement", "condition", "allergy").contains(type)
             ? "arrival"
             : "newContent";
     long revision = getRevision(stage);
-    return getCoding(concept)
+    return coding
         .startObservation(type, patientId, recordId + recordIdSuffix, revision)
         .tie(
             getVersion() == 0 && revision < UNDATED_REVISION_LIMIT
@@ -107,7 +153,25 @@ final class ResourceFacts {
   }
 
   void addFact(Observation.Builder fact) {
-    translation.addObservation(fact.namespace(translation.getNamespace()).build());
+    Observation row = fact.namespace(translation.getNamespace()).build();
+    if (origin.isPosted() && row.prefix() == null) {
+      boolean isChange = row.revision() % 4 >= Stage.AMENDED.rank;
+      fact.instance(
+          new Observation.Instance(
+              isChange ? "update" : "original",
+              null,
+              row.code(),
+              row.validFrom(),
+              true,
+              null,
+              null));
+    }
+    row = fact.order(createOrder(row.revision())).build();
+    // Every release has read a claim's diagnoses and services alike.
+    translation.addObservation(
+        "claim".equals(row.type()) || row.status() != null
+            ? row
+            : row.withEarlierReading(new Observation.EarlierReading(null, null)));
   }
 
   void addRetraction(String recordIdSuffix) {
@@ -127,16 +191,12 @@ final class ResourceFacts {
   /** Returns the first of {@code ends} or, if it follows {@code start}, the last update. */
   @Nullable String findEnd(String start, @Nullable Type... ends) {
     String end = findTime(ends);
-    if (end == null
-        && resource.getMeta().hasLastUpdated()
-        && resource
-            .getMeta()
-            .getLastUpdated()
-            .toInstant()
-            .isAfter(Times.toInstant(start, ZoneOffset.MIN))) {
-      return findTime(resource.getMeta().getLastUpdatedElement());
-    }
-    return end;
+    String updatedAt = findUpdateTime();
+    return end == null
+            && updatedAt != null
+            && Instant.parse(updatedAt).isAfter(Times.toInstant(start, ZoneOffset.MIN))
+        ? updatedAt
+        : end;
   }
 
   static String getId(Resource resource) {
@@ -214,21 +274,19 @@ final class ResourceFacts {
     }
     return Coding.combineCodings(
             concept.getCoding().stream()
-                .filter(coding -> coding.hasCode())
+                .filter(coding -> coding.getCode() != null)
                 .map(coding ->
                     Coding.of(
                         Objects.toString(coding.getSystem(), ""),
                         coding.getCode(),
-                        coding.hasDisplay() ? coding.getDisplay() : concept.getText()))
+                        coding.getDisplay() != null ? coding.getDisplay() : concept.getText()))
                 .toList())
-        .orElseGet(() ->
-            Coding.of(
-                "", translation.chooseReading(toCode(concept), "uncoded"), concept.getText()));
+        .orElseGet(() -> Coding.of("", toCode(concept), concept.getText()));
   }
 
   /** A code map can name a concept that has only a text by that text. */
   private static String toCode(CodeableConcept concept) {
-    return concept.hasText() && concept.getText().matches("\\P{Cc}{1,64}")
+    return concept.getText() != null && concept.getText().matches("\\P{Cc}{1,64}")
         ? concept.getText()
         : "uncoded";
   }

@@ -6,6 +6,7 @@ import ca.uhn.fhir.parser.DataFormatException;
 import ca.uhn.fhir.parser.StrictErrorHandler;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
@@ -43,7 +44,7 @@ final class ResourceTranslator {
   private static final FhirContext CONTEXT = createContext();
   private static final Set<String> RESOURCE_TYPES =
       Arrays.stream(ResourceType.values()).map(Enum::name).collect(Collectors.toSet());
-  private static final Map<String, BiConsumer<String, Translation>> TRANSLATORS =
+  private static final Map<String, Translator> TRANSLATORS =
       Map.ofEntries(
           bindTranslator(Patient.class, PatientResources::translatePatient),
           bindTranslator(
@@ -103,18 +104,15 @@ final class ResourceTranslator {
     }
   }
 
+  private interface Translator {
+    void translate(String json, ResourceFacts.Origin origin, Translation translation);
+  }
+
   private final boolean claimsSource;
-  private final long deletionRevision;
-  private final Observation.@Nullable Tie deletionTie;
+  private final @Nullable Instant exportedAt;
 
   ResourceTranslator(boolean claimsSource, @Nullable Instant exportedAt) {
-    // A deletion has no time of its own. Outside an export it follows the version that the ledger
-    // has.
-    deletionRevision =
-        ResourceFacts.Stage.RETRACTED.toRevision(
-            (exportedAt == null ? Instant.now() : exportedAt).toEpochMilli());
-    deletionTie =
-        exportedAt == null ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival") : null;
+    this.exportedAt = exportedAt;
     this.claimsSource = claimsSource;
   }
 
@@ -132,7 +130,9 @@ final class ResourceTranslator {
     }
     try {
       if (TRANSLATORS.containsKey(type)) {
-        TRANSLATORS.get(type).accept(json, translation);
+        TRANSLATORS
+            .get(type)
+            .translate(json, new ResourceFacts.Origin(exportedAt, false), translation);
       } else if (type.equals("Bundle")) {
         // A bundle gets here without entries; parsing tells an empty one from a malformed one.
         CONTEXT.newJsonParser().parseResource(json);
@@ -170,26 +170,42 @@ final class ResourceTranslator {
               + " names no patient; replay it as the resource with status entered-in-error");
     }
     String recordId = type + "/" + id.getIdPart();
-    translation.addObservation(startDeletion(recordId, translation).build());
+    translation.addObservation(startDeletion(recordId, exportedAt, translation).build());
     if (type.equals("Observation")) {
-      translation.addObservation(startDeletion(recordId + "#", translation).prefix().build());
+      translation.addObservation(
+          startDeletion(recordId + "#", exportedAt, translation).prefix().build());
     }
   }
 
-  private Observation.Builder startDeletion(String recordId, Translation translation) {
-    return Observation.builder(DELETED_PATIENT_ID, recordId, deletionRevision)
+  /** A deletion without a time follows the version that the ledger has. */
+  private static Observation.Builder startDeletion(
+      String recordId, @Nullable Instant deletedAt, Translation translation) {
+    String time =
+        deletedAt == null
+            ? null
+            : Times.requirePast(deletedAt.toString(), "the time of the deletion");
+    return Observation.builder(
+            DELETED_PATIENT_ID,
+            recordId,
+            deletedAt == null
+                ? 0
+                : ResourceFacts.Stage.RETRACTED.toRevision(deletedAt.toEpochMilli()))
         .status("retracted")
-        .tie(deletionTie)
+        .tie(
+            deletedAt == null
+                ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival")
+                : null)
+        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time))
         .namespace(translation.getNamespace());
   }
 
-  private static <T extends Resource>
-      Map.Entry<String, BiConsumer<String, Translation>> bindTranslator(
-          Class<T> type, BiConsumer<T, Translation> translator) {
+  private static <T extends Resource> Map.Entry<String, Translator> bindTranslator(
+      Class<T> type, BiConsumer<T, Translation> translator) {
     return Map.entry(
         type.getSimpleName(),
-        (json, translation) -> {
+        (json, origin, translation) -> {
           T resource = CONTEXT.newJsonParser().parseResource(type, json);
+          resource.setUserData(ResourceFacts.Origin.KEY, origin);
           checkNoModifiers(resource);
           if (Stream.concat(
                   resource.getMeta().getSecurity().stream(), resource.getMeta().getTag().stream())

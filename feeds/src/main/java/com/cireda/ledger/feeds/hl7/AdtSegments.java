@@ -7,6 +7,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -23,6 +24,12 @@ final class AdtSegments {
   /** SNOMED CT's codes for no known allergy and no known drug allergy, and their usual names. */
   private static final Pattern NO_KNOWN_ALLERGY =
       Pattern.compile("(?i)716186003|409137002|160244002|NKD?A|no known (drug )?allerg(y|ies)");
+
+  /** Table 0206. Without a code, the segment is part of a whole list. */
+  private static final Set<String> ACTIONS = Set.of("", "A", "D", "S", "U", "X");
+
+  private static final Observation.Instance VISIT_INSTANCE =
+      Observation.Instance.of("update", "", "");
 
   private AdtSegments() {}
 
@@ -65,7 +72,9 @@ final class AdtSegments {
     }
     String visitId = getVisitId(visit, context.getSegment("PID"), context.getPatientId());
     boolean hasStart = event.equals("A01") || event.equals("A04") || !visit.getText(44).isEmpty();
-    boolean changesEnd = event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty();
+    boolean deletesEnd = event.equals("A08") && visit.isNull(45);
+    boolean changesEnd =
+        event.equals("A03") || event.equals("A13") || !visit.getText(45).isEmpty() || deletesEnd;
     boolean isOutpatient = Set.of("O", "R", "P").contains(visit.getCode(2));
     if (!event.equals("A11")
         && (hasStart ? isOutpatient && visitId.isEmpty() : isOutpatient || !changesEnd)) {
@@ -80,12 +89,14 @@ final class AdtSegments {
     Observation.Namespace namespace = context.getNamespace(visit.getAuthority(19, 0));
     String recordedAt = context.getRecordedTime();
     if (event.equals("A11")) {
-      context.translation.addObservation(
-          Observation.builder(
-                  context.getPatientId(), recordId, context.toRevision(1, recordedAt, 3))
+      long revision = context.toRevision(1, recordedAt, 3);
+      context.addFact(
+          Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
               .namespace(namespace)
-              .build());
+              .instance(VISIT_INSTANCE),
+          revision,
+          false);
       return;
     }
     String occurredAt = context.getSegment("EVN").findTime(6).orElse(recordedAt);
@@ -102,24 +113,27 @@ final class AdtSegments {
     int rank =
         switch (event) {
           case "A01", "A04" -> 0;
-          case "A08" -> 2;
+          case "A08" -> deletesEnd ? 0 : 2;
           case "A13" -> 3;
           default -> 1;
         };
     long revision =
-        context.toRevision(dischargedAt != null || event.equals("A13") ? 1 : 0, recordedAt, rank);
+        context.toRevision(
+            dischargedAt != null || event.equals("A13") || deletesEnd ? 1 : 0, recordedAt, rank);
     String patientClass = visit.requireText(2, "patient class").toUpperCase(Locale.ROOT);
     Coding coding =
         ENCOUNTER_CLASSES.containsKey(patientClass)
             ? Coding.of(Coding.ACT_CODE, ENCOUNTER_CLASSES.get(patientClass), null)
             : Coding.of("HL70004", patientClass, null);
-    context.translation.addObservation(
+    context.addFact(
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
             .namespace(namespace)
             .validFrom(admittedAt)
             .validTo(dischargedAt)
-            .build());
+            .instance(VISIT_INSTANCE),
+        revision,
+        false);
   }
 
   /**
@@ -133,16 +147,20 @@ final class AdtSegments {
       UnaryOperator<String> scopeOfPatient,
       int timeField,
       String action) {
+    if (!ACTIONS.contains(action)) {
+      throw new InvalidRecordException(
+          segment.name() + " has the action code '" + action + "'; expected A, D, S, U or X");
+    }
     boolean isAllergy = type.equals("allergy");
     Coding coding =
         isAllergy
             ? segment.getCoding(3)
-            : segment.getCoding(
-                3, context.translation.chooseReading(segment.getText(2), ""), segment.getText(4));
+            : segment.getCoding(3, segment.getText(2), segment.getText(4));
+    String idCode =
+        context.translation.chooseReading(coding.code(), segment.getFormerCode(3, coding.code()));
     String listPrefix = type + "/" + context.getPatientId() + "/";
     UnaryOperator<String> recordIdFormatter =
-        patientId ->
-            String.join("/", type, patientId, scopeOfPatient.apply(patientId), coding.code());
+        patientId -> String.join("/", type, patientId, scopeOfPatient.apply(patientId), idCode);
     String recordId = recordIdFormatter.apply(context.getPatientId());
     String recordedAt = context.getRecordedTime();
     boolean inactive = segment.name().equals("IAM") && segment.getCode(17).equals("I");
@@ -154,22 +172,23 @@ final class AdtSegments {
               context.toRevision(1, recordedAt, 1),
               context.toSecond(recordedAt)));
     }
+    Observation.Instance instance = createInstance(segment, context, type, coding, action);
     if (action.equals("D")) {
-      context.translation.addObservation(
-          Observation.ofRetraction(
-              context.getPatientId(), recordId, context.toRevision(1, recordedAt, 1)));
+      long revision = context.toRevision(1, recordedAt, 1);
+      context.addFact(
+          Observation.builder(context.getPatientId(), recordId, revision)
+              .status("retracted")
+              .instance(instance),
+          revision,
+          false);
       return;
     }
-
-    // Only an ADT message has the whole list.
     if (isAllergy
         && !inactive
         && context.getSegment("MSH").getCode(9).equals("ADT")
         && Stream.of(segment.getText(3), segment.getText(3, 2))
             .anyMatch(NO_KNOWN_ALLERGY.asMatchPredicate())) {
-      context.translation.addObservation(
-          Observation.ofPrefixRetraction(
-              context.getPatientId(), listPrefix, context.toRevision(1, recordedAt, 0)));
+      translateNoKnownAllergy(segment, listPrefix, context);
       return;
     }
     long revision =
@@ -182,16 +201,59 @@ final class AdtSegments {
             .validFrom(segment.findTime(timeField).orElse(recordedAt))
             .validTo(inactive ? recordedAt : null);
     if (action.isEmpty()) {
-      fact.restatementRevision(context.toRevision(1, recordedAt, 1));
+      fact.restatementRevision(context.toRevision(1, recordedAt, 1))
+          .inherits(segment.findTime(timeField).isEmpty() ? "start" : null);
     }
     if (isAllergy) {
       fact.groupPrefix(listPrefix);
       boolean nonDrug = Set.of("FA", "EA", "AA", "PA", "LA").contains(segment.getCode(2));
-      if (context.translation.chooseReading(nonDrug, false)) {
+      if (nonDrug) {
         fact.qualifier(Qualifiers.NON_DRUG);
       }
     }
-    context.translation.addObservation(fact.build());
+    context.addFact(fact.instance(instance), revision, false);
+  }
+
+  /**
+   * Only AL1 segments are a whole list, and a statement about other allergens says nothing of
+   * drugs.
+   */
+  private static void translateNoKnownAllergy(
+      Hl7Segment segment, String listPrefix, MessageContext context) {
+    if (segment.name().equals("AL1")
+        && Set.of("", "DA", "DRUG").contains(segment.getCode(2))
+        && !segment.getText(3, 2).matches("(?i).*(food|environment|latex).*")) {
+      long revision = context.toRevision(1, context.getRecordedTime(), 0);
+      context.translation.addObservation(
+          Observation.ofPrefixRetraction(context.getPatientId(), listPrefix, revision));
+    } else {
+      context.translation.addUnsupported("no known allergy that does not replace the list");
+    }
+  }
+
+  /**
+   * An item has its own identifier in IAM-7, DG1-20 or PR1-19. A local allergen code may be a
+   * placeholder for its text.
+   */
+  private static Observation.Instance createInstance(
+      Hl7Segment segment, MessageContext context, String type, Coding coding, String action) {
+    String itemId =
+        switch (segment.name()) {
+          case "IAM" -> segment.getText(7);
+          case "DG1" -> segment.getText(20);
+          case "PR1" -> segment.getText(19);
+          default -> "";
+        };
+    boolean isAllergy = type.equals("allergy");
+    String patientId = context.getPatientId();
+    String scope =
+        isAllergy
+            ? segment.getNamespace(7)
+            : getVisitId(context.getSegment("PV1"), context.getSegment("PID"), patientId);
+    return Observation.Instance.of(
+        action.equals("U") || action.equals("D") ? "update" : "original",
+        itemId.isEmpty() ? "" : String.join("/", type, patientId, scope, itemId),
+        isAllergy && coding.isLocal() ? Objects.toString(coding.display(), "") : "");
   }
 
   private static String getVisitId(Hl7Segment visit, Hl7Segment patient, String patientId) {

@@ -83,11 +83,21 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
 
   /** Reads the codings of a CE or CWE field, which older versions describe in other fields. */
   Coding getCoding(int field, String defaultSystem, String defaultText) {
+    return readCodings(field, defaultSystem, defaultText, 1, 4, 10);
+  }
+
+  /** Returns the code that release 0.1.0 put in record ids. */
+  String getFormerCode(int field, String defaultText) {
+    return readCodings(field, "", defaultText, 1, 4).code();
+  }
+
+  private Coding readCodings(
+      int field, String defaultSystem, String defaultText, int... components) {
     String text =
         MessageContext.getFirstNonEmpty(
             getText(field, 2), getText(field, 5), getText(field, 9), defaultText);
     return Coding.combineCodings(
-            IntStream.of(1, 4, 10)
+            IntStream.of(components)
                 .filter(first -> !getText(field, first).isEmpty())
                 .mapToObj(first ->
                     Coding.of(
@@ -134,9 +144,13 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
     return findTime(field, 1);
   }
 
-  /** Returns an RFC 3339 time or a partial date. A time without an offset is in {@code zone}. */
   Optional<String> findTime(int field, int component) {
-    String text = getText(field, component);
+    return findTime(field, 0, component);
+  }
+
+  /** Returns an RFC 3339 time or a partial date. A time without an offset is in {@code zone}. */
+  Optional<String> findTime(int field, int repetition, int component) {
+    String text = getText(field, repetition, component);
     if (text.isEmpty()) {
       return Optional.empty();
     }

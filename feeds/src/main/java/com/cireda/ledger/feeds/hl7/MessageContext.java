@@ -4,7 +4,11 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
+import java.time.Instant;
+import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in force at one position of a message, which give a later segment its meaning. */
@@ -22,6 +27,7 @@ final class MessageContext {
   final Translation translation;
   private final @Nullable ZoneId zone;
   private final Map<String, Hl7Segment> latestByName = new HashMap<>();
+  private final List<Hl7Segment> orderSegments = new ArrayList<>();
 
   MessageContext(@Nullable ZoneId zone, Translation translation) {
     this.zone = zone;
@@ -42,6 +48,10 @@ final class MessageContext {
         };
     closed.forEach(latestByName::remove);
     latestByName.put(segment.name(), segment);
+    if (segment.name().equals("PID") || segment.name().equals("ORC")) {
+      orderSegments.clear();
+    }
+    orderSegments.add(segment);
   }
 
   boolean hasSegment(String name) {
@@ -85,7 +95,64 @@ final class MessageContext {
   }
 
   Optional<String> findRecordedTime() {
-    return getSegment("EVN").findTime(2).or(() -> getSegment("MSH").findTime(7));
+    // An event is recorded before it is sent, so MSH-7 replaces an EVN-2 that is far later.
+    Optional<String> sentAt = findSentTime();
+    return getSegment("EVN")
+        .findTime(2)
+        .filter(time ->
+            sentAt.isEmpty() || !Times.isFarAfter(time, Times.toEndInstant(sentAt.get(), zone)))
+        .map(time -> Times.requirePast(time, "EVN-2"))
+        .or(() -> sentAt);
+  }
+
+  Optional<String> findSentTime() {
+    return getSegment("MSH").findTime(7).map(time -> Times.requirePast(time, "MSH-7"));
+  }
+
+  /** Returns the time of something that has happened when the message is sent. */
+  Optional<String> findPastTime(Hl7Segment segment, int field) {
+    String name = segment.name() + "-" + field;
+    return segment
+        .findTime(field)
+        .map(time -> {
+          findSentTime()
+              .ifPresent(sentAt ->
+                  Times.requireNotAfter(time, name, Times.toEndInstant(sentAt, zone), "MSH-7"));
+          return Times.requirePast(time, name);
+        });
+  }
+
+  /**
+   * Adds a row with the order of its {@code revision}. If {@code isTimeRepeated}, later messages
+   * may have the revision's time, so MSH-7 orders them.
+   */
+  void addFact(Observation.Builder fact, long revision, boolean isTimeRepeated) {
+    long from = revision - revision % 4;
+    long to = isTimeRepeated ? from + 4 : from;
+    long second = revision % TIER / 4;
+    String sentAt = findSentTime().orElse(null);
+    ZoneOffsetTransition overlap =
+        zone == null || second > Instant.now().getEpochSecond() + TimeUnit.DAYS.toSeconds(1)
+            ? null
+            : zone.getRules()
+                .getTransition(LocalDateTime.ofInstant(Instant.ofEpochSecond(second), zone));
+    if (overlap != null) {
+      // The local times of an hour that occurs twice have no order.
+      from += (overlap.toEpochSecond() + overlap.getDuration().toSeconds() - second) * 4;
+      to = from - overlap.getDuration().toSeconds() * 4;
+      sentAt = getSegment("MSH").getText(7).matches(".*[+-].*") ? sentAt : null;
+    }
+    translation.addObservation(
+        fact.order(
+                new Observation.Order(
+                    from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null))
+            .build()
+            .withEarlierReading(new Observation.EarlierReading(null, null)));
+  }
+
+  /** Returns the segments from the current order's ORC up to the current segment. */
+  List<Hl7Segment> listOrderSegments() {
+    return orderSegments;
   }
 
   long toSecond(String time) {

@@ -163,7 +163,7 @@ final class MessageTranslator {
           "segment " + (index + 1),
           () -> {
             switch (segment.name()) {
-              case "OBR" -> results.translateOrder(segment);
+              case "OBR" -> results.translateOrder(segment, following);
               case "OBX" -> results.translateResult(segment, following);
               case "RXD" -> PharmacySegments.translateDispense(segment, following, context);
               case "ORC" -> {
@@ -171,6 +171,10 @@ final class MessageTranslator {
                   PharmacySegments.translateOrder(segment, following, context);
                 }
               }
+              case "RXO", "RXE", "RXC" -> PharmacySegments.checkPosition(segment, type, context);
+              case "RXA", "RXG", "PRB" ->
+                  throw new InvalidRecordException(
+                      segment.name() + " has clinical content that is not read");
               case "AL1", "IAM" -> AdtSegments.translateSegment(segment, context);
               // With an order or a result, these give its reason, which may only be suspected.
               case "PV1", "DG1", "PR1" -> {

@@ -2,12 +2,16 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
+import com.cireda.ledger.feeds.Course;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.cireda.ledger.feeds.Times;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,11 @@ final class PharmacySegments {
   static void translateOrder(Hl7Segment order, List<Hl7Segment> following, MessageContext context) {
     Hl7Segment encoded = findInGroup(following, "RXE");
     Hl7Segment requested = findInGroup(following, "RXO");
+    OrderControl control = OrderControl.readControl(order);
+    if (control == OrderControl.UNCHANGED) {
+      context.translation.addUnsupported("ORC with control code " + order.getCode(1));
+      return;
+    }
     int idField = order.getText(2).isEmpty() ? 3 : 2;
     String orderId = MessageContext.getFirstNonEmpty(order.getText(idField), encoded.getText(15));
     if (orderId.isEmpty()) {
@@ -30,50 +39,142 @@ final class PharmacySegments {
     Observation.Namespace namespace = context.getNamespace(order.getNamespace(idField));
     // Some senders repeat the order's first ORC-9 in each change, so the message's time decides.
     String revisedAt = context.getRecordedTime();
-    boolean ended =
-        Set.of("DC", "OD", "DR", "HD", "OH", "HR", "RP", "RU", "RQ").contains(order.getCode(1))
-            || Set.of("DC", "HD", "RP").contains(order.getCode(5));
+    boolean isOriginal = control == OrderControl.NEW || control == OrderControl.SUCCESSOR;
+    var instance =
+        Observation.Instance.of(
+            isOriginal ? "original" : "update", "", idField == 2 ? order.getText(3) : "");
+    String effectiveAt =
+        order
+            .findTime(15)
+            .or(() -> order.findTime(9).map(time -> Times.requirePast(time, "ORC-9")))
+            .orElse(revisedAt);
+    boolean ended = control == OrderControl.STOPPED || control == OrderControl.COMPLETED;
     boolean hasDrug = encoded.segment() != null || requested.segment() != null;
-    if (isCancelled(order) || (ended && !hasDrug)) {
-      context.translation.addObservation(
-          Observation.builder(context.getPatientId(), recordId, context.toRevision(1, revisedAt, 2))
+    long revision;
+    Observation.Builder fact;
+    if (control == OrderControl.CANCELLED) {
+      revision = context.toRevision(1, revisedAt, 2);
+      fact = Observation.builder(context.getPatientId(), recordId, revision).status("retracted");
+    } else if (ended && !hasDrug) {
+      revision = context.toRevision(1, revisedAt, 2);
+      fact =
+          Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
-              .namespace(namespace)
-              .build());
-      return;
+              .inherits("content")
+              .validTo(
+                  control == OrderControl.STOPPED
+                      ? effectiveAt
+                      : Course.addSupply(effectiveAt, null));
+    } else {
+      // A resent new order, whose MSH-7 is later, must not undo a change. A replacement follows the
+      // end of what it replaces.
+      revision =
+          context.toRevision(
+              control == OrderControl.NEW ? 0 : 1,
+              revisedAt,
+              ended ? 1 : order.getCode(1).equals("RO") ? 3 : 0);
+      Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
+      fact =
+          startFact(
+              "medicationOrder",
+              drug.getCoding(drug.name().equals("RXO") ? 1 : 2),
+              listComponents(listGroup(following)),
+              recordId,
+              revision,
+              context);
+      addRoute(fact, following, context);
+      setPeriod(
+          fact, Timings.readCourses(order, listGroup(following)), control, effectiveAt, context);
+      if (control == OrderControl.NEW) {
+        fact.reissueRevision(context.toRevision(1, revisedAt, 0));
+      }
     }
-    Hl7Segment timing = findInGroup(following, "TQ1");
-    String effectiveAt = order.findTime(15).or(() -> order.findTime(9)).orElse(revisedAt);
-    String start =
-        timing
-            .findTime(7)
-            .or(() -> encoded.findTime(1, 4))
-            .or(() -> order.findTime(7, 4))
-            .orElse(effectiveAt);
+    if (control == OrderControl.STOPPED) {
+      fact.qualifier(Qualifiers.STOPPED);
+    }
+    context.addFact(fact.namespace(namespace).instance(instance), revision, false);
+  }
+
+  private static void setPeriod(
+      Observation.Builder fact,
+      List<Course> courses,
+      OrderControl control,
+      String effectiveAt,
+      MessageContext context) {
+    Optional<String> statedStart =
+        courses.stream().flatMap(course -> course.findStart().stream()).findFirst();
+    String start = statedStart.orElse(effectiveAt);
     String end =
-        timing
-            .findTime(8)
-            .or(() -> encoded.findTime(1, 5))
-            .or(() -> order.findTime(7, 5))
+        courses.stream()
+            .limit(1)
+            .flatMap(course -> course.findEnd(start).stream())
+            .findFirst()
+            .or(() ->
+                courses.stream()
+                    .skip(1)
+                    .filter(_ -> courses.getFirst().steps().size() == 1)
+                    .flatMap(course -> course.findEnd(start).stream())
+                    .findFirst())
             .orElse(null);
-    if (ended && (end == null || context.toSecond(effectiveAt) < context.toSecond(end))) {
+    if (control == OrderControl.STOPPED
+        && (end == null || context.toSecond(effectiveAt) < context.toSecond(end))) {
       end = context.toSecond(effectiveAt) < context.toSecond(start) ? start : effectiveAt;
+    } else if (control == OrderControl.COMPLETED && end == null) {
+      end =
+          Course.addSupply(
+              context.toSecond(effectiveAt) < context.toSecond(start) ? start : effectiveAt, null);
     }
-    // A resent new order, whose MSH-7 is later, must not undo a change.
-    int tier = order.getCode(1).equals("NW") && !ended ? 0 : 1;
+    // The timing of a change that starts with it, or later, is that of the new dose.
+    long changedAt =
+        Math.min(context.toSecond(effectiveAt), context.toSecond(context.getRecordedTime()));
+    boolean startsWithChange =
+        control != OrderControl.NEW
+            && context.toSecond(start) > changedAt - TimeUnit.DAYS.toSeconds(1);
+    fact.validFrom(start)
+        .validTo(end)
+        .inherits(statedStart.isEmpty() || startsWithChange ? "start" : null);
+  }
+
+  /** Refuses a drug segment that no order or fill reads. */
+  static void checkPosition(Hl7Segment segment, String messageType, MessageContext context) {
+    if (!messageType.equals("RDS") && !(messageType.equals("RDE") && context.hasSegment("ORC"))) {
+      throw new InvalidRecordException(
+          segment.name() + " is read only in an RDS message or after the ORC of an RDE message");
+    }
+    if (messageType.equals("RDE")
+        && !segment.name().equals("RXC")
+        && context.listOrderSegments().stream()
+            .filter(other -> other.name().equals(segment.name()))
+            .skip(1)
+            .findAny()
+            .isPresent()) {
+      throw new InvalidRecordException(
+          "the order has a second " + segment.name() + "; each drug needs its own ORC");
+    }
+  }
+
+  /** Returns the last run of RXC segments, since the pharmacy's replace the prescriber's. */
+  private static List<Hl7Segment> listComponents(List<Hl7Segment> segments) {
+    return segments.reversed().stream()
+        .dropWhile(segment -> !segment.name().equals("RXC"))
+        .takeWhile(segment -> !Set.of("RXO", "RXE", "RXD").contains(segment.name()))
+        .filter(segment -> segment.name().equals("RXC"))
+        .toList()
+        .reversed();
+  }
+
+  private static Observation.Builder startFact(
+      String type,
+      Coding drug,
+      List<Hl7Segment> components,
+      String recordId,
+      long revision,
+      MessageContext context) {
+    Optional<Coding> mixture =
+        drug.addIngredients(components.stream().map(component -> component.getCoding(2)).toList());
     Observation.Builder fact =
-        (encoded.segment() == null && requested.segment() != null
-                ? requested.getCoding(1)
-                : encoded.getCoding(2))
-            .startObservation(
-                "medicationOrder",
-                context.getPatientId(),
-                recordId,
-                context.toRevision(tier, revisedAt, ended ? 1 : 0))
-            .namespace(namespace)
-            .validFrom(start)
-            .validTo(end);
-    addWithRoute(fact, following, context);
+        mixture.orElse(drug).startObservation(type, context.getPatientId(), recordId, revision);
+    return mixture.isPresent() ? fact.qualifier(Qualifiers.MIXTURE) : fact;
   }
 
   static void translateDispense(
@@ -93,18 +194,26 @@ final class PharmacySegments {
             dispense.getText(1),
             drug.code(),
             dispense.getText(3).substring(0, Math.min(8, dispense.getText(3).length())));
-    String revisedAt = order.findTime(9).orElseGet(context::getRecordedTime);
+    String revisedAt = context.findPastTime(order, 9).orElseGet(context::getRecordedTime);
+    boolean isTimeRepeated = !order.getText(9).isEmpty();
+    OrderControl control = OrderControl.readControl(order);
     Observation.Namespace namespace =
         context.getNamespace(
             MessageContext.getFirstNonEmpty(
                 dispense.getNamespace(7), dispense.getCode(30), order.getNamespace(3)));
-    if (isCancelled(order)) {
-      context.translation.addObservation(
-          Observation.builder(context.getPatientId(), recordId, context.toRevision(0, revisedAt, 2))
+    if (control == OrderControl.CANCELLED) {
+      long revision = context.toRevision(0, revisedAt, 2);
+      context.addFact(
+          Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
-              .namespace(namespace)
-              .build());
+              .namespace(namespace),
+          revision,
+          isTimeRepeated);
       return;
+    }
+    if (Set.of("DF", "UF").contains(order.getCode(1))) {
+      throw new InvalidRecordException(
+          "ORC-1 '" + order.getCode(1) + "' refuses a refill, but RXD reports a fill");
     }
     if (ResultValue.parse(dispense.getText(4)).value() instanceof BigDecimal amount
         && amount.signum() <= 0) {
@@ -114,23 +223,28 @@ final class PharmacySegments {
               + ", which may reverse all or part of a fill; send a reversal with ORC-1 CA");
     }
     int rank = Set.of("XO", "XX", "XR").contains(order.getCode(1)) ? 1 : 0;
+    long revision = context.toRevision(0, revisedAt, rank);
+    List<Hl7Segment> ordered =
+        context.listOrderSegments().stream()
+            .takeWhile(segment -> !segment.name().equals("RXD"))
+            .toList();
+    List<Hl7Segment> components = listInGroup(following, "RXC");
     Observation.Builder fact =
-        drug.startObservation(
+        startFact(
                 "medicationDispense",
-                context.getPatientId(),
+                drug,
+                components.isEmpty() ? listComponents(ordered) : components,
                 recordId,
-                context.toRevision(0, revisedAt, rank))
+                revision,
+                context)
             .namespace(namespace)
             .validFrom(filledAt)
-            .daysSupply(findDaysSupply(dispense, context.getSegment("TQ1")));
-    addWithRoute(fact, following, context);
+            .daysSupply(findDaysSupply(dispense, filledAt, order, ordered));
+    addRoute(fact, following, context);
+    context.addFact(fact, revision, isTimeRepeated);
   }
 
-  private static boolean isCancelled(Hl7Segment order) {
-    return Set.of("CA", "OC", "CR").contains(order.getCode(1)) || order.getCode(5).equals("CA");
-  }
-
-  private static void addWithRoute(
+  private static void addRoute(
       Observation.Builder fact, List<Hl7Segment> following, MessageContext context) {
     List<Hl7Segment> routes = listInGroup(following, "RXR");
     if (routes.isEmpty()) {
@@ -141,17 +255,19 @@ final class PharmacySegments {
             .allMatch(route ->
                 IntStream.of(1, 2, 4, 5)
                     .anyMatch(component -> Qualifiers.isTopicalRoute(route.getText(1, component))));
-    if (context.translation.chooseReading(topical, routes.getFirst().getCode(1).equals("TP"))) {
+    if (topical) {
       fact.qualifier(Qualifiers.TOPICAL);
     }
-    context.translation.addObservation(fact.build());
+  }
+
+  private static List<Hl7Segment> listGroup(List<Hl7Segment> following) {
+    return following.stream()
+        .takeWhile(segment -> !Set.of("PID", "ORC", "RXD").contains(segment.name()))
+        .toList();
   }
 
   private static List<Hl7Segment> listInGroup(List<Hl7Segment> following, String name) {
-    return following.stream()
-        .takeWhile(segment -> !Set.of("PID", "ORC", "RXD").contains(segment.name()))
-        .filter(segment -> segment.name().equals(name))
-        .toList();
+    return listGroup(following).stream().filter(segment -> segment.name().equals(name)).toList();
   }
 
   /** Returns the group's last segment of that name, or an empty one. */
@@ -163,7 +279,8 @@ final class PharmacySegments {
   /**
    * RXD has no days' supply: it is the amount over the daily dose, or else the order's duration.
    */
-  private static @Nullable Integer findDaysSupply(Hl7Segment dispense, Hl7Segment timing) {
+  private static @Nullable Integer findDaysSupply(
+      Hl7Segment dispense, String filledAt, Hl7Segment order, List<Hl7Segment> ordered) {
     double amount = parseQuantity(dispense.getText(4));
     double dailyDose = parseQuantity(dispense.getText(12));
     // RXD-12 is defined in the dispensed units.
@@ -173,10 +290,21 @@ final class PharmacySegments {
         && (doseUnit.isEmpty() || doseUnit.equalsIgnoreCase(dispense.getText(5)))) {
       return (int) Math.ceil(amount / dailyDose);
     }
-    double duration = parseQuantity(timing.getText(6));
-    return duration > 0 && timing.getText(6, 2).matches("(?i)d|days?")
-        ? Integer.valueOf((int) Math.ceil(duration))
-        : null;
+    // The end of an order with refills is that of its last fill.
+    boolean hasRefills =
+        dispense.getText(8).matches("[1-9]\\d*")
+            || ordered.stream()
+                .anyMatch(segment ->
+                    segment.name().equals("RXE") && segment.getText(12).matches("[1-9]\\d*"));
+    return Timings.readCourses(order, ordered).stream()
+        .flatMap(course ->
+            course
+                .removeEnds()
+                .findDaysSupply(filledAt)
+                .or(() -> hasRefills ? Optional.empty() : course.findDaysSupply(filledAt))
+                .stream())
+        .findFirst()
+        .orElse(null);
   }
 
   private static double parseQuantity(String text) {

@@ -23,11 +23,15 @@ final class ResultSegments {
 
   private static final Pattern EXPONENT = Pattern.compile("\\d(/.*)?");
 
-  private record OrderNumber(String value, Observation.@Nullable Namespace namespace) {}
+  private record OrderNumber(
+      String value, Observation.@Nullable Namespace namespace, boolean isPlacerNumber) {}
 
   private final MessageContext context;
   private final String factType;
   private final Map<String, Integer> occurrenceCounts = new HashMap<>();
+
+  /** How many OBX segments of the current order have each code, sub-id and time. */
+  private final Map<String, Integer> countsByTimeKey = new HashMap<>();
 
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
@@ -35,14 +39,29 @@ final class ResultSegments {
   }
 
   /** A cancelled order may come without OBX segments. */
-  void translateOrder(Hl7Segment order) {
+  void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
+    countsByTimeKey.clear();
+    following.stream()
+        .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
+        .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
+        .forEach(result -> countsByTimeKey.merge(formatTimeKey(result), 1, Integer::sum));
     if (order.getCode(25).equals("X")) {
-      context.translation.addObservation(
+      context.addFact(
           Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
               .status("retracted")
               .prefix()
               .namespace(getOrderNumber().namespace())
-              .build());
+              .instance(
+                  new Observation.Instance(
+                      "correction",
+                      null,
+                      null,
+                      order.findTime(7).orElse(null),
+                      getOrderNumber().isPlacerNumber(),
+                      null,
+                      null)),
+          getRevision("X"),
+          false);
     }
   }
 
@@ -74,10 +93,12 @@ final class ResultSegments {
     }
     long revision = getRevision(status);
     if (Set.of("D", "W", "X").contains(status)) {
-      context.translation.addObservation(
-          addOrder(Observation.builder(context.getPatientId(), recordId, revision))
-              .status(status.equals("W") ? "reassigned" : "retracted")
-              .build());
+      addResult(
+          Observation.builder(context.getPatientId(), recordId, revision)
+              .status(status.equals("W") ? "reassigned" : "retracted"),
+          result,
+          following,
+          key);
       return;
     }
     boolean pending = status.equals("I");
@@ -85,14 +106,7 @@ final class ResultSegments {
         coding
             .startObservation(factType, context.getPatientId(), recordId, revision)
             .validFrom(
-                result
-                    .findTime(14)
-                    .or(() -> context.getSegment("OBR").findTime(7))
-                    .or(() ->
-                        streamSpecimens(following)
-                            .flatMap(specimen -> specimen.findTime(17).stream())
-                            .findFirst()
-                            .filter(_ -> context.translation.chooseReading(true, false)))
+                findObservationTime(result, following)
                     .or(() ->
                         pending || !context.hasSegment("OBR")
                             ? Optional.of(context.getRecordedTime())
@@ -105,14 +119,62 @@ final class ResultSegments {
     } else {
       readValue(result, valueType).ifPresent(value -> value.applyTo(fact, readUnit(result)));
     }
-    addOrder(fact);
     if (isUndatedFinal(status)) {
       fact.reissueRevision(context.toRevision(3, context.getRecordedTime(), 0));
     }
     if (isHemolyzed(result, following)) {
       fact.qualifier(Qualifiers.HEMOLYZED);
     }
-    context.translation.addObservation(fact.build());
+    addResult(fact, result, following, key);
+  }
+
+  private Optional<String> findObservationTime(Hl7Segment result, List<Hl7Segment> following) {
+    return result
+        .findTime(14)
+        .or(() -> context.getSegment("OBR").findTime(7))
+        .or(() ->
+            streamSpecimens(following)
+                .flatMap(specimen -> specimen.findTime(17).stream())
+                .findFirst());
+  }
+
+  /** An order number may be used again, so its patient and time also identify a result. */
+  private void addResult(
+      Observation.Builder fact, Hl7Segment result, List<Hl7Segment> following, String key) {
+    Hl7Segment order = context.getSegment("OBR");
+    String status = result.getCode(11);
+    if (context.hasSegment("OBR")) {
+      String role =
+          switch (status) {
+            case "I", "P", "R", "S" -> "provisional";
+            case "C", "A", "D", "W", "X" -> "correction";
+            default -> order.getCode(25).equals("C") ? "correction" : "original";
+          };
+      String timeKey = formatTimeKey(result);
+      int occurrence =
+          occurrenceCounts.merge(
+              context.getPatientId() + key + "\r" + order.getText(7) + timeKey, 1, Integer::sum);
+      fact.groupPrefix(getOrderPrefix())
+          .namespace(getOrderNumber().namespace())
+          .instance(
+              new Observation.Instance(
+                  role,
+                  null,
+                  Integer.toString(occurrence),
+                  findObservationTime(result, following).orElse(null),
+                  getOrderNumber().isPlacerNumber(),
+                  key,
+                  // The lines of a text may be fewer in its correction.
+                  result.getCode(2).equals("NM") || result.getCode(2).equals("SN")
+                      ? countsByTimeKey.get(timeKey)
+                      : null));
+    }
+    context.addFact(fact, getRevision(status), !order.getText(22).isEmpty());
+  }
+
+  private static String formatTimeKey(Hl7Segment result) {
+    return String.join(
+        "\r", result.getText(3), result.getText(3, 4), result.getText(4), result.getText(14));
   }
 
   /**
@@ -121,7 +183,8 @@ final class ResultSegments {
    * deletion. The ledger reissues it after a deletion if it is not a resend.
    */
   private long getRevision(String status) {
-    String time = context.getSegment("OBR").findTime(22).orElseGet(context::getRecordedTime);
+    String time =
+        context.findPastTime(context.getSegment("OBR"), 22).orElseGet(context::getRecordedTime);
     if (FINAL_STATUSES.contains(status)) {
       return context.toRevision(isUndatedFinal(status) ? 2 : 3, time, 0);
     }
@@ -139,12 +202,6 @@ final class ResultSegments {
     return FINAL_STATUSES.contains(status) && context.getSegment("OBR").findTime(22).isEmpty();
   }
 
-  private Observation.Builder addOrder(Observation.Builder fact) {
-    return context.hasSegment("OBR")
-        ? fact.groupPrefix(getOrderPrefix()).namespace(getOrderNumber().namespace())
-        : fact;
-  }
-
   /** One accession number may cover several panels, which are cancelled separately. */
   private String getOrderPrefix() {
     return "OBX/" + getOrderNumber().value() + "/" + context.getSegment("OBR").getText(4) + "/";
@@ -156,7 +213,7 @@ final class ResultSegments {
         Hl7Segment order = context.getSegment(name);
         if (!order.getText(field).isEmpty()) {
           return new OrderNumber(
-              order.getText(field), context.getNamespace(order.getNamespace(field)));
+              order.getText(field), context.getNamespace(order.getNamespace(field)), field == 2);
         }
       }
     }
@@ -168,7 +225,7 @@ final class ResultSegments {
     String code = result.getText(6);
     String text = result.getText(6, 2);
     return !code.isEmpty() && EXPONENT.matcher(text).matches() && result.getText(6, 3).isEmpty()
-        ? context.translation.chooseReading(code + "^" + text, code)
+        ? code + "^" + text
         : MessageContext.getFirstNonEmpty(code, text);
   }
 

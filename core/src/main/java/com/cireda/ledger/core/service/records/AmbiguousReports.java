@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -83,20 +84,18 @@ final class AmbiguousReports {
   }
 
   private static QuarantineItem createItem(String itemId, Fact report) {
-    return QuarantineItem.newBuilder()
-        .setQuarantineId(itemId)
-        .addPatientIds(report.getPatientId())
-        .addTypes(report.getType())
-        .setCause(
-            "revision "
-                + report.getRevision()
-                + " of record '"
-                + report.getRecordId()
-                + "' for patient '"
-                + report.getPatientId()
-                + "' is saved but not effective. It was sent after a retraction, so it is"
-                + " either a resend of the retracted report or a new report. Send a new"
-                + " report again as a correction; for a resend, resolve this item")
-        .build();
+    return RecordConflicts.createItem(
+        itemId,
+        report,
+        List.of(),
+        "revision "
+            + report.getRevision()
+            + " of record '"
+            + report.getRecordId()
+            + "' for patient '"
+            + report.getPatientId()
+            + "' is saved but not effective. It was sent after a retraction or correction, so it is"
+            + " either a resend of the retracted report or a new report. Send a new"
+            + " report again as a correction; for a resend, resolve this item");
   }
 }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -38,20 +40,9 @@ public final class RecordDirectory {
       hasFiling |= row.hasFiling();
     }
     entries.loadEntries(recordIds);
-    List<Fact> facts =
-        hasFiling
-            ? RevisionTies.breakTies(
-                new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(rows),
-                entries,
-                proposal)
-            : rows;
-    var sent = new ArrayList<Fact>(facts.size());
-    for (Fact fact : facts) {
-      sent.add(
-          fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
-              ? fact
-              : fact.toBuilder().clearGroupPrefix().clearFiling().build());
-    }
+    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
+    List<Fact> facts = hasFiling ? fileRows(snapshot, rows, entries, releases, proposal) : rows;
+    List<Fact> sent = facts.stream().map(RecordDirectory::removeFiling).toList();
     var finder = new RevisionFinder(entries, sent);
     var accepted = new ArrayList<Fact>(facts.size());
     var result = new ArrayList<Fact>(facts.size());
@@ -61,8 +52,9 @@ public final class RecordDirectory {
       String violation = RecordLimits.findViolation(entries.getEntry(fact.getRecordId()), fact);
       if (violation == null) {
         accepted.add(facts.get(index));
+        checkPatient(snapshot, facts.get(index), entries, finder, proposal);
         result.add(fact);
-        keepRestatement(fact, facts.get(index).getFiling().getRestatementRevision(), entries);
+        Restatements.keepRestatement(fact, facts.get(index).getFiling(), entries);
         trackFact(snapshot, finder, fact, entries, derived);
       } else {
         RecordLimits.proposeQuarantine(facts.get(index), violation, proposal);
@@ -73,49 +65,101 @@ public final class RecordDirectory {
       // would contradict a record that arrives later with that revision.
       trackFact(snapshot, finder, retraction, entries, derived);
     }
-    for (Fact restatement : listDueRestatements(entries)) {
+    for (Fact restatement : Restatements.listDue(entries, finder)) {
       result.add(restatement);
       trackFact(snapshot, finder, restatement, entries, derived);
     }
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     result.addAll(derived);
-    return result;
+    return releases.replaceVariants(
+        accepted,
+        result,
+        keys -> entries.readRevisions(keys.stream().map(RecordKey::recordId).distinct().toList()));
   }
 
-  /** A claim's key includes its patient, so only its ties need the directory. */
+  /** Completes the record ids of {@code rows}, and then their revisions. */
+  private static List<Fact> fileRows(
+      Snapshot snapshot,
+      List<Fact> rows,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    List<Fact> facts = releases.adoptRecordIds(rows, entries);
+    facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
+    facts = new RecordInstances(snapshot, entries, proposal).assignRecordIds(facts);
+    facts = RevisionTies.breakTies(facts, entries, releases, proposal);
+    return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
+  }
+
+  /** A claim's key includes its patient, so only its ties and moves need the directory. */
   public static List<Fact> trackClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
-    if (rows.stream().noneMatch(Fact::hasFiling)) {
-      return rows;
-    }
+
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
-    List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, proposal);
+    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
+    List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, releases, proposal);
+    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries);
     entries.proposeChanges();
-    return facts.stream().map(fact -> fact.toBuilder().clearFiling().build()).toList();
+    return releases.replaceVariants(
+        facts,
+        Stream.concat(facts.stream().map(RecordDirectory::removeFiling), withdrawals.stream())
+            .toList(),
+        entries::readRecords);
   }
 
-  private static void keepRestatement(Fact fact, long revision, RecordEntries entries) {
-    if (revision != 0
-        && revision > entries.getEntry(fact.getRecordId()).getRestatement().getRevision()) {
-      entries.putEntry(
-          fact.getRecordId(),
-          entries.getEntry(fact.getRecordId()).toBuilder()
-              .setRestatement(fact.toBuilder().setRevision(revision))
-              .build());
+  private static Fact removeFiling(Fact fact) {
+    return fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
+        ? fact
+        : fact.toBuilder().clearGroupPrefix().clearFiling().build();
+  }
+
+  /**
+   * Flags the patients of a record that {@code fact} may leave with, or take from, the wrong one.
+   */
+  private static void checkPatient(
+      Snapshot snapshot,
+      Fact fact,
+      RecordEntries entries,
+      RevisionFinder finder,
+      Proposal proposal) {
+    RecordHolders entry = entries.getEntry(fact.getRecordId());
+    for (RecordHolders.Holder other : entry.getHoldersList()) {
+      if (other.getPatientId().equals(fact.getPatientId())) {
+        continue;
+      }
+      boolean isSameMember =
+          snapshot.hasSameHolder(fact.getSourceId(), other.getPatientId(), fact.getPatientId());
+      String cause = null;
+      if (fact.getStatus() == Fact.Status.ACTIVE
+          && fact.hasFiling()
+          && !isSameMember
+          && other.getHighestRevision() == fact.getRevision()
+          && RecordEntries.findHighestRevision(entry).orElseThrow() == fact.getRevision()) {
+        cause =
+            "has one revision for two patients, and is effective for both. Send a higher revision for the right patient, and resolve this item";
+      } else if (fact.getStatus() == Fact.Status.REASSIGNED
+          && isSameMember
+          && other.getHighestRevision() < fact.getRevision()
+          && isMerged(snapshot, fact)) {
+        cause =
+            "was withdrawn under another id of a merged member. If the merge is wrong, send the record again with a higher revision; then resolve this item";
+      }
+      List<Fact> affected =
+          cause == null
+              ? List.of()
+              : finder.listVariants(fact.getRecordId(), other.getHighestRevision()).stream()
+                  .filter(variant -> variant.getPatientId().equals(other.getPatientId()))
+                  .toList();
+      if (cause != null && !affected.isEmpty()) {
+        RecordConflicts.proposeQuarantine(fact, affected, cause, proposal);
+      }
     }
   }
 
-  /** Lists the facts that were stated again after the retraction that now ends their record. */
-  private static List<Fact> listDueRestatements(RecordEntries entries) {
-    var due = new ArrayList<Fact>();
-    entries.forEachChange((_, entry) -> {
-      long retractionRevision = entry.getReissues().getRetractionRevision();
-      if (entry.getRestatement().getRevision() > retractionRevision
-          && RecordEntries.findHighestRevision(entry).orElse(0) <= retractionRevision) {
-        due.add(entry.getRestatement());
-      }
-    });
-    return due;
+  private static boolean isMerged(Snapshot snapshot, Fact fact) {
+    Member member =
+        snapshot.findMember(snapshot.getHolder(fact.getSourceId(), fact.getPatientId()));
+    return member != null && member.getMergedFromCount() > 0;
   }
 
   /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */
@@ -172,7 +216,7 @@ public final class RecordDirectory {
   }
 
   /** Returns the holders with {@code fact} added. */
-  private static RecordHolders addHolder(RecordHolders known, Fact fact, List<Fact> markers) {
+  static RecordHolders addHolder(RecordHolders known, Fact fact, List<Fact> markers) {
     var updated = known.toBuilder().clearHolders();
     for (RecordHolders.Holder holder : known.getHoldersList()) {
       if (!holder.getPatientId().equals(fact.getPatientId())) {

@@ -195,7 +195,7 @@ final class RecordEntries {
         });
   }
 
-  private void countComparedRevisions(int revisionCount) {
+  void countComparedRevisions(int revisionCount) {
     comparedRevisionCount += revisionCount;
     if (comparedRevisionCount > MAX_COMPARED_REVISION_COUNT) {
       throw new LedgerException(

@@ -55,10 +55,15 @@ final class RecordGroups {
       }
     });
     entries.loadEntries(retractions.stream().map(Fact::getRecordId).toList());
-    // A prefix covers lower revisions only.
-    retractions.removeIf(retraction ->
-        entries.getEntry(retraction.getRecordId()).getHoldersList().stream()
-            .anyMatch(holder -> holder.getHighestRevision() >= retraction.getRevision()));
+    // A prefix covers lower revisions only, but it also tells whether a report follows a
+    // retraction.
+    retractions.removeIf(retraction -> {
+      RecordHolders entry = entries.getEntry(retraction.getRecordId());
+      long highestRevision = RecordEntries.findHighestRevision(entry).orElse(-1);
+      return highestRevision == retraction.getRevision()
+          || (highestRevision > retraction.getRevision()
+              && entry.getReissues().getReportsCount() == 0);
+    });
     return retractions;
   }
 

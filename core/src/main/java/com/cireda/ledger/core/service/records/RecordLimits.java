@@ -1,12 +1,10 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Proposal;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.TextFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordLimits {
   static final int MAX_PATIENT_COUNT = 16;
   static final int MAX_REPORT_COUNT = 100;
+  static final int MAX_INSTANCE_COUNT = 4000;
 
   /** Of the rows that one batch stores or withdraws, with those that the directory derives. */
   private static final int MAX_DERIVED_ROW_COUNT = 200_000;
@@ -42,25 +41,18 @@ final class RecordLimits {
 
   /** The item's id is a hash of the row, so a redelivery opens no second one. */
   static void proposeQuarantine(Fact fact, String violation, Proposal proposal) {
-    var item =
-        QuarantineItem.newBuilder()
-            .setQuarantineId("record-limit-" + Hashing.sha256().hashBytes(fact.toByteArray()))
-            .setCause(
-                "record '"
-                    + fact.getRecordId()
-                    + "' "
-                    + violation
-                    + ", which is the limit; send this row with a recordId of its own")
-            .setContent(TextFormat.printer().escapingNonAscii(false).printToString(fact))
-            .addPatientIds(fact.getPatientId());
-    if (fact.getStatus() == Fact.Status.ACTIVE) {
-      item.addTypes(fact.getType());
-    }
-    proposal
-        .editCatalog()
-        .getProgressBuilder()
-        .setSourceId(fact.getSourceId())
-        .addQuarantined(item);
+    RecordConflicts.proposeItem(
+        RecordConflicts.createItem(
+            "record-limit-" + Hashing.sha256().hashBytes(fact.toByteArray()),
+            fact,
+            List.of(),
+            "record '"
+                + fact.getRecordId()
+                + "' "
+                + violation
+                + ", which is the limit; send this row with a recordId of its own"),
+        fact,
+        proposal);
   }
 
   static void checkDerivedRowCount(int rowCount) {

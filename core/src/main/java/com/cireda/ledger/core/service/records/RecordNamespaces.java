@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
@@ -73,6 +74,12 @@ final class RecordNamespaces {
               .setGroupPrefix(
                   fact.getGroupPrefix().isEmpty() ? "" : qualifyId(fact, fact.getGroupPrefix()))
               .build();
+      String baseId = fact.getFiling().getInstance().getBaseId();
+      if (!baseId.isEmpty()) {
+        Fact.Builder builder = filed.toBuilder();
+        builder.getFilingBuilder().getInstanceBuilder().setBaseId(qualifyId(fact, baseId));
+        filed = builder.build();
+      }
     }
     String scopeId = getScopeId(filed);
     RecordHolders entry = entries.getEntry(scopeId);
@@ -129,7 +136,7 @@ final class RecordNamespaces {
     }
     return fact.getFiling().getMatch() == Filing.Match.HINT
         || hasSameMember(fact, entry)
-        || (entry.getNamespace().isEmpty() && hasSameTime(fact));
+        || (entry.getNamespace().isEmpty() && correctsPatient(fact));
   }
 
   private boolean hasSameMember(Fact fact, RecordHolders entry) {
@@ -146,15 +153,33 @@ final class RecordNamespaces {
                 entry.getPrefixRetraction().getPatientId(),
                 batchPatientIds.getOrDefault(getScopeId(fact), "")))
         .anyMatch(patientId ->
-            snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId()));
+            patientId.equals(fact.getPatientId())
+                || (snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId())
+                    && continuesRecord(fact)));
   }
 
-  /** The same number, test and time of day for another patient is a correction of the patient. */
-  private boolean hasSameTime(Fact fact) {
+  /** A merge may be wrong, so it alone does not make two issuers' originals one record. */
+  private boolean continuesRecord(Fact fact) {
+    return fact.getStatus() != Fact.Status.ACTIVE
+        || fact.getFiling().getInstance().getRoleValue() >= RecordInstance.Role.UPDATE_VALUE
+        || entries.readRevisions(List.of(fact.getRecordId())).stream()
+            .anyMatch(stored ->
+                RecordContents.hashEssentials(stored).equals(RecordContents.hashEssentials(fact)));
+  }
+
+  /**
+   * A correction, or the same number, time of day and value, names the right patient of a record.
+   */
+  private boolean correctsPatient(Fact fact) {
     return fact.getStatus() == Fact.Status.ACTIVE
-        && fact.getValidFromDate().isEmpty()
-        && entries.readRevisions(List.of(fact.getRecordId())).stream()
-            .anyMatch(stored -> stored.getValidFrom() == fact.getValidFrom());
+        && (fact.getFiling().getInstance().getRole() == RecordInstance.Role.CORRECTION
+            || (fact.getValidFromDate().isEmpty()
+                && entries.readRevisions(List.of(fact.getRecordId())).stream()
+                    .anyMatch(stored ->
+                        stored.getValidFrom() == fact.getValidFrom()
+                            && (!fact.getFiling().hasInstance()
+                                || RecordContents.hashEssentials(stored)
+                                    .equals(RecordContents.hashEssentials(fact))))));
   }
 
   private boolean isUsed(String id) {

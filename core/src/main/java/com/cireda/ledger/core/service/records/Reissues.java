@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 
 /**
- * Distinguishes a new report of a retracted record from a resend, for sources whose only order is
- * the time of sending. A report is new if it was first sent after the retraction, and the
- * retraction has an earlier revision to refer to. It is then also stored under its reissue
+ * Distinguishes a new report of a retracted or changed record from a resend, for sources whose only
+ * order is the time of sending. A report is new if it was first sent after the retraction or
+ * change, and that has an earlier revision to refer to. It is then also stored under its reissue
  * revision.
  */
 final class Reissues {
@@ -46,6 +46,9 @@ final class Reissues {
       after.setLatestSent(fact);
     }
 
+    if (after.getLatestSent().getRecordId().isEmpty() && followsChange(after, fact)) {
+      readRevision.apply(after.getLatestSent().getRevision()).ifPresent(after::setLatestSent);
+    }
     Fact latest = after.getLatestSent();
     for (int index = 0; index < after.getReportsCount(); index++) {
       Fact report = after.getReports(index);
@@ -113,12 +116,40 @@ final class Reissues {
   }
 
   private static boolean isNewReport(ReissueStateOrBuilder state, Fact report) {
-    return hasRetractedRevision(state)
-        && report.getReissueRevision() > state.getRetractionRevision();
+    return (hasRetractedRevision(state)
+            && report.getReissueRevision() > state.getRetractionRevision())
+        || (followsActiveChange(state, report) && hasChangedReport(state));
+  }
+
+  /** Whether {@code report} was sent after a revision that outranks it. */
+  private static boolean followsChange(ReissueStateOrBuilder state, Fact report) {
+    long revision = state.getLatestSent().getRevision();
+    return report.getRevision() < revision && revision < report.getReissueRevision();
+  }
+
+  /** A report that only repeats the change is not new. */
+  private static boolean followsActiveChange(ReissueStateOrBuilder state, Fact report) {
+    Fact change = state.getLatestSent();
+    return followsChange(state, report)
+        && change.getStatus() == Fact.Status.ACTIVE
+        && !(isSameReport(change, report) && change.getValidTo() == report.getValidTo());
+  }
+
+  private static boolean hasChangedReport(ReissueStateOrBuilder state) {
+    return state.getReportsList().stream()
+        .anyMatch(report -> report.getReissueRevision() <= state.getLatestSent().getRevision());
   }
 
   /** Lists the reports that would be effective if they were new, but may be resends. */
   static List<Fact> listAmbiguousReports(ReissueState state) {
+    Fact change = state.getLatestSent();
+    if (change.hasValidTo()
+        && followsActiveChange(state, state.getLatestRepeat())
+        && state.getReportsList().stream().noneMatch(report -> followsChange(state, report))
+        && (!state.getLatestRepeat().hasValidTo()
+            || state.getLatestRepeat().getValidTo() > change.getValidTo())) {
+      return List.of(state.getLatestRepeat());
+    }
     if (hasRetractedRevision(state)) {
       boolean isWithdrawn =
           state.getLatestSent().getRevision() == state.getRetractionRevision()
@@ -130,7 +161,9 @@ final class Reissues {
           : List.of();
     }
     return state.getRetractionRevision() == 0
-        ? List.of()
+        ? state.getReportsList().stream()
+            .filter(report -> followsActiveChange(state, report) && !hasChangedReport(state))
+            .toList()
         : state.getReportsList().stream()
             .filter(report -> report.getReissueRevision() > state.getLatestSent().getRevision())
             .toList();
@@ -143,6 +176,9 @@ final class Reissues {
   /** Ignores what a resend may add or reword, such as the display text or a comment. */
   static boolean isSameReport(Fact first, Fact second) {
     return first.getPatientId().equals(second.getPatientId())
+        // The id of a result names its test, but that of an order does not name its drug.
+        && (first.getType() != Fact.Type.MEDICATION_ORDER
+            || first.getCode().equals(second.getCode()))
         && first.getValidFrom() == second.getValidFrom()
         && first.getValue() == second.getValue()
         && first.getValueText().equals(second.getValueText())

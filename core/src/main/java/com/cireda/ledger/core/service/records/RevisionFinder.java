@@ -16,7 +16,7 @@ final class RevisionFinder {
 
   private final RecordEntries entries;
   private final Supplier<Map<String, List<Fact>>> batchByRecordId;
-  private final Map<Key, Optional<Fact>> found = new HashMap<>();
+  private final Map<Key, List<Fact>> found = new HashMap<>();
 
   RevisionFinder(RecordEntries entries, List<Fact> batch) {
     this.entries = entries;
@@ -25,6 +25,10 @@ final class RevisionFinder {
   }
 
   Optional<Fact> findRevision(String recordId, long revision) {
+    return listVariants(recordId, revision).stream().findFirst();
+  }
+
+  List<Fact> listVariants(String recordId, long revision) {
     return found.computeIfAbsent(
         new Key(recordId, revision),
         _ ->
@@ -34,6 +38,6 @@ final class RevisionFinder {
                 .filter(fact ->
                     fact.getRevision() == revision && fact.getStatus() == Fact.Status.ACTIVE)
                 .map(fact -> fact.toBuilder().clearSystemTime().build())
-                .findFirst());
+                .toList());
   }
 }

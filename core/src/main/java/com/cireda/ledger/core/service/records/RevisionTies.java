@@ -1,15 +1,19 @@
 package com.cireda.ledger.core.service.records;
 
+import static com.cireda.ledger.core.service.records.RecordContents.getContent;
+import static com.cireda.ledger.core.service.records.RecordContents.isActive;
+
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
-import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RevisionTies {
   private static final Comparator<Fact> PRECEDENCE =
-      Comparator.comparingLong(Fact::getRevision).thenComparing(RevisionTies::isActive);
+      Comparator.comparingLong(Fact::getRevision).thenComparing(RecordContents::isActive);
 
   /** The highest of the record's stored revisions and the batch's so far. */
   private @Nullable Fact latest;
@@ -41,53 +45,120 @@ final class RevisionTies {
   private final boolean isRepeat;
 
   private int remainingRowCount;
+  private final boolean hasWithdrawal;
+  private final EarlierReleases releases;
 
-  private RevisionTies(List<Fact> stored, List<Fact> rows, Proposal proposal) {
+  private RevisionTies(
+      List<Fact> stored, List<Fact> rows, EarlierReleases releases, Proposal proposal) {
     this.proposal = proposal;
+    this.releases = releases;
     stored.forEach(this::addRevision);
-    isRepeat =
+    List<Fact> storedContents =
         stored.stream()
-            .map(RevisionTies::getContent)
-            .collect(Collectors.toSet())
-            .containsAll(rows.stream().map(RevisionTies::getContent).toList());
+            .sorted(Comparator.comparingLong(Fact::getSystemTime))
+            .map(RecordContents::getContent)
+            .toList();
+    List<Fact> contents = rows.stream().map(RecordContents::getContent).toList();
+    hasWithdrawal = !rows.stream().allMatch(RecordContents::isActive);
+    isRepeat =
+        latest != null
+            && new HashSet<>(storedContents).containsAll(contents)
+            && (contents.getLast().equals(getContent(latest))
+                || isSubsequence(contents, storedContents));
     remainingRowCount = rows.size();
+  }
+
+  /** Equal neighbours in {@code contents} count once. */
+  private static boolean isSubsequence(List<Fact> contents, List<Fact> storedContents) {
+    int index = 0;
+    for (Fact stored : storedContents) {
+      while (index < contents.size() && contents.get(index).equals(stored)) {
+        index++;
+      }
+    }
+    return index == contents.size();
   }
 
   /**
    * Returns {@code facts} with their final revisions, and without the tied rows that change
    * nothing.
    */
-  static List<Fact> breakTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+  static List<Fact> breakTies(
+      List<Fact> facts, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+    checkPrefixTies(facts, entries, proposal);
     return assignRevisions(
         facts,
         Fact::getRecordId,
         row -> isContested(row, entries),
         rows -> entries.readRevisions(rows.stream().map(Fact::getRecordId).toList()),
+        releases,
         proposal);
   }
 
   /**
    * For a claims source, whose directory has only the tied records that were retracted, by patient.
    */
-  static List<Fact> breakClaimTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+  static List<Fact> breakClaimTies(
+      List<Fact> facts, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
     Function<Fact, String> getKey = fact -> fact.getPatientId() + '\0' + fact.getRecordId();
     List<Fact> tied = facts.stream().filter(RevisionTies::hasTie).toList();
     entries.loadEntries(tied.stream().map(getKey).toList());
     for (Fact row : tied) {
       if (!isActive(row)) {
-        entries.putEntry(
-            getKey.apply(row),
-            RecordHolders.newBuilder()
-                .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
-                .build());
+        markWithdrawn(getKey.apply(row), row, entries);
       }
     }
+    checkPrefixTies(facts, entries, proposal);
     return assignRevisions(
         facts,
         getKey,
         row -> entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0,
         rows -> entries.readRecords(rows.stream().map(RecordKey::of).toList()),
+        releases,
         proposal);
+  }
+
+  /**
+   * The lines of one version may be in several batches, so a record of several lines that follows
+   * its cancellation cannot be compared with its history, and is quarantined.
+   */
+  private static void checkPrefixTies(List<Fact> facts, RecordEntries entries, Proposal proposal) {
+    Function<Fact, String> getKey =
+        row ->
+            row.getPatientId()
+                + "\0\0"
+                + row.getFiling().getTiePrefix()
+                + row.getFiling().getTieFrom();
+    var lastRows = new LinkedHashMap<String, Fact>();
+    List<Fact> rows =
+        facts.stream().filter(row -> !row.getFiling().getTiePrefix().isEmpty()).toList();
+    rows.forEach(row -> lastRows.put(getKey.apply(row), row));
+    entries.loadEntries(List.copyOf(lastRows.keySet()));
+    rows.stream()
+        .filter(Fact::getPrefix)
+        .forEach(row -> markWithdrawn(getKey.apply(row), row, entries));
+    lastRows.forEach((key, row) -> {
+      if (!row.getPrefix() && entries.getEntry(key).getHoldersCount() > 0) {
+        RecordConflicts.proposeItem(
+            RecordConflicts.createItem(
+                "tie-" + Keys.computeDigest(key),
+                row.toBuilder().clearType().build(),
+                List.of(),
+                "record '"
+                    + row.getFiling().getTiePrefix()
+                    + "' follows a cancellation with the same time, and has no effect. Send a new bill with a later time; for a resend, resolve this item"),
+            row,
+            proposal);
+      }
+    });
+  }
+
+  private static void markWithdrawn(String key, Fact row, RecordEntries entries) {
+    entries.putEntry(
+        key,
+        RecordHolders.newBuilder()
+            .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
+            .build());
   }
 
   /** {@code readRevisions} takes one row of each record. */
@@ -96,6 +167,7 @@ final class RevisionTies {
       Function<Fact, String> getKey,
       Predicate<Fact> isContested,
       UnaryOperator<List<Fact>> readRevisions,
+      EarlierReleases releases,
       Proposal proposal) {
     if (facts.stream().noneMatch(RevisionTies::hasTie)) {
       return facts;
@@ -114,13 +186,18 @@ final class RevisionTies {
             .collect(Collectors.groupingBy(getKey));
     var records = new HashMap<String, RevisionTies>();
     contested.forEach((key, rows) ->
-        records.put(key, new RevisionTies(stored.getOrDefault(key, List.of()), rows, proposal)));
+        records.put(
+            key, new RevisionTies(stored.getOrDefault(key, List.of()), rows, releases, proposal)));
     var result = new ArrayList<Fact>(facts.size());
     OptionalLong revision = OptionalLong.of(facts.getFirst().getRevision());
+    String previousId = "\0";
     for (Fact fact : facts) {
       RevisionTies record = records.get(getKey.apply(fact));
       // A tied prefix retraction belongs to the row before it, and shares its outcome.
-      if (!(fact.getPrefix() && hasTie(fact))) {
+      boolean isRelated =
+          previousId.startsWith(fact.getRecordId()) || fact.getRecordId().startsWith(previousId);
+      if (!(fact.getPrefix() && hasTie(fact) && isRelated)) {
+        previousId = fact.getRecordId();
         revision =
             record == null || fact.getPrefix()
                 ? OptionalLong.of(fact.getRevision())
@@ -158,7 +235,19 @@ final class RevisionTies {
     if ((isRepeat && remainingRowCount > 0) || getContent(row).equals(getContent(current))) {
       return OptionalLong.empty();
     }
-    if (isRepeat && isActive(row) != isActive(current)) {
+    // Release 0.1.0 stored final statuses within the range that is now ordered by arrival.
+    if (row.getFiling().hasEarlierReading()
+        && isActive(row)
+        && row.getRevision() < current.getRevision()
+        && (current.getNegated() || !isActive(current))
+        && row.getFiling().hasOrder()
+        && releases.isFromFirstRelease(current)) {
+      if (wasActive && !isRepeat) {
+        proposeQuarantine(row, current);
+      }
+      return OptionalLong.empty();
+    }
+    if (isRepeat && (hasWithdrawal || !isActive(current))) {
       proposeQuarantine(row, current);
       return OptionalLong.empty();
     }
@@ -168,6 +257,10 @@ final class RevisionTies {
     if (isRepeat) {
       return OptionalLong.empty();
     }
+    if (!wasActive && isActive(row) && row.getRevision() < current.getRevision()) {
+      // The row is the withdrawn original, unless that was lost or quarantined.
+      proposeQuarantine(row, current);
+    }
     // Until something has been withdrawn, a lower revision is an original that arrives late.
     boolean wasWithdrawn = wasActive && highestWithdrawal >= row.getFiling().getTieFrom();
     return OptionalLong.of(
@@ -176,27 +269,22 @@ final class RevisionTies {
 
   private void proposeQuarantine(Fact row, Fact current) {
     Fact active = isActive(row) ? row : current;
-    proposal
-        .editCatalog()
-        .getProgressBuilder()
-        .setSourceId(row.getSourceId())
-        .addQuarantined(
-            QuarantineItem.newBuilder()
-                .setQuarantineId(
-                    "tie-"
-                        + Long.toHexString(
-                            ClaimKeys.hashRecord(active.getPatientId(), row.getRecordId()))
-                        + "-"
-                        + current.getRevision())
-                .addPatientIds(active.getPatientId())
-                .addTypes(active.getType())
-                .setCause(
-                    "record '"
-                        + row.getRecordId()
-                        + (isActive(row)
-                            ? "' was sent again after its retraction"
-                            : "' was retracted again after its reissue")
-                        + ", with no time that tells a change from a resend. Send a change with a later time; for a resend, resolve this item"));
+    RecordConflicts.proposeItem(
+        RecordConflicts.createItem(
+            "tie-"
+                + Long.toHexString(ClaimKeys.hashRecord(active.getPatientId(), row.getRecordId()))
+                + "-"
+                + current.getRevision(),
+            row.toBuilder().setPatientId(active.getPatientId()).build(),
+            List.of(active),
+            "record '"
+                + row.getRecordId()
+                + (isActive(row)
+                    ? "' was sent after its retraction or end"
+                    : "' was retracted again after its reissue")
+                + ", with no time that tells a change from a resend. Send a change with a later time; for a resend, resolve this item"),
+        row,
+        proposal);
   }
 
   private static boolean isContested(Fact row, RecordEntries entries) {
@@ -205,28 +293,13 @@ final class RevisionTies {
   }
 
   private static boolean isTied(Fact row, long revision) {
-    return revision != row.getRevision()
+    return (revision != row.getRevision()
+            || (!isActive(row) && row.getFiling().getTieRule() == Filing.TieRule.ARRIVAL))
         && row.getFiling().getTieFrom() <= revision
         && revision < row.getFiling().getTieTo();
   }
 
   private static boolean hasTie(Fact fact) {
-    return fact.getFiling().getTieTo() != 0;
-  }
-
-  private static boolean isActive(Fact fact) {
-    return fact.getStatus() == Fact.Status.ACTIVE;
-  }
-
-  /** Every withdrawal has the same effect. */
-  private static Fact getContent(Fact fact) {
-    return isActive(fact)
-        ? fact.toBuilder()
-            .clearRevision()
-            .clearSystemTime()
-            .clearFiling()
-            .clearGroupPrefix()
-            .build()
-        : Fact.getDefaultInstance();
+    return fact.getFiling().getTieTo() != 0 && fact.getFiling().getTiePrefix().isEmpty();
   }
 }

@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 
 /** Reads an observation and writes it back as a fact. */
 public final class FactJson {
-  private static final int MAX_RECORD_ID_BYTES = 256;
+  static final int MAX_RECORD_ID_BYTES = 256;
   private static final int MAX_CODE_BYTES = 256;
   private static final int MAX_QUALIFIER_COUNT = 32;
   private static final int MAX_OTHER_CODING_COUNT = 32;
@@ -72,6 +72,7 @@ public final class FactJson {
     if (fact.getStatus() != Fact.Status.ACTIVE && fact.getFiling().getRestatementRevision() != 0) {
       reader.failField("restatementRevision", "requires status active");
     }
+    FilingJson.checkFiling(reader, fact);
     if (hasValidFrom && fact.hasValidTo() && fact.getValidTo() < fact.getValidFrom()) {
       reader.failField("validTo", "must not precede validFrom");
     }
@@ -91,6 +92,10 @@ public final class FactJson {
           fact.setGroupPrefix(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
       case "namespace" -> FilingJson.readNamespace(reader, fact.getFilingBuilder());
       case "tie" -> FilingJson.readTie(reader, fact.getFilingBuilder());
+      case "instance" -> FilingJson.readInstance(reader, fact.getFilingBuilder(), zone);
+      case "order" -> FilingJson.readOrder(reader, fact.getFilingBuilder(), zone);
+      case "inherits" -> FilingJson.readInheritance(reader, fact.getFilingBuilder());
+      case "earlierReading" -> FilingJson.readEarlierReading(reader, fact.getFilingBuilder());
       case "restatementRevision" ->
           fact.getFilingBuilder().setRestatementRevision(reader.getLong(1, Long.MAX_VALUE));
       case "status" -> fact.setStatus(STATUSES.parse(reader.getString()));

@@ -1,11 +1,18 @@
 package com.cireda.ledger.server.gateway.format;
 
+import com.cireda.ledger.core.model.EarlierReading;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.EnumSet;
 
 /**
@@ -17,6 +24,12 @@ final class FilingJson {
       new EnumNames<>(EnumSet.range(Filing.Match.EXACT, Filing.Match.STRICT));
   private static final EnumNames<Filing.TieRule> TIE_RULES =
       new EnumNames<>(EnumSet.of(Filing.TieRule.NEW_CONTENT, Filing.TieRule.ARRIVAL));
+
+  private static final EnumNames<RecordInstance.Role> ROLES =
+      new EnumNames<>(
+          EnumSet.range(RecordInstance.Role.PROVISIONAL, RecordInstance.Role.CORRECTION));
+  private static final EnumNames<Inheritance> INHERITANCES =
+      new EnumNames<>(EnumSet.of(Inheritance.START, Inheritance.CONTENT));
 
   private FilingJson() {}
 
@@ -39,10 +52,88 @@ final class FilingJson {
       switch (field) {
         case "from" -> filing.setTieFrom(reader.getLong(0, Long.MAX_VALUE));
         case "to" -> filing.setTieTo(reader.getLong(1, Long.MAX_VALUE));
+        case "prefix" -> filing.setTiePrefix(readRecordId(reader));
         case "rule" -> filing.setTieRule(TIE_RULES.parse(reader.getString()));
         default -> throw InvalidValueException.ofUnknownField();
       }
     }
     reader.requireField(filing.getTieTo() != 0, "to");
+  }
+
+  static void readInstance(JsonReader reader, Filing.Builder filing, ZoneId zone)
+      throws IOException {
+    RecordInstance.Builder instance =
+        filing.getInstanceBuilder().setRole(RecordInstance.Role.ORIGINAL);
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "role" -> instance.setRole(ROLES.parse(reader.getString()));
+        case "id" -> instance.setId(readRecordId(reader));
+        case "label" -> instance.setLabel(Texts.checkNote(reader.getString()));
+        case "time" -> instance.setTime(readStart(reader, zone));
+        case "count" -> instance.setCount((int) reader.getLong(1, Integer.MAX_VALUE));
+        case "baseId" -> instance.setBaseId(readRecordId(reader));
+        case "recurring" -> instance.setRecurring(reader.getBoolean());
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+  }
+
+  static void readOrder(JsonReader reader, Filing.Builder filing, ZoneId zone) throws IOException {
+    VersionOrder.Builder order = filing.getOrderBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "from" -> order.setFrom(reader.getLong(0, Long.MAX_VALUE));
+        case "to" -> order.setTo(reader.getLong(0, Long.MAX_VALUE));
+        case "counter" -> order.setCounter(reader.getLong(0, Long.MAX_VALUE));
+        case "dated" -> order.setDated(reader.getBoolean());
+        case "sentAt" -> order.setSentAt(readStart(reader, zone));
+        case "currentAt" -> order.setCurrentAt(readStart(reader, zone));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+  }
+
+  static void readInheritance(JsonReader reader, Filing.Builder filing) throws IOException {
+    filing.setInherits(INHERITANCES.parse(reader.getString()));
+  }
+
+  static void readEarlierReading(JsonReader reader, Filing.Builder filing) throws IOException {
+    EarlierReading.Builder reading = filing.getEarlierReadingBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "recordId" -> reading.setRecordId(readRecordId(reader));
+        case "revision" -> reading.setRevision(reader.getLong(0, Long.MAX_VALUE));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+  }
+
+  static void checkFiling(JsonReader reader, Fact.Builder fact) throws IOException {
+    Filing filing = fact.getFiling();
+    if (!fact.getRecordId().startsWith(filing.getInstance().getBaseId())) {
+      reader.failField("instance", "baseId must be a prefix of recordId");
+    }
+    if (!fact.getRecordId().startsWith(filing.getTiePrefix())) {
+      reader.failField("tie", "prefix must be a prefix of recordId");
+    }
+    if (filing.getInherits() == Inheritance.START && fact.getStatus() != Fact.Status.ACTIVE) {
+      reader.failField("inherits", "start requires status active");
+    }
+    if (filing.getInherits() == Inheritance.CONTENT
+        && (fact.getStatus() != Fact.Status.RETRACTED || !fact.hasValidTo())) {
+      reader.failField("inherits", "content requires status retracted and validTo");
+    }
+  }
+
+  private static String readRecordId(JsonReader reader) throws IOException {
+    return Texts.checkIdentifier(reader.getString(), FactJson.MAX_RECORD_ID_BYTES);
+  }
+
+  private static long readStart(JsonReader reader, ZoneId zone) throws IOException {
+    String text = reader.getString();
+    return Times.isDate(text) ? Times.parseDate(text).getStartMicros(zone) : Times.parseTime(text);
   }
 }

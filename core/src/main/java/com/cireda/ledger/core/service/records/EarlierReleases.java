@@ -1,0 +1,188 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.catalog.Environments;
+import com.cireda.ledger.core.model.EarlierReading;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.FormerReading;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.FormerReadings;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.base.Suppliers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * Matches rows with what earlier releases stored for the same input, under another record id,
+ * revision or content. {@link RecordVersions} compares the revisions.
+ */
+final class EarlierReleases {
+  private static final int ENGINE_VERSION = 3;
+
+  /** The system time at which release 0.1.0 ended, or 0 if it did not have the source. */
+  private final Supplier<Long> firstUpgradeTime;
+
+  /** Likewise for the latest release whose readers differ from this one's. */
+  private final Supplier<Long> lastUpgradeTime;
+
+  EarlierReleases(Snapshot snapshot, String sourceId) {
+    Environments environments = snapshot.catalog().getEnvironments();
+    IntFunction<Long> findUpgradeTime =
+        engineVersion -> {
+          long time =
+              Math.min(environments.findEngineStartTime(engineVersion), snapshot.asOf() + 1);
+          return environments.get(time - 1).sources().containsKey(sourceId) ? time : 0;
+        };
+    firstUpgradeTime = Suppliers.memoize(() -> findUpgradeTime.apply(2));
+    lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime.apply(ENGINE_VERSION));
+  }
+
+  boolean isFromFirstRelease(Fact stored) {
+    return stored.getSystemTime() != 0 && stored.getSystemTime() < firstUpgradeTime.get();
+  }
+
+  boolean isFromEarlierRelease(Fact stored) {
+    return stored.getSystemTime() != 0 && stored.getSystemTime() < lastUpgradeTime.get();
+  }
+
+  boolean hasUpgraded() {
+    return lastUpgradeTime.get() != 0;
+  }
+
+  /** Gives a row the id under which release 0.1.0 stored its record. */
+  List<Fact> adoptRecordIds(List<Fact> rows, RecordEntries entries) {
+    Predicate<Fact> differs =
+        row -> !row.getFiling().getEarlierReading().equals(EarlierReading.getDefaultInstance());
+    if (rows.stream().noneMatch(differs)) {
+      return rows;
+    }
+    if (firstUpgradeTime.get() == 0) {
+      return rows.stream()
+          .map(row ->
+              differs.test(row)
+                  ? row.toBuilder()
+                      .setFiling(
+                          row.getFiling().toBuilder()
+                              .setEarlierReading(EarlierReading.getDefaultInstance()))
+                      .build()
+                  : row)
+          .toList();
+    }
+    entries.loadEntries(rows.stream().map(EarlierReleases::getEarlierId).toList());
+    var result = new ArrayList<Fact>(rows.size());
+    for (Fact row : rows) {
+      String earlierId = getEarlierId(row);
+      boolean isAdopted =
+          !earlierId.equals(row.getRecordId())
+              && entries.readRevisions(List.of(earlierId)).stream()
+                  .anyMatch(this::isFromFirstRelease);
+      if (isAdopted) {
+        Fact.Builder adopted = row.toBuilder().setRecordId(earlierId);
+        adopted.getFilingBuilder().clearInstance();
+        result.add(adopted.build());
+      }
+      // Release 0.2.0 may have stored the record again under its present id.
+      if (!isAdopted || entries.getStoredEntry(row.getRecordId()).getHoldersCount() > 0) {
+        result.add(row);
+      }
+    }
+    return result;
+  }
+
+  private static String getEarlierId(Fact row) {
+    String recordId = row.getFiling().getEarlierReading().getRecordId();
+    return recordId.isEmpty() ? row.getRecordId() : recordId;
+  }
+
+  /**
+   * Makes each of {@code facts} replace the variant of its revision that an earlier release read
+   * from the same input.
+   *
+   * @param rows the rows, with their filing, from which {@code facts} follow
+   */
+  List<Fact> replaceVariants(
+      List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
+    List<RecordKey> keys =
+        rows.stream()
+            .filter(row -> row.getFiling().hasEarlierReading())
+            .map(RecordKey::of)
+            .distinct()
+            .toList();
+    if (keys.isEmpty() || !hasUpgraded()) {
+      return facts;
+    }
+    Map<RecordKey, List<Fact>> stored =
+        readRevisions.apply(keys).stream()
+            .collect(Collectors.groupingBy(RecordKey::of, Collectors.toCollection(ArrayList::new)));
+    var result = new ArrayList<Fact>(facts.size());
+    for (Fact fact : facts) {
+      List<Fact> revisions = stored.get(RecordKey.of(fact));
+      if (revisions == null || fact.getStatus() == Fact.Status.REASSIGNED) {
+        result.add(fact);
+      } else {
+        result.add(
+            replaceVariant(
+                fact,
+                revisions.stream()
+                    .filter(other ->
+                        other.getRevision() == fact.getRevision()
+                            && other.getStatus() != Fact.Status.REASSIGNED)
+                    .toList()));
+        revisions.add(result.getLast());
+      }
+    }
+    return result;
+  }
+
+  private Fact replaceVariant(Fact fact, List<Fact> variants) {
+    Set<Long> replacedDigests =
+        variants.stream()
+            .filter(Fact::hasFormerReading)
+            .map(variant -> variant.getFormerReading().getDigest())
+            .collect(Collectors.toSet());
+    List<Fact> current =
+        variants.reversed().stream()
+            .filter(variant -> !replacedDigests.contains(FormerReadings.computeDigest(variant)))
+            .toList();
+    for (Fact variant : current) {
+      if (RecordContents.getContent(variant).equals(RecordContents.getContent(fact))
+          && variant.getPrefix() == fact.getPrefix()) {
+        return variant.toBuilder().clearSystemTime().build();
+      }
+    }
+    return current.stream()
+        .filter(variant -> isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
+        .findFirst()
+        .map(variant ->
+            fact.toBuilder()
+                .setFormerReading(
+                    FormerReading.newBuilder()
+                        .setDigest(FormerReadings.computeDigest(variant))
+                        .setStoredBefore(lastUpgradeTime.get()))
+                .build())
+        .orElse(fact);
+  }
+
+  /**
+   * No release has read another number, or dropped a code, so such a variant is the source's own.
+   */
+  private static boolean mayHaveSameInput(Fact stored, Fact fact) {
+    if (!RecordContents.isActive(stored)) {
+      return fact.hasValidTo();
+    }
+    return RecordContents.isActive(fact)
+        && stored.getValue() == fact.getValue()
+        && stored.getValueText().equals(fact.getValueText())
+        && stored.getComparator().equals(fact.getComparator())
+        && (stored.getCode().equals(fact.getCode())
+            || stored.getCode().equals("uncoded")
+            || fact.getOtherCodingsList().stream()
+                .anyMatch(other -> other.getCode().equalsIgnoreCase(stored.getCode())));
+  }
+}

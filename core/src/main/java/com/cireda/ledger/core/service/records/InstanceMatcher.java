@@ -1,0 +1,126 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Finds, among the instances of one base id, those of the record that a row describes. */
+record InstanceMatcher(RecordInstance row, boolean isRecurring) {
+  /** A report may restate its time by this much, which also covers an error of the time zone. */
+  private static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
+
+  boolean isChange() {
+    return row.getRole() == Role.UPDATE || row.getRole() == Role.CORRECTION;
+  }
+
+  /** Selects from {@code own}, the instances of the row's member. */
+  List<RecordInstance> matchOwn(List<RecordInstance> own) {
+    List<RecordInstance> identified = selectCompatible(own, RecordInstance::getId);
+    if (!row.getId().isEmpty() && identified.stream().anyMatch(known -> !known.getId().isEmpty())) {
+      return identified;
+    }
+    List<RecordInstance> exact =
+        selectCompatible(select(identified, this::hasSameTime), RecordInstance::getLabel);
+    if (!exact.isEmpty()) {
+      return selectPreferred(exact, this::hasSameSentId);
+    }
+    List<RecordInstance> numbered = select(identified, this::hasSameSentId);
+    if (isChange()) {
+      return selectPreferred(numbered, this::isNear);
+    }
+    return select(
+        selectCompatible(numbered, RecordInstance::getLabel),
+        known ->
+            isRecurring
+                // An instance without sentAt was derived from a chart, possibly of another time
+                // zone.
+                ? !known.hasTime()
+                    || (known.getSentAt() == 0 && row.getSentAt() != 0 && isNear(known))
+                : isNear(known) || isStageOf(known, own));
+  }
+
+  /**
+   * Selects from {@code others}, the instances of other members, a record that changes its patient.
+   */
+  List<RecordInstance> matchOthers(List<RecordInstance> others) {
+    List<RecordInstance> numbered = select(others, this::hasSameSentId);
+    List<RecordInstance> equal =
+        select(
+            numbered,
+            known ->
+                row.getSentAt() != 0
+                    && row.getContentDigest() != 0
+                    && known.getContentDigest() == row.getContentDigest());
+    if (!equal.isEmpty()) {
+      return equal;
+    }
+    return row.getRole() == Role.CORRECTION
+        ? selectPreferred(numbered, this::isNear)
+        : select(numbered, known -> known.getRole() == Role.CORRECTION && isStageOf(known, others));
+  }
+
+  boolean isNear(RecordInstance known) {
+    return !row.hasTime()
+        || !known.hasTime()
+        || Math.abs(known.getTime() - row.getTime()) <= TIME_TOLERANCE_MICROS;
+  }
+
+  boolean hasSameTime(RecordInstance known) {
+    return !row.hasTime() || (known.hasTime() && known.getTime() == row.getTime());
+  }
+
+  private boolean hasSameSentId(RecordInstance known) {
+    return known.getSentSuffix().equals(row.getSentSuffix());
+  }
+
+  /**
+   * Whether the roles of the record of {@code known}, with the row's, rise in the order of sending.
+   */
+  private boolean isStageOf(RecordInstance known, List<RecordInstance> instances) {
+    Predicate<RecordInstance> isInOrder =
+        other ->
+            other.getRole() == row.getRole()
+                ? row.getRole() == Role.PROVISIONAL
+                : (other.getRoleValue() < row.getRoleValue())
+                    == (other.getSentAt() <= row.getSentAt());
+    return isInOrder.test(known)
+        && instances.stream()
+            .filter(other -> other.getStoredSuffix().equals(known.getStoredSuffix()))
+            .allMatch(isInOrder);
+  }
+
+  /** Keeps the records with the row's value of {@code field}, or else those that have no value. */
+  private List<RecordInstance> selectCompatible(
+      List<RecordInstance> instances, Function<RecordInstance, String> field) {
+    if (field.apply(row).isEmpty()) {
+      return instances;
+    }
+    List<RecordInstance> equal =
+        select(instances, known -> field.apply(known).equalsIgnoreCase(field.apply(row)));
+    if (!equal.isEmpty()) {
+      return equal;
+    }
+    Set<String> excludedSuffixes =
+        instances.stream()
+            .filter(known -> !field.apply(known).isEmpty())
+            .map(RecordInstance::getStoredSuffix)
+            .collect(Collectors.toSet());
+    return select(instances, known -> !excludedSuffixes.contains(known.getStoredSuffix()));
+  }
+
+  private static List<RecordInstance> selectPreferred(
+      List<RecordInstance> instances, Predicate<RecordInstance> filter) {
+    List<RecordInstance> selected = select(instances, filter);
+    return selected.isEmpty() ? instances : selected;
+  }
+
+  static List<RecordInstance> select(
+      List<RecordInstance> instances, Predicate<RecordInstance> filter) {
+    return instances.stream().filter(filter).toList();
+  }
+}

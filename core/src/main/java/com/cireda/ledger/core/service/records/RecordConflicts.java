@@ -1,0 +1,54 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.service.Proposal;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.TextFormat;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Opens the quarantine items for rows whose record or order the directory cannot decide. */
+final class RecordConflicts {
+  private RecordConflicts() {}
+
+  /**
+   * Flags the patients and types of {@code row} and {@code affected}. The item's id is a hash of
+   * the row, so a redelivery opens no second one.
+   *
+   * @param cause continues the sentence that starts with the record's id
+   */
+  static void proposeQuarantine(Fact row, List<Fact> affected, String cause, Proposal proposal) {
+    String itemId =
+        "record-" + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().build().toByteArray());
+    proposeItem(
+        createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause),
+        row,
+        proposal);
+  }
+
+  static QuarantineItem createItem(String itemId, Fact row, List<Fact> affected, String cause) {
+    List<Fact> facts = Stream.concat(Stream.of(row), affected.stream()).toList();
+    return QuarantineItem.newBuilder()
+        .setQuarantineId(itemId)
+        .setCause(cause)
+        .setContent(TextFormat.printer().escapingNonAscii(false).printToString(row))
+        .addAllPatientIds(
+            facts.stream()
+                .map(Fact::getPatientId)
+                .distinct()
+                .limit(RecordLimits.MAX_PATIENT_COUNT)
+                .toList())
+        .addAllTypes(
+            facts.stream()
+                .map(Fact::getType)
+                .filter(type -> type != Fact.Type.TYPE_UNSPECIFIED)
+                .distinct()
+                .toList())
+        .build();
+  }
+
+  static void proposeItem(QuarantineItem item, Fact row, Proposal proposal) {
+    proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId()).addQuarantined(item);
+  }
+}

@@ -1,0 +1,41 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+
+/** Compares what the revisions of a record state. */
+final class RecordContents {
+  private RecordContents() {}
+
+  static boolean isActive(Fact fact) {
+    return fact.getStatus() == Fact.Status.ACTIVE;
+  }
+
+  /** Returns {@code fact} without what orders it. Every withdrawal has the same effect. */
+  static Fact getContent(Fact fact) {
+    return isActive(fact)
+        ? fact.toBuilder()
+            .clearRevision()
+            .clearReissueRevision()
+            .clearFormerReading()
+            .clearSystemTime()
+            .clearFiling()
+            .clearGroupPrefix()
+            .build()
+        : Fact.getDefaultInstance();
+  }
+
+  /** Hashes what stays the same when a record is only moved to another patient. */
+  static HashCode hashEssentials(Fact fact) {
+    return Hashing.murmur3_128()
+        .newHasher()
+        .putInt(fact.getTypeValue())
+        .putLong(fact.getValidFrom())
+        .putDouble(fact.getValue())
+        .putUnencodedChars(fact.getCode())
+        .putChar('\0')
+        .putUnencodedChars(fact.getValueText())
+        .hash();
+  }
+}

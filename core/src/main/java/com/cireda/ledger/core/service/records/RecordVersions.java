@@ -1,0 +1,446 @@
+package com.cireda.ledger.core.service.records;
+
+import static com.cireda.ledger.core.service.records.RecordContents.getContent;
+import static com.cireda.ledger.core.service.records.RecordContents.isActive;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
+import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.LatestVersion;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.VersionOrder;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the latest version of one record at its highest revision where the revisions that were sent
+ * have different scales, and completes the versions that state only a change.
+ */
+final class RecordVersions {
+  private enum Relation {
+    OLDER,
+    SAME,
+    NEWER,
+    UNKNOWN
+  }
+
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+  private final EarlierReleases releases;
+  private final Proposal proposal;
+  private final Fact firstRow;
+  private final List<Fact> result;
+  private final List<Fact> added = new ArrayList<>();
+  private @Nullable List<Fact> revisions;
+  private long highestRevision;
+  private @Nullable LatestVersion latest;
+
+  private RecordVersions(
+      Snapshot snapshot,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal,
+      Fact firstRow,
+      List<Fact> result) {
+    this.snapshot = snapshot;
+    this.entries = entries;
+    this.releases = releases;
+    this.proposal = proposal;
+    this.firstRow = firstRow;
+    this.result = result;
+    RecordHolders entry = entries.getEntry(firstRow.getRecordId());
+    highestRevision = RecordEntries.findHighestRevision(entry).orElse(-1);
+    latest = entry.hasLatest() ? entry.getLatest() : null;
+  }
+
+  /**
+   * Returns {@code rows} with their final revisions and content, without those that change nothing.
+   */
+  static List<Fact> orderVersions(
+      Snapshot snapshot,
+      List<Fact> rows,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    var result = new ArrayList<Fact>(rows.size());
+    var records = new HashMap<String, RecordVersions>();
+    for (Fact row : rows) {
+      records
+          .computeIfAbsent(
+              row.getRecordId(),
+              _ -> new RecordVersions(snapshot, entries, releases, proposal, row, result))
+          .addRow(row);
+    }
+    return result;
+  }
+
+  private void addRow(Fact sent) {
+    Filing filing = sent.getFiling();
+    if (sent.getPrefix()
+        || highestRevision == Long.MAX_VALUE
+        || !(filing.hasOrder()
+            || filing.getInherits() != Inheritance.INHERITANCE_UNSPECIFIED
+            || getShift(sent) != 0)) {
+      addFact(sent);
+      return;
+    }
+    if (highestRevision < 0) {
+      addLatest(sent, sent.getRevision(), filing.getOrder());
+      return;
+    }
+    LatestVersion current = findLatest(sent);
+    Fact row =
+        removeKnownReissue(
+            filing.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
+                    || filing.getRestatementRevision() != 0
+                ? sent
+                : PartialVersions.completeRow(
+                    sent, listRevisions(), stored -> getSentRevision(stored, sent)));
+    switch (compareVersions(row, current)) {
+      case NEWER -> {
+        checkFutureChange(sent);
+        addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
+      }
+      case SAME -> addSame(row, current);
+      case OLDER -> addOlder(row, current);
+      case UNKNOWN ->
+          RecordConflicts.proposeQuarantine(
+              row,
+              listRevisions().stream().filter(RecordContents::isActive).toList(),
+              "has another version, and nothing tells which is the later, so this one has no effect. Send a change with a later time; for a resend or an earlier version, resolve this item",
+              proposal);
+    }
+  }
+
+  /** One record cannot hold the present drug and the one that will replace it. */
+  private void checkFutureChange(Fact sent) {
+    if (sent.getFiling().getInherits() == Inheritance.START
+        && sent.getValidFrom() > snapshot.asOf()
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getRevision() == highestRevision
+                    && isActive(stored)
+                    && !stored.getCode().equals(sent.getCode()))) {
+      RecordConflicts.proposeQuarantine(
+          sent,
+          List.of(),
+          "changes its code at a future time, until which the earlier code applies; resolve this item then",
+          proposal);
+    }
+  }
+
+  private LatestVersion findLatest(Fact row) {
+    if (latest != null && latest.getStoredRevision() == highestRevision) {
+      return latest;
+    }
+    var version =
+        LatestVersion.newBuilder()
+            .setStoredRevision(highestRevision)
+            .setSentRevision(highestRevision)
+            .setRenumbered(latest != null && latest.getRenumbered());
+    if (getShift(row) != 0 && listRevisions().stream().anyMatch(releases::isFromFirstRelease)) {
+      listRevisions().stream()
+          .filter(stored -> stored.getRevision() <= highestRevision)
+          .max(
+              Comparator.<Fact>comparingLong(stored -> getSentRevision(stored, row))
+                  .thenComparingLong(Fact::getRevision))
+          .ifPresent(stored ->
+              version
+                  .setStoredRevision(stored.getRevision())
+                  .setSentRevision(getSentRevision(stored, row))
+                  .setRenumbered(true));
+    }
+    return version.build();
+  }
+
+  private Relation compareVersions(Fact row, LatestVersion current) {
+    VersionOrder own = row.getFiling().getOrder();
+    VersionOrder other = current.getOrder();
+    if (own.getCounter() != 0
+        && other.getCounter() != 0
+        && own.getCounter() != other.getCounter()
+        && !(own.getDated() && other.getDated())) {
+      return compareNumbers(own.getCounter(), other.getCounter());
+    }
+    Relation relation = compareNumbers(row.getRevision(), current.getSentRevision());
+    boolean isIncomparable =
+        covers(own, current.getSentRevision()) || covers(other, row.getRevision());
+    if ((isIncomparable || relation == Relation.SAME)
+        && own.getCurrentAt() != 0
+        && other.getCurrentAt() != 0
+        && own.getCurrentAt() != other.getCurrentAt()) {
+      return hasContent(row, stored -> stored.getRevision() == highestRevision)
+          ? Relation.SAME
+          : compareNumbers(own.getCurrentAt(), other.getCurrentAt());
+    }
+    if (relation == Relation.SAME) {
+      return comparePatients(row, current);
+    }
+    if (isIncomparable) {
+      return compareSendings(row, current, relation);
+    }
+    // Earlier releases accepted revisions from future times, which no correction can outrank.
+    return relation == Relation.OLDER
+            && isCorrectionOfUnorderedVersion(row, current)
+            && !hasContent(row, _ -> true)
+        ? Relation.UNKNOWN
+        : relation;
+  }
+
+  private boolean isCorrectionOfUnorderedVersion(Fact row, LatestVersion current) {
+    VersionOrder order = row.getFiling().getOrder();
+    long statedAt = Math.max(order.getSentAt(), order.getCurrentAt());
+    return !current.hasOrder()
+        && (order.getDated()
+            || row.getFiling().getInstance().getRoleValue() >= RecordInstance.Role.CORRECTION_VALUE)
+        && releases.hasUpgraded()
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getRevision() == highestRevision
+                    && releases.isFromEarlierRelease(stored)
+                    && stored.getSystemTime() < statedAt);
+  }
+
+  /** Of one revision for two members, the one that was sent later corrects the patient. */
+  private Relation comparePatients(Fact row, LatestVersion current) {
+    List<String> patientIds =
+        Stream.concat(
+                entries.getStoredEntry(row.getRecordId()).getHoldersList().stream()
+                    .filter(holder -> holder.getHighestRevision() == current.getStoredRevision())
+                    .map(RecordHolders.Holder::getPatientId),
+                added.stream()
+                    .filter(fact -> fact.getRevision() == current.getStoredRevision())
+                    .map(Fact::getPatientId))
+            .distinct()
+            .toList();
+    long sentAt = row.getFiling().getOrder().getSentAt();
+    if (!isActive(row)
+        || sentAt == 0
+        || patientIds.stream()
+            .allMatch(id -> snapshot.hasSameHolder(row.getSourceId(), id, row.getPatientId()))
+        || (current.getOrder().getSentAt() == 0 && patientIds.contains(row.getPatientId()))) {
+      return Relation.SAME;
+    }
+    return compareNumbers(sentAt, current.getOrder().getSentAt());
+  }
+
+  /**
+   * The order of sending counts only for new content after an original, since a resend is late too.
+   */
+  private Relation compareSendings(Fact row, LatestVersion current, Relation revisionRelation) {
+    long sentAt = row.getFiling().getOrder().getSentAt();
+    long otherSentAt = current.getOrder().getSentAt();
+    Relation sending =
+        sentAt == 0 || otherSentAt == 0 ? Relation.SAME : compareNumbers(sentAt, otherSentAt);
+    if (sending == revisionRelation
+        || (sentAt != 0 && sentAt == otherSentAt)
+        || (sending == Relation.SAME && revisionRelation == Relation.NEWER)) {
+      return revisionRelation;
+    }
+    List<Fact> actives = listRevisions().stream().filter(RecordContents::isActive).toList();
+    boolean hasOriginal =
+        actives.stream().anyMatch(stored -> stored.getRevision() < highestRevision);
+    if (revisionRelation == Relation.NEWER) {
+      return hasOriginal || actives.stream().map(RecordContents::getContent).distinct().count() > 1
+          ? Relation.OLDER
+          : Relation.NEWER;
+    }
+    if (hasContent(row, stored -> stored.getRevision() == highestRevision)) {
+      return Relation.OLDER;
+    }
+    if (hasContent(row, _ -> true)) {
+      boolean isEffective =
+          actives.stream().anyMatch(stored -> stored.getRevision() == highestRevision);
+      return sending == Relation.NEWER && isEffective != isActive(row)
+          ? Relation.UNKNOWN
+          : Relation.OLDER;
+    }
+    if (sending == Relation.NEWER) {
+      return hasOriginal ? Relation.NEWER : Relation.UNKNOWN;
+    }
+    // The first content of a withdrawn record is the version that was withdrawn.
+    return actives.isEmpty() ? Relation.OLDER : Relation.UNKNOWN;
+  }
+
+  private void addSame(Fact row, LatestVersion current) {
+    VersionOrder.Builder order = row.getFiling().getOrder().toBuilder();
+    order.setCurrentAt(Math.max(order.getCurrentAt(), current.getOrder().getCurrentAt()));
+    if (current.getOrder().getSentAt() != 0
+        && current.getOrder().getSentAt() != order.getSentAt()) {
+      // A resend does not make a version later, but a further variant does.
+      boolean isResend = hasContent(row, stored -> stored.getRevision() == highestRevision);
+      if (isResend == (current.getOrder().getSentAt() < order.getSentAt())) {
+        order.setSentAt(current.getOrder().getSentAt());
+      }
+    }
+    addLatest(
+        row,
+        current.getStoredRevision() == highestRevision ? highestRevision : highestRevision + 1,
+        order.build());
+  }
+
+  private void addOlder(Fact row, LatestVersion current) {
+    boolean isTracked =
+        row.getReissueRevision() != 0 || row.getFiling().getRestatementRevision() != 0;
+    boolean mayDiffer =
+        current.getRenumbered()
+            || row.getFiling().getInherits() != Inheritance.INHERITANCE_UNSPECIFIED
+            || row.getRevision() >= current.getStoredRevision();
+    OptionalLong storedRevision =
+        mayDiffer
+            ? listRevisions().stream()
+                .filter(stored -> getSentRevision(stored, row) == row.getRevision())
+                .mapToLong(Fact::getRevision)
+                .min()
+            : OptionalLong.empty();
+    if (current.getStoredRevision() > 0
+        && (isTracked || !mayDiffer || (storedRevision.isEmpty() && !hasContent(row, _ -> true)))) {
+      addFact(
+          renumberRow(
+              row,
+              Math.min(storedRevision.orElse(row.getRevision()), current.getStoredRevision() - 1)));
+    }
+    if (current.getInherits() != Inheritance.INHERITANCE_UNSPECIFIED
+        && row.getReissueRevision() <= current.getSentRevision()) {
+      listRevisions().reversed().stream()
+          .filter(stored ->
+              stored.getRevision() == highestRevision
+                  && stored.getStatus() != Fact.Status.REASSIGNED)
+          .findFirst()
+          .flatMap(stored -> PartialVersions.completeStored(stored, row))
+          .ifPresent(completed -> {
+            addFact(renumberRow(completed, highestRevision + 1));
+            setLatest(
+                current.toBuilder().setStoredRevision(highestRevision).setRenumbered(true).build());
+          });
+    }
+  }
+
+  private void addLatest(Fact row, long revision, VersionOrder order) {
+    addFact(renumberRow(row, revision));
+    // A withdrawal from one patient does not end the record.
+    if (row.getStatus() != Fact.Status.REASSIGNED) {
+      setLatest(
+          LatestVersion.newBuilder()
+              .setStoredRevision(revision)
+              .setSentRevision(row.getRevision())
+              .setOrder(order)
+              .setInherits(
+                  PartialVersions.isChange(row) && row.getFiling().getRestatementRevision() == 0
+                      ? row.getFiling().getInherits()
+                      : Inheritance.INHERITANCE_UNSPECIFIED)
+              .setRenumbered(
+                  revision != row.getRevision()
+                      || getShift(row) != 0
+                      || (latest != null && latest.getRenumbered()))
+              .build());
+    }
+  }
+
+  private void setLatest(LatestVersion version) {
+    if (!version.equals(latest)) {
+      latest = version;
+      entries.putEntry(
+          firstRow.getRecordId(),
+          entries.getEntry(firstRow.getRecordId()).toBuilder().setLatest(version).build());
+    }
+  }
+
+  private void addFact(Fact fact) {
+    result.add(fact);
+    added.add(fact);
+    if (revisions != null) {
+      revisions.add(fact);
+    }
+    if (fact.getStatus() != Fact.Status.REASSIGNED) {
+      highestRevision = Math.max(highestRevision, fact.getRevision());
+    }
+  }
+
+  /**
+   * {@link Reissues} would take a report for new that an earlier release stored in another form.
+   */
+  private Fact removeKnownReissue(Fact row) {
+    if (row.getReissueRevision() == 0 || !releases.hasUpgraded()) {
+      return row;
+    }
+    for (Fact stored : listRevisions()) {
+      boolean isShifted = getShift(row) != 0 && releases.isFromFirstRelease(stored);
+      if (isActive(stored)
+          && releases.isFromEarlierRelease(stored)
+          && (isShifted
+              || (stored.getReissueRevision() == 0
+                  && stored.getType() == Fact.Type.MEDICATION_ORDER))
+          && (getSentRevision(stored, row) == row.getRevision()
+              || Reissues.isSameReport(
+                  isShifted ? stored.toBuilder().setValidFrom(row.getValidFrom()).build() : stored,
+                  row))) {
+        return row.toBuilder().clearReissueRevision().build();
+      }
+    }
+    return row;
+  }
+
+  /** Returns the stored revisions, with the retractions of the record's group, and the batch's. */
+  private List<Fact> listRevisions() {
+    if (revisions == null) {
+      revisions =
+          new ArrayList<>(
+              entries.readRevisions(
+                  firstRow.getGroupPrefix().isEmpty()
+                      ? List.of(firstRow.getRecordId())
+                      : List.of(firstRow.getRecordId(), firstRow.getGroupPrefix())));
+      revisions.addAll(added);
+    }
+    entries.countComparedRevisions(revisions.size());
+    return revisions;
+  }
+
+  private boolean hasContent(Fact row, Predicate<Fact> filter) {
+    return listRevisions().stream()
+        .filter(stored ->
+            stored.getStatus() != Fact.Status.REASSIGNED
+                || row.getStatus() == Fact.Status.REASSIGNED)
+        .filter(filter)
+        .map(RecordContents::getContent)
+        .anyMatch(getContent(row)::equals);
+  }
+
+  /** Returns the revision of {@code stored} on the scale of {@code row}. */
+  private long getSentRevision(Fact stored, Fact row) {
+    if (latest != null && stored.getRevision() == latest.getStoredRevision()) {
+      return latest.getSentRevision();
+    }
+    return getShift(row) != 0 && releases.isFromFirstRelease(stored)
+        ? stored.getRevision() - getShift(row)
+        : stored.getRevision();
+  }
+
+  /** Returns what release 0.1.0 added to the revisions of the row's source. */
+  private static long getShift(Fact row) {
+    return row.getFiling().getEarlierReading().hasRevision()
+        ? row.getFiling().getEarlierReading().getRevision() - row.getRevision()
+        : 0;
+  }
+
+  private static Fact renumberRow(Fact row, long revision) {
+    return revision == row.getRevision() ? row : row.toBuilder().setRevision(revision).build();
+  }
+
+  private static boolean covers(VersionOrder order, long revision) {
+    return order.getFrom() <= revision && revision < order.getTo();
+  }
+
+  private static Relation compareNumbers(long own, long other) {
+    return own == other ? Relation.SAME : own < other ? Relation.OLDER : Relation.NEWER;
+  }
+}

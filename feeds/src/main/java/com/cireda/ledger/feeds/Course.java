@@ -1,0 +1,145 @@
+package com.cireda.ledger.feeds;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The timings of a medication, which may follow each other or overlap, as one interval. */
+public record Course(List<Step> steps, @Nullable ZoneId zone) {
+  private static final Duration DURATION_MAX = Duration.ofDays(36_500);
+
+  /**
+   * One timing. Without a start, it begins with the previous step or, if {@code isSequential},
+   * after all before it.
+   */
+  public record Step(
+      @Nullable String start,
+      @Nullable String end,
+      @Nullable Duration duration,
+      boolean isSequential) {}
+
+  /** Returns null for 0, which senders write for an unknown duration. */
+  public static @Nullable Duration parseDuration(BigDecimal amount, String unit, String field) {
+    if (amount.signum() == 0) {
+      return null;
+    }
+    Duration unitDuration =
+        switch (unit.toLowerCase(Locale.ROOT)) {
+          case "s", "sec" -> Duration.ofSeconds(1);
+          case "min", "minute", "minutes" -> Duration.ofMinutes(1);
+          case "h", "hr", "hour", "hours" -> Duration.ofHours(1);
+          case "d", "day", "days", "day(s)" -> Duration.ofDays(1);
+          case "wk", "week", "weeks" -> Duration.ofDays(7);
+          case "mo", "month", "months" -> Duration.ofDays(30);
+          case "a", "ann", "yr", "year", "years" -> Duration.ofDays(365);
+          default ->
+              throw new InvalidRecordException(
+                  field + " has unit '" + unit + "'; expected s, min, h, d, wk, mo or a");
+        };
+    double seconds = amount.doubleValue() * unitDuration.toSeconds();
+    if (seconds < 0 || seconds > DURATION_MAX.toSeconds()) {
+      throw new InvalidRecordException(
+          field + " is " + amount + " " + unit + "; expected 0 to 100 years");
+    }
+    return Duration.ofSeconds((long) Math.ceil(seconds));
+  }
+
+  public static int roundUpToDays(Duration duration) {
+    return (int) Math.ceilDiv(duration.toSeconds(), Duration.ofDays(1).toSeconds());
+  }
+
+  /** Returns when a fill at {@code time} runs out. Rules assume 30 days for an unknown supply. */
+  public static String addSupply(String time, @Nullable Duration supply) {
+    Instant lastFill =
+        Times.isPartialDate(time)
+            ? Times.toEndInstant(time, null).minus(1, ChronoUnit.DAYS)
+            : Times.toInstant(time, null);
+    return lastFill.plus(Objects.requireNonNullElse(supply, Duration.ofDays(30))).toString();
+  }
+
+  public Course removeEnds() {
+    return new Course(
+        steps.stream()
+            .map(step -> new Step(step.start, null, step.duration, step.isSequential))
+            .toList(),
+        zone);
+  }
+
+  public boolean hasTiming() {
+    return steps.stream()
+        .anyMatch(step -> step.start != null || step.end != null || step.duration != null);
+  }
+
+  /** Returns the earliest start, unless the first step has none. */
+  public Optional<String> findStart() {
+    return steps.isEmpty() || steps.getFirst().start == null
+        ? Optional.empty()
+        : steps.stream()
+            .flatMap(step -> Stream.ofNullable(step.start))
+            .min(Comparator.comparing(time -> Times.toInstant(time, zone)));
+  }
+
+  /** Returns the latest end of a course that begins at {@code start}, unless a step has none. */
+  public Optional<String> findEnd(String start) {
+    Instant stepStart = Times.toEndInstant(start, zone);
+    String latestEnd = null;
+    for (int index = 0; index < steps.size(); index++) {
+      Step step = steps.get(index);
+      if (step.start != null) {
+        stepStart = Times.toEndInstant(step.start, zone);
+      } else if (step.isSequential && latestEnd != null) {
+        stepStart = Times.toEndInstant(latestEnd, zone);
+      }
+      String end =
+          step.end == null && step.duration != null
+              ? stepStart.plus(step.duration).toString()
+              : step.end;
+      if (end == null && index + 1 < steps.size() && steps.get(index + 1).isSequential) {
+        end = steps.get(index + 1).start;
+      }
+      if (end == null) {
+        return Optional.empty();
+      }
+      if (latestEnd == null
+          || Times.toEndInstant(end, zone).isAfter(Times.toEndInstant(latestEnd, zone))) {
+        latestEnd = end;
+      }
+    }
+    return Optional.ofNullable(latestEnd);
+  }
+
+  /** Returns the days from a fill to the end of the course, if that follows it. */
+  public Optional<Integer> findDaysSupply(String filledAt) {
+    // A duration counts from the fill, which may be later than the order's start.
+    var fromFill =
+        new Course(
+            steps.stream()
+                .map(step ->
+                    new Step(
+                        step.start != null
+                                && Times.toInstant(step.start, zone)
+                                    .isAfter(Times.toInstant(filledAt, zone))
+                            ? step.start
+                            : null,
+                        step.end,
+                        step.duration,
+                        step.isSequential))
+                .toList(),
+            zone);
+    Instant start = Times.toInstant(filledAt, zone);
+    return fromFill
+        .findEnd(start.toString())
+        .map(end -> Duration.between(start, Times.toEndInstant(end, zone)))
+        .filter(supply -> supply.isPositive() && supply.compareTo(DURATION_MAX) <= 0)
+        .map(Course::roundUpToDays);
+  }
+}

@@ -1,0 +1,64 @@
+package com.cireda.ledger.feeds.fhir;
+
+import static com.cireda.ledger.feeds.fhir.ResourceFacts.findTime;
+import static com.cireda.ledger.feeds.fhir.ResourceFacts.getEnd;
+
+import com.cireda.ledger.feeds.Course;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.hl7.fhir.r4.model.Dosage;
+import org.hl7.fhir.r4.model.Quantity;
+import org.hl7.fhir.r4.model.Range;
+import org.hl7.fhir.r4.model.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Reads how long a medication is taken. */
+final class Dosages {
+  private Dosages() {}
+
+  /** Dosages with one sequence number are concurrent. */
+  static Course readCourse(List<Dosage> dosages) {
+    var steps = new ArrayList<Course.Step>();
+    int previousSequence = 0;
+    for (Dosage dosage :
+        dosages.stream().sorted(Comparator.comparingInt(Dosages::getSequence)).toList()) {
+      Type bounds = dosage.getTiming().getRepeat().getBounds();
+      Quantity duration =
+          switch (bounds) {
+            case Quantity quantity -> quantity;
+            case Range range -> range.getHigh();
+            case null, default -> new Quantity();
+          };
+      int sequence = getSequence(dosage);
+      steps.add(
+          new Course.Step(
+              findTime(bounds),
+              findTime(getEnd(bounds)),
+              readDuration(duration, "bounds[x]"),
+              sequence == 0 ? findTime(bounds) == null : sequence != previousSequence));
+      previousSequence = sequence;
+    }
+    return new Course(steps, null);
+  }
+
+  static @Nullable Duration readDuration(Quantity duration, String field) {
+    return duration.getValue() == null
+        ? null
+        : Course.parseDuration(
+            duration.getValue(),
+            Objects.toString(duration.getCode(), Objects.toString(duration.getUnit(), "d")),
+            field);
+  }
+
+  static @Nullable Integer readDaysSupply(Quantity supply) {
+    Duration duration = readDuration(supply, "daysSupply");
+    return duration == null ? null : Course.roundUpToDays(duration);
+  }
+
+  private static int getSequence(Dosage dosage) {
+    return Objects.requireNonNullElse(dosage.getSequenceElement().getValue(), 0);
+  }
+}
