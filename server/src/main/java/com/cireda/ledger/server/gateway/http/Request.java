@@ -30,8 +30,11 @@ public final class Request {
           "history",
           "limit",
           "memberId",
+          "occurredAt",
           "prefix",
+          "recordId",
           "replaces",
+          "revision",
           "status",
           "validAt");
 
