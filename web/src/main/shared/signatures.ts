@@ -2,6 +2,9 @@ import type { Schemas } from "./schemas";
 
 function decodeBase64Url(text: string): Uint8Array<ArrayBuffer> {
   const bytes = atob(text.replaceAll("-", "+").replaceAll("_", "/"));
+  if (btoa(bytes).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "") !== text) {
+    throw new Error("A package's header, signature or key is not canonical base64url");
+  }
   return Uint8Array.from(bytes, (byte) => byte.charCodeAt(0));
 }
 

@@ -8,9 +8,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Runs the merges of all stores in idle time. One thread that cannot starve takes those that are
- * overdue, so a node without idle time merges more runs at once, which costs less, and never stops
- * its writes. That thread also builds the key filters.
+ * Runs the merges of all stores on threads that requests preempt but cannot starve, because a merge
+ * holds its store's merge lock. One thread takes only overdue merges, and builds the key filters.
  */
 final class CompactionThreads implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -20,18 +19,14 @@ final class CompactionThreads implements AutoCloseable {
       Executors.newThreadPerTaskExecutor(
           Thread.ofPlatform().name("store-merge-", 0).daemon().factory());
 
-  CompactionThreads(int idleThreadCount, BackgroundRunner background) {
-    threads.execute(() -> {
-      background.lowerThreadPriority();
-      runMerges(true);
-    });
-    var _ =
-        background.runTask(() -> {
-          for (int index = 0; index < idleThreadCount; index++) {
-            threads.execute(() -> runMerges(false));
-          }
-          return threads;
-        });
+  CompactionThreads(int threadCount, BackgroundRunner background) {
+    for (int index = 0; index <= threadCount; index++) {
+      boolean onlyOverdue = index == 0;
+      threads.execute(() -> {
+        background.lowerThreadPriority();
+        runMerges(onlyOverdue);
+      });
+    }
   }
 
   void addStore(Store store, Compactor compactor) {

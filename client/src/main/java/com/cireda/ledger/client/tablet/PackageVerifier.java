@@ -99,7 +99,14 @@ public final class PackageVerifier {
           "the protected header must have alg EdDSA, b64 false and crit [b64]");
     }
     byte[] input = (signed.protectedHeader() + "." + signed.payload()).getBytes(UTF_8);
-    verifyEd25519(input, base64.decode(signed.signature()), header.path("kid").asText(), keys);
+    byte[] signature = base64.decode(signed.signature());
+    if (!Base64.getUrlEncoder()
+        .withoutPadding()
+        .encodeToString(signature)
+        .equals(signed.signature())) {
+      throw new InvalidPackageException("the signature is not canonical base64url");
+    }
+    verifyEd25519(input, signature, header.path("kid").asText(), keys);
   }
 
   private static void verifyEd25519(byte[] input, byte[] signature, String kid, KeySet keys) {

@@ -29,6 +29,7 @@ import com.google.protobuf.Parser;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -117,38 +118,52 @@ final class ChartStore {
       }
       entry = cache.getOrCreateEntry(key);
     }
+    return evaluateCached(
+            key,
+            entry,
+            environment,
+            chart ->
+                evaluateInput.apply(
+                    Triggers.findChanges(evaluation, environment, freshness, chart)))
+        .orElse(null);
+  }
+
+  /** The permit also covers {@code evaluator}, whose indexes and lists grow with the chart. */
+  private <T> T evaluateCached(
+      ChartCache.Key key,
+      ChartCache.Entry entry,
+      Environment environment,
+      Function<RelevantChart, T> evaluator) {
     synchronized (entry) {
-      RelevantChart cached = entry.chart;
-      // A failed read must not leave a partly updated chart behind.
-      entry.chart = null;
-      RelevantChart chart = updateChart(cached, memberId, environment);
-      cache.putChart(key, entry, chart);
-      return evaluateInput
-          .apply(Triggers.findChanges(evaluation, environment, freshness, chart))
-          .orElse(null);
+      ChartHandle handle = ChartHandle.open(reader, key.memberId());
+      return ChartMemory.EVALUATIONS.runTask(
+          handle.estimateHeapBytes(),
+          () -> {
+            RelevantChart cached = entry.chart;
+            // A failed read must not leave a partly updated chart behind.
+            entry.chart = null;
+            RelevantChart chart = updateChart(cached, handle, environment);
+            cache.putChart(key, entry, chart);
+            return evaluator.apply(chart);
+          });
     }
   }
 
   private RelevantChart updateChart(
-      @Nullable RelevantChart cached, String memberId, Environment environment) {
+      @Nullable RelevantChart cached, ChartHandle handle, Environment environment) {
     if (cached != null
-        && ChartHandle.readBlocksAfter(reader, memberId, cached.getLastBlockTime()).stream()
+        && ChartHandle.readBlocksAfter(reader, handle.holder(), cached.getLastBlockTime()).stream()
             .allMatch(cached::tryAddBlock)) {
       return cached;
     }
-    ChartHandle chart = ChartHandle.open(reader, memberId);
-    return ChartMemory.EVALUATIONS.runTask(
-        chart.estimateHeapBytes(),
-        () -> {
-          StoredChart stored = chart.loadChart();
-          var loaded =
-              new RelevantChart(
-                  narrowChart(memberId, stored, environment), Long.MAX_VALUE, environment, false);
-          if (stored.isStreamed()) {
-            loaded.markNarrowed();
-          }
-          return loaded;
-        });
+    StoredChart stored = handle.loadChart();
+    var loaded =
+        new RelevantChart(
+            narrowChart(handle.holder(), stored, environment), Long.MAX_VALUE, environment, false);
+    if (stored.isStreamed()) {
+      loaded.markNarrowed();
+    }
+    return loaded;
   }
 
   private StoredChart narrowChart(String memberId, StoredChart chart, Environment environment) {
@@ -179,15 +194,17 @@ final class ChartStore {
     return ChartHandle.open(reader, memberId).findLastChangeTime();
   }
 
-  Timeline getTimeline(String memberId, Environment environment) {
+  /** Passes the member's timeline to {@code visitor}, which must not keep it. */
+  void visitTimeline(String memberId, Environment environment, Consumer<Timeline> visitor) {
     ChartHandle chart = ChartHandle.open(reader, memberId);
-    return ChartMemory.EVALUATIONS.runTask(
+    ChartMemory.EVALUATIONS.runAction(
         chart.estimateHeapBytes(),
         () ->
-            Timeline.of(
-                narrowChart(memberId, chart.loadChart(), environment),
-                Long.MAX_VALUE,
-                environment.engineVersion()));
+            visitor.accept(
+                Timeline.of(
+                    narrowChart(memberId, chart.loadChart(), environment),
+                    Long.MAX_VALUE,
+                    environment.engineVersion())));
   }
 
   /** Returns the facts that the chart refused. */

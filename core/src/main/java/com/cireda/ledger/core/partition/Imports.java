@@ -28,7 +28,7 @@ record Imports(List<Fact> facts, List<AppliedAction> actions) {
     for (MemberUpdate.Import source : update.getImportsList()) {
       int partition = catalog.getPartition(source.getHolder());
       int engineVersion = catalog.getEnvironments().get(systemTime).engineVersion();
-      reads.add(new MovedFactsRead(partition, source, engineVersion));
+      reads.add(new MovedFactsRead(partition, source, systemTime, engineVersion));
       if (Keys.isMember(source.getHolder())) {
         reads.add(
             new InheritanceRead(

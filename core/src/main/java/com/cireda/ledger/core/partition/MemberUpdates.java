@@ -35,14 +35,20 @@ final class MemberUpdates {
     }
     Iterator<List<Row>> answers = imported.iterator();
     for (MemberUpdate update : slice.getMemberUpdatesList()) {
-      updateMember(update, Imports.parse(update, answers, context.systemTime()), context);
+      charts.visitTimeline(
+          update.getMember().getMemberId(),
+          context.environment(),
+          timeline ->
+              updateMember(
+                  update, timeline, Imports.parse(update, answers, context.systemTime()), context));
     }
   }
 
-  private void updateMember(MemberUpdate update, Imports imports, ApplyContext context) {
+  private void updateMember(
+      MemberUpdate update, Timeline timeline, Imports imports, ApplyContext context) {
     Member member = update.getMember();
     String memberId = member.getMemberId();
-    Timeline timeline = charts.getTimeline(memberId, context.environment());
+
     MemberStore.Head before = store.getHead(memberId);
     if (before != null && update.getUnlinkedCount() > 0) {
       // A correction that no evaluation has seen may be about to leave this chart.

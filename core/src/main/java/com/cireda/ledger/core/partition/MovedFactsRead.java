@@ -8,6 +8,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.timeline.ChartHandle;
 import com.cireda.ledger.core.timeline.ChartMemory;
 import com.cireda.ledger.core.timeline.ChartRead;
+import com.cireda.ledger.core.timeline.RefusedFacts;
 import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashSet;
@@ -15,8 +16,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Reads, on a replica of the giving holder, a chart with the facts that an import moves. */
-public record MovedFactsRead(int partition, MemberUpdate.Import source, int engineVersion)
-    implements Read {
+public record MovedFactsRead(
+    int partition, MemberUpdate.Import source, long systemTime, int engineVersion) implements Read {
   @Override
   public boolean hasMemoryPermit() {
     return true;
@@ -30,9 +31,12 @@ public record MovedFactsRead(int partition, MemberUpdate.Import source, int engi
     return ChartMemory.EXPORTS.runTask(
         chart.estimateHeapBytes(),
         () -> {
-          StoredChart moved = chart.loadChart().narrowToFacts(isMoved);
-          return (engineVersion == 1 ? moved : moved.loadWithinLimits())
-              .selectFacts(isMoved)
+          StoredChart narrowed = chart.loadChart().narrowToFacts(isMoved);
+          StoredChart moved =
+              (engineVersion == 1 ? narrowed : narrowed.loadWithinLimits()).selectFacts(isMoved);
+          return (engineVersion >= 3
+                  ? RefusedFacts.restoreFacts(reader, source.getHolder(), moved, systemTime)
+                  : moved)
               .toRows();
         });
   }

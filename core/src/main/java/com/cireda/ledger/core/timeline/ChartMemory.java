@@ -51,4 +51,14 @@ public enum ChartMemory {
       freeBytes.release(permitCount);
     }
   }
+
+  /** As {@link #runTask}, without a result. */
+  public void runAction(long heapBytes, Runnable action) {
+    runTask(
+        heapBytes,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
 }

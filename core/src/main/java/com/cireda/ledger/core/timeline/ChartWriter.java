@@ -83,7 +83,7 @@ public final class ChartWriter {
     writeSegments(holder, compactor, writer);
     for (int number = 0; number < refused.size(); number++) {
       Fact fact = refused.get(number);
-      byte[] prefix = Keys.append(Keys.encode(fact.getSourceId(), systemTime), holder);
+      byte[] prefix = RefusedFacts.encodeKeyPrefix(fact.getSourceId(), systemTime, holder);
       writer.put(Table.QUARANTINED_FACTS, Keys.append(prefix, number), fact.toByteArray());
     }
     return refused;

@@ -8,10 +8,13 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.partition.MovedFactsRead;
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.StoredChart;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MovedFactsReadTest {
   @Test
@@ -34,9 +37,38 @@ class MovedFactsReadTest {
             .addIdentifiers(Identifier.newBuilder().setSourceId("lab").setPatientId("moved"));
 
     assertThat(
-            StoredChart.ofRows(new MovedFactsRead(0, source.build(), 2).execute(store))
+            StoredChart.ofRows(new MovedFactsRead(0, source.build(), 2, 2).execute(store))
                 .parseBlocks(1))
         .flatMap(ChartBlock::getFactsList)
         .containsExactly(block.getFacts(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, ''", "3, small"})
+  void factsThatAFullChartRefusedLeaveWithTheirIdentifier(int engineVersion, String expectedCode) {
+    var store = new InMemoryStore();
+    var fact = Fact.newBuilder().setSourceId("lab").setPatientId("kept").setRecordId("r");
+    Fact large = fact.clone().setDisplay("x".repeat(ChartLimits.MAX_BYTES)).build();
+    long systemTime = 0;
+    for (Fact next :
+        List.of(large, fact.build(), fact.setPatientId("moved").setCode("small").build())) {
+      var block = ChartBlock.newBuilder().setSystemTime(++systemTime).addFacts(next);
+      new ChartWriter(store)
+          .appendMoved(
+              "m", systemTime, Chart.newBuilder().addBlocks(block).build().toByteArray(), store);
+      store.commit();
+    }
+    var source =
+        MemberUpdate.Import.newBuilder()
+            .setHolder("m")
+            .addIdentifiers(Identifier.newBuilder().setSourceId("lab").setPatientId("moved"));
+
+    assertThat(
+            StoredChart.ofRows(
+                    new MovedFactsRead(0, source.build(), 10, engineVersion).execute(store))
+                .parseBlocks(9))
+        .flatMap(ChartBlock::getFactsList)
+        .map(Fact::getCode)
+        .containsExactly(expectedCode);
   }
 }

@@ -48,11 +48,6 @@ public final class ImportFetcher implements ApplyContext.ImportReader {
         readRows(index, estimates).stream().mapToLong(ChartRead::getOmittedHeapBytes).sum();
     ApplyContext.ImportReader reader =
         heapBytes > ChartMemory.SMALL_CHART_HEAP_BYTES ? largeReader : this;
-    ChartMemory.IMPORTS.runTask(
-        heapBytes,
-        () -> {
-          consumer.accept(reader.readRows(index, reads));
-          return true;
-        });
+    ChartMemory.IMPORTS.runAction(heapBytes, () -> consumer.accept(reader.readRows(index, reads)));
   }
 }

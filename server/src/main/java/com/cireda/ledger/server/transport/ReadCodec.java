@@ -56,6 +56,7 @@ public final class ReadCodec {
           item.setMovedFacts(
               ReadBatch.Inheritance.newBuilder()
                   .setSource(moved.source().toByteString())
+                  .setSystemTime(moved.systemTime())
                   .setEngineVersion(moved.engineVersion()));
       case InheritanceRead inheritance ->
           item.setInheritance(
@@ -86,6 +87,7 @@ public final class ReadCodec {
       return new MovedFactsRead(
           item.getPartition(),
           Messages.parse(MemberUpdate.Import.parser(), item.getMovedFacts().getSource()),
+          item.getMovedFacts().getSystemTime(),
           item.getMovedFacts().getEngineVersion());
     }
     if (item.hasChartHolder()) {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 class ImportFetcherTest {
   private static final List<Read> READS =
       List.of(
-          new MovedFactsRead(0, MemberUpdate.Import.newBuilder().setHolder("large").build(), 2));
+          new MovedFactsRead(0, MemberUpdate.Import.newBuilder().setHolder("large").build(), 1, 2));
   private static final List<List<Row>> CHART = List.of(List.of(new Row(Keys.FIRST, new byte[1])));
 
   private final AtomicInteger transferCount = new AtomicInteger();

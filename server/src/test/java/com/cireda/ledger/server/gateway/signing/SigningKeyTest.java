@@ -2,10 +2,16 @@ package com.cireda.ledger.server.gateway.signing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.client.api.KeySet;
+import com.cireda.ledger.client.api.SignedPackage;
+import com.cireda.ledger.client.tablet.PackageVerifier;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.bouncycastle.crypto.params.Ed25519PublicKeyParameters;
 import org.bouncycastle.crypto.signers.Ed25519Signer;
@@ -40,6 +46,20 @@ class SigningKeyTest {
   void derivesKeyFromSecretAndGeneration() {
     String keyId = getKeyId("s", 1);
     assertThat(keyId).isEqualTo(getKeyId("s", 1)).isNotIn(getKeyId("s", 2), getKeyId("t", 1));
+  }
+
+  @Test
+  void clientAcceptsOnlyTheCanonicalEncodingOfASignature() {
+    SigningKey key = new SigningKey(new byte[32]);
+    var keys = new KeySet(List.of(new KeySet.Key(key.getKeyId(), key.getPublicKey())));
+    String signature = key.sign("{}".getBytes(UTF_8), 2);
+    // The last character has four unused bits.
+    String withUnusedBit = signature.substring(0, 85) + (char) (signature.charAt(85) + 1);
+    for (String variant : List.of(signature + "==", withUnusedBit)) {
+      var signed = new SignedPackage(key.getProtectedHeader(), "{}", variant);
+      assertThatThrownBy(() -> PackageVerifier.verifyPackage(signed, keys, "tablet", Instant.EPOCH))
+          .hasMessageContaining("not canonical");
+    }
   }
 
   private static String getKeyId(String secret, int generation) {
