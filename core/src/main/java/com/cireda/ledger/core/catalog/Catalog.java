@@ -67,7 +67,8 @@ public final class Catalog {
             : new HistoryArchiver(reader, writer, systemTime);
     directory.applyChange(change, systemTime, historyWriter);
     schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
-    reviewIndex.applyChange(change, systemTime, writer);
+    reviewIndex.applyChange(
+        change, systemTime, environments.get(systemTime).engineVersion(), writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);

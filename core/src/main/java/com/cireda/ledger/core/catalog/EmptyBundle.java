@@ -60,7 +60,7 @@ record EmptyBundle(Vocabulary vocabulary) implements RuleBundle {
   }
 
   @Override
-  public void checkIngredients() {}
+  public void checkIngredients(boolean allowsUnknown) {}
 
   @Override
   public Assessment evaluate(RuleInput input) {

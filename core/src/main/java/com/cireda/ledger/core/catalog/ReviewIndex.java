@@ -49,19 +49,26 @@ public final class ReviewIndex {
         .toList();
   }
 
-  /** Returns the latest value, which has no history. */
-  public ReviewProgress getProgress() {
+  /** Before engine version 3, only the latest value was stored. */
+  public ReviewProgress getProgress(long asOf) {
+    List<Row> latest =
+        reader.scan(
+            Table.REVIEW_PROGRESS,
+            PROGRESS_KEY,
+            Keys.getSuccessor(Keys.append(PROGRESS_KEY, asOf)),
+            1,
+            true);
     return Objects.requireNonNullElse(
-        Messages.parseNullable(
-            ReviewProgress.parser(), reader.get(Table.REVIEW_PROGRESS, PROGRESS_KEY)),
-        ReviewProgress.getDefaultInstance());
+        Messages.parseFirst(ReviewProgress.parser(), latest), ReviewProgress.getDefaultInstance());
   }
 
   public boolean isIndexed(byte[] reviewKey) {
-    return Arrays.compareUnsigned(reviewKey, getProgress().getNextKey().toByteArray()) < 0;
+    return Arrays.compareUnsigned(reviewKey, getProgress(Long.MAX_VALUE).getNextKey().toByteArray())
+        < 0;
   }
 
-  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+  void applyChange(
+      CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
 
     for (DeviceNotices notices : change.getNoticeBatch().getDevicesList()) {
       String deviceId = notices.getDeviceId();
@@ -69,20 +76,22 @@ public final class ReviewIndex {
       writer.put(Table.NOTICE_TIMES, Keys.encode(deviceId), Keys.encode(systemTime));
       latestTimeByDevice.put(deviceId, systemTime);
     }
-    if (change.hasNoticeBatch()) {
+    byte[] key = engineVersion >= 3 ? Keys.append(PROGRESS_KEY, systemTime) : PROGRESS_KEY;
+    if (change.getNoticeBatch().hasProgress()) {
       ReviewProgress added = change.getNoticeBatch().getProgress();
-      putProgress(added.getNextKey(), added.getOpenCount(), writer);
+      putProgress(key, added.getNextKey(), added.getOpenCount(), writer);
     } else if (!change.getResolvedReviewKey().isEmpty()
         && isIndexed(change.getResolvedReviewKey().toByteArray())) {
-      putProgress(getProgress().getNextKey(), -1, writer);
+      putProgress(key, getProgress(Long.MAX_VALUE).getNextKey(), -1, writer);
     }
   }
 
-  private void putProgress(ByteString nextKey, long openCountChange, KeyValueWriter writer) {
+  private void putProgress(
+      byte[] key, ByteString nextKey, long openCountChange, KeyValueWriter writer) {
     var progress =
         ReviewProgress.newBuilder()
             .setNextKey(nextKey)
-            .setOpenCount(getProgress().getOpenCount() + openCountChange);
-    writer.put(Table.REVIEW_PROGRESS, PROGRESS_KEY, progress.build().toByteArray());
+            .setOpenCount(getProgress(Long.MAX_VALUE).getOpenCount() + openCountChange);
+    writer.put(Table.REVIEW_PROGRESS, key, progress.build().toByteArray());
   }
 }

@@ -13,20 +13,28 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
  * A bounded selection of one member's applied actions, which are offered newest first. Past half of
- * the limit it keeps one action per version. An action that it drops is counted in a later one's
- * {@code omitted_count}.
+ * the limit it keeps one action per version and, from engine version 3, device. An action that it
+ * drops is counted in a later one's {@code omitted_count}.
  */
 final class AppliedActions {
-  private static final int MAX_BYTES = 2 << 20;
+  private static final int MAX_BYTES = 8 << 20;
+
+  private static final int MAX_VERSION_2_BYTES = 2 << 20;
+
+  /** Past this, from engine version 3, long texts are cut so that they displace no action. */
+  private static final int MAX_UNABRIDGED_BYTES = 1 << 20;
 
   /**
    * Engine version 1 had no limit. This one only keeps the replay of its entries within the heap.
@@ -36,14 +44,24 @@ final class AppliedActions {
   /** Holds about four million actions of one member. Older ones are not examined. */
   private static final long MAX_SCANNED_BYTES = 1L << 30;
 
+  private final int engineVersion;
+  private final Set<DeviceVersion> selectedDeviceVersions = new HashSet<>();
   private final int maxBytes;
   private final long maxScannedBytes;
   private final List<AppliedAction.Builder> newestFirst = new ArrayList<>();
   private final Map<VersionId, AppliedAction.Builder> oldestByVersion = new HashMap<>();
   private int byteCount;
 
+  private record DeviceVersion(String deviceId, VersionId version) {}
+
   AppliedActions(int engineVersion) {
-    maxBytes = engineVersion == 1 ? MAX_LEGACY_BYTES : MAX_BYTES;
+    this.engineVersion = engineVersion;
+    maxBytes =
+        switch (engineVersion) {
+          case 1 -> MAX_LEGACY_BYTES;
+          case 2 -> MAX_VERSION_2_BYTES;
+          default -> MAX_BYTES;
+        };
     maxScannedBytes = engineVersion == 1 ? Long.MAX_VALUE : MAX_SCANNED_BYTES;
   }
 
@@ -61,7 +79,7 @@ final class AppliedActions {
         beforeTime,
         (event, decided) -> {
           VersionId id = VersionId.of(memberId, decided.getAction());
-          offerAction(id, 1, () -> joinWithVersion(scan, id, event, decided));
+          offerAction(id, event.getDeviceId(), 1, () -> joinWithVersion(scan, id, event, decided));
         });
     return this;
   }
@@ -91,6 +109,7 @@ final class AppliedActions {
           Action action = applied.getAction().getAction();
           offerAction(
               VersionId.of(action.getMemberId(), action),
+              applied.getDeviceId(),
               1 + applied.getOmittedCount(),
               () -> applied);
         }
@@ -104,10 +123,22 @@ final class AppliedActions {
     return newestFirst.reversed().stream().map(AppliedAction.Builder::build).distinct().toList();
   }
 
-  private void offerAction(VersionId id, long actionCount, Supplier<AppliedAction> factory) {
+  private void offerAction(
+      VersionId id, String deviceId, long actionCount, Supplier<AppliedAction> factory) {
     AppliedAction.Builder later = oldestByVersion.get(id);
-    if (byteCount < (later == null ? maxBytes : maxBytes / 2)) {
+    boolean isFirst =
+        byteCount < maxBytes
+            && selectedDeviceVersions.add(
+                new DeviceVersion(engineVersion >= 3 ? deviceId : "", id));
+    if (byteCount < (isFirst ? maxBytes : maxBytes / 2)) {
       AppliedAction action = factory.get();
+      if (engineVersion >= 3 && byteCount + action.getSerializedSize() > MAX_UNABRIDGED_BYTES) {
+        AppliedAction.Builder abridged = action.toBuilder();
+        abridged
+            .getActionBuilder()
+            .setAction(ActionView.abridgeText(action.getAction().getAction()));
+        action = abridged.build();
+      }
       byteCount += action.getSerializedSize();
       newestFirst.add(action.toBuilder());
       oldestByVersion.put(id, newestFirst.getLast());

@@ -190,16 +190,16 @@ final class ReviewCollector {
   }
 
   void writeReviews(long systemTime, KeyValueWriter writer) {
-    itemsByMember.forEach((memberId, items) ->
-        writer.put(
-            Table.REVIEWS,
-            Keys.append(Keys.encode(systemTime), memberId),
-            ReviewItems.newBuilder()
-                .setMemberId(memberId)
-                .setSystemTime(systemTime)
-                .addAllItems(removeDuplicates(items))
-                .build()
-                .toByteArray()));
+    itemsByMember.forEach((memberId, items) -> {
+      var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
+      if (environment.engineVersion() >= 3) {
+        ActionReviews.addItems(row, removeDuplicates(items), reader, writer);
+      } else {
+        row.addAllItems(removeDuplicates(items));
+      }
+      writer.put(
+          Table.REVIEWS, Keys.append(Keys.encode(systemTime), memberId), row.build().toByteArray());
+    });
   }
 
   /** A conflict is raised once, and hashing its message costs more than deciding it. */

@@ -34,6 +34,9 @@ record Classifier(
   /** Set by a source on an allergy to a food or to something in the environment. */
   private static final String NON_DRUG_QUALIFIER = "nonDrug";
 
+  /** Set on a drug whose codings each name another ingredient. */
+  private static final String MIXTURE_QUALIFIER = "mixture";
+
   static Classifier of(
       BundleFormat format,
       List<ValueSet> usedSets,
@@ -164,6 +167,8 @@ record Classifier(
     /** Whether the source itself sent a code of a system that no list covers completely. */
     private boolean hasOpenEndedCode;
 
+    private boolean hasUnknownCoding;
+
     Accumulator(Fact fact) {
       this.fact = fact;
       unitName = Units.normalizeName(fact.getUnit());
@@ -181,17 +186,23 @@ record Classifier(
           code.system().equals(IndexedFact.isResult(fact.getType()) ? Code.LOINC : Code.SNOMED)
               && !vocabulary.hasMapping(fact.getSourceId(), system, text)
               && !isIgnored(code);
-      if (status == Status.CLASSIFIED
-          || (composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
+      if ((composition != null && (engineVersion < 3 || !IndexedFact.isResult(fact.getType())))
           || isListedFor(fact, listedSets)
           || (isKnownWithoutListing(fact, code) && !isDoubtful(code))) {
         status = Status.CLASSIFIED;
-      } else if (status == Status.UNCLASSIFIED && isIgnored(code)) {
+      } else if (!isIgnored(code)) {
+        hasUnknownCoding = true;
+      } else if (status == Status.UNCLASSIFIED) {
         status = Status.IGNORED;
       }
     }
 
     Classification toClassification() {
+      if (engineVersion >= 3
+          && hasUnknownCoding
+          && fact.getQualifiersList().contains(MIXTURE_QUALIFIER)) {
+        status = Status.UNCLASSIFIED;
+      }
       if (topicalSets.intersects(systemicFormSets)) {
         topicalSets = (BitSet) topicalSets.clone();
         topicalSets.andNot(systemicFormSets);

@@ -2,6 +2,8 @@ package com.cireda.ledger.core.rules;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.terminology.Code;
+import com.cireda.ledger.core.terminology.Terminology;
 import com.cireda.ledger.core.terminology.Vocabulary;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
@@ -110,9 +112,12 @@ final class CompiledBundle implements RuleBundle {
   }
 
   @Override
-  public void checkIngredients() {
+  public void checkIngredients(boolean allowsUnknown) {
     for (ValueSetParser.Ingredient ingredient : ingredients) {
-      if (!getVocabulary().terminology().isIngredient(ingredient.rxcui())) {
+      Terminology terminology = getVocabulary().terminology();
+      var code = new Code(Code.RXNORM, Integer.toString(ingredient.rxcui()));
+      if (!terminology.isIngredient(ingredient.rxcui())
+          && !(allowsUnknown && terminology.findComposition(code) == null)) {
         throw new InvalidBundleException(
             ingredient.line(),
             ingredient.name()

@@ -48,9 +48,10 @@ public interface RuleBundle {
   /**
    * Checks the bundle's {@code ingredients} against its terminology.
    *
-   * @throws InvalidBundleException if one is not an ingredient there
+   * @throws InvalidBundleException if one is another kind of concept there or, unless {@code
+   *     allowsUnknown}, is missing
    */
-  void checkIngredients();
+  void checkIngredients(boolean allowsUnknown);
 
   /** Evaluates every rule. Never throws on any input. */
   Assessment evaluate(RuleInput input);

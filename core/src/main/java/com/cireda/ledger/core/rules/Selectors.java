@@ -215,7 +215,27 @@ final class Selectors {
   }
 
   static FactList selectNegatedMedications(FactList codes) {
-    return selectStatements(codes, IndexedFact::isMedication, /* negated= */ true);
+    FactList negated = selectStatements(codes, IndexedFact::isMedication, /* negated= */ true);
+    EvaluationContext context = codes.context();
+    if (context.getEngineVersion() < 3) {
+      return negated;
+    }
+    // A dated stop negates the drug from its end on.
+    List<IndexedFact> stops =
+        selectAffirmed(codes, IndexedFact::isMedication)
+            .filterMemoized(() -> "stopped", drug -> drug.hasQualifier("stopped"))
+            .facts()
+            .stream()
+            .filter(drug -> !context.isUnexpired(drug, drug.end()))
+            .map(drug ->
+                new IndexedFact(
+                    drug.fact(),
+                    drug.arrivalOrder(),
+                    drug.end(),
+                    Long.MAX_VALUE,
+                    drug.classification()))
+            .toList();
+    return negated.union(negated.withFacts(stops));
   }
 
   static FactList selectNegated(FactList codes) {
@@ -223,7 +243,11 @@ final class Selectors {
   }
 
   private static FactList selectAffirmed(FactList codes, Predicate<Fact.Type> typeFilter) {
-    return selectStatements(codes, typeFilter, /* negated= */ false);
+    FactList affirmed = selectStatements(codes, typeFilter, /* negated= */ false);
+    return codes.context().getEngineVersion() >= 3 && typeFilter.test(Fact.Type.CONDITION)
+        ? affirmed.filterMemoized(
+            () -> "notDifferential", fact -> !fact.hasQualifier("differential"))
+        : affirmed;
   }
 
   private static FactList selectStatements(

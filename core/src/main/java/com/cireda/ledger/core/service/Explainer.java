@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ final class Explainer {
    */
   private static final int MAX_LISTED_FACT_BYTES = 2 << 20;
 
-  /** Bounds one request. Past it, the changes of an explanation that needs a chart are unknown. */
+  /** Bounds one sync. Past it, the changes of an explanation that needs a chart are unknown. */
   private static final int MAX_READ_CHART_BYTES = 128 << 20;
 
   /** What a cited version is compared with. */
@@ -59,12 +60,24 @@ final class Explainer {
   /** Actions with the same subject share an explanation. */
   private record Subject(VersionId cited, long issuedAt, Baseline baseline) {}
 
+  /** Subjects that differ only in their package share a comparison. */
+  private record Comparison(VersionId cited, Baseline baseline) {}
+
+  private record Difference(List<FactChange> changes, int omittedCount, boolean isUnknown) {}
+
   private final Snapshot snapshot;
+  private final long maxReadChartBytes;
+  private final Map<Comparison, Difference> differences = new HashMap<>();
   private long readChartBytes;
   private long listedFactBytes;
   private int abbreviatedCount;
 
   Explainer(Snapshot snapshot) {
+    this(snapshot, MAX_READ_CHART_BYTES);
+  }
+
+  Explainer(Snapshot snapshot, long maxReadChartBytes) {
+    this.maxReadChartBytes = maxReadChartBytes;
     this.snapshot = snapshot;
   }
 
@@ -135,8 +148,7 @@ final class Explainer {
     ActionView action = review.action();
     return review.cause() == ReviewItem.Cause.CONFLICT
         ? getSubject(action)
-        : getSubject(
-            action, new Baseline.CitedRecords(action.eventMemberId(), review.systemTime()));
+        : getSubject(action, new Baseline.CitedRecords(action.eventMemberId(), review.updatedAt()));
   }
 
   private static Subject getSubject(ActionView conflict) {
@@ -195,49 +207,66 @@ final class Explainer {
   /** Takes the cited version and any successor from {@code versions}. */
   private Explanation explainSubject(Subject subject, Iterator<RecommendationVersion> versions) {
     RecommendationVersion cited = versions.next();
+    RecommendationVersion successor =
+        subject.baseline() instanceof Baseline.Successor ? versions.next() : cited;
+    var comparison = new Comparison(subject.cited(), subject.baseline());
+    Difference difference =
+        differences.computeIfAbsent(
+            comparison, _ -> compareEvidence(cited, successor, subject.baseline()));
+    Snapshot issued = snapshot.rewindTo(subject.issuedAt());
+    RuleBundle rules = issued.getEnvironment().rules();
+    return new Explanation(
+        issued.getMember(cited.getMemberId()).getDemographics(),
+        Recommendations.removeEvidence(cited),
+        difference.changes().stream().map(change -> change.withCodeNames(rules)).toList(),
+        difference.omittedCount(),
+        difference.isUnknown());
+  }
+
+  private Difference compareEvidence(
+      RecommendationVersion cited, RecommendationVersion successor, Baseline baseline) {
     List<Fact> before = EvidenceDiff.listEvidence(cited);
     List<Fact> after =
-        switch (subject.baseline()) {
-          case Baseline.Successor _ -> EvidenceDiff.listEvidence(versions.next());
+        switch (baseline) {
+          case Baseline.Successor _ -> EvidenceDiff.listEvidence(successor);
           case Baseline.WithdrawalChart(long time) -> {
             MemberState previous = snapshot.rewindTo(time - 1).readState(cited.getMemberId());
             yield readFacts(
-                cited.getMemberId(), time, before, previous.getEvaluation().getSystemTime());
+                cited.getMemberId(), time, cited, previous.getEvaluation().getSystemTime());
           }
           case Baseline.CitedRecords(String memberId, long time) ->
-              readFacts(memberId, time, before, time);
+              readFacts(memberId, time, cited, time);
           case Baseline.Unchanged _ -> before;
         };
     List<FactChange> changes =
         after == null
             ? List.of()
-            : EvidenceDiff.listChanges(
-                before, after, subject.baseline() instanceof Baseline.WithdrawalChart);
-    int shownCount = Math.min(changes.size(), MAX_CHANGE_COUNT);
-    Snapshot issued = snapshot.rewindTo(subject.issuedAt());
-    RuleBundle rules = issued.getEnvironment().rules();
-    Member member = issued.getMember(cited.getMemberId());
-    return new Explanation(
-        member.getDemographics(),
-        Recommendations.removeEvidence(cited),
-        changes.stream().limit(shownCount).map(change -> change.withCodeNames(rules)).toList(),
-        changes.size() - shownCount,
-        after == null);
+            : EvidenceDiff.listChanges(before, after, baseline instanceof Baseline.WithdrawalChart);
+    int shownCount =
+        listedFactBytes >= MAX_LISTED_FACT_BYTES ? 0 : Math.min(changes.size(), MAX_CHANGE_COUNT);
+    return new Difference(
+        List.copyOf(changes.subList(0, shownCount)), changes.size() - shownCount, after == null);
   }
 
   /**
-   * Reads as of {@code asOf} the effective revisions of the {@code cited} records, and the relevant
-   * facts that arrived after {@code arrivedAfter}. Returns null past the read limit.
+   * Reads as of {@code asOf} the effective revisions of the records that {@code version} cites, and
+   * the facts of its rule that arrived after {@code arrivedAfter}. Returns null past the read
+   * limit.
    */
   private @Nullable List<Fact> readFacts(
-      String memberId, long asOf, List<Fact> cited, long arrivedAfter) {
-    if (readChartBytes >= MAX_READ_CHART_BYTES) {
+      String memberId, long asOf, RecommendationVersion version, long arrivedAfter) {
+    if (readChartBytes >= maxReadChartBytes) {
       return null;
     }
+    List<Fact> cited = EvidenceDiff.listEvidence(version);
     Snapshot then = snapshot.rewindTo(asOf);
     RuleBundle rules = then.getEnvironment().rules();
     Set<RecordKey> citedKeys = cited.stream().map(RecordKey::of).collect(Collectors.toSet());
     Set<String> citedIds = cited.stream().map(Fact::getRecordId).collect(Collectors.toSet());
+    Predicate<Fact> isRead =
+        then.getEnvironment().engineVersion() >= 3
+            ? fact -> rules.isReadBy(version.getRuleId(), fact)
+            : rules::isRelevant;
     return then.readChart(
         then.catalog().getDirectory().resolveMerges(memberId, asOf),
         chart -> {
@@ -253,7 +282,7 @@ final class Explainer {
                   then.getEnvironment().engineVersion())
               .listEffective(fact ->
                   citedKeys.contains(RecordKey.of(fact))
-                      || (fact.getSystemTime() > arrivedAfter && rules.isRelevant(fact)));
+                      || (fact.getSystemTime() > arrivedAfter && isRead.test(fact)));
         });
   }
 }

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.NoticeBatch;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
+import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,7 @@ public final class ReviewIndexer {
     byte[] finalKey = Keys.encode(snapshot.asOf());
     while (!snapshot.catalog().getReviewIndex().isIndexed(finalKey)) {
       ReviewIndex index = snapshot.catalog().getReviewIndex();
-      NoticeBatch batch = readBatch(snapshot, index.getProgress());
+      NoticeBatch batch = readBatch(snapshot, index.getProgress(snapshot.asOf()));
       if (batch == null) {
         return;
       }
@@ -81,8 +83,8 @@ public final class ReviewIndexer {
     var batch = NoticeBatch.newBuilder();
     var noticesByDevice = new HashMap<String, DeviceNotices.Builder>();
     for (ReviewItems row : rows) {
-      row.getItemsList().stream()
-          .filter(NoticeReader::isUndermined)
+      Stream.concat(row.getItemsList().stream(), row.getUpdatesList().stream())
+          .filter(ActionReviews::isUndermined)
           .map(ReviewItem::getDeviceId)
           .distinct()
           .forEach(deviceId ->

@@ -55,7 +55,8 @@ public final class ReviewService {
                           .stream()
                           .map(reviews -> reviews.stream().filter(filter).toList())
                           .toList());
-      var explainer = new Explainer(snapshot);
+      // A chart grows after asOf, so a limit on the bytes read would change the page later.
+      var explainer = new Explainer(snapshot, Long.MAX_VALUE);
       List<QueueItem> items = explainItems(snapshot, explainer, stored.items());
       if (explainer.getAbbreviatedCount() == 0) {
         return new Page<>(stored.asOf(), items, stored.nextCursor());
@@ -68,9 +69,14 @@ public final class ReviewService {
   /** Counts the open items of all members. */
   public long countOpenReviews(Principal user) {
     Snapshot snapshot = transactions.beginRead(user, OptionalLong.empty());
-    ReviewProgress indexed = snapshot.catalog().getReviewIndex().getProgress();
-    NoticeBatch recent = ReviewIndexer.readBatch(snapshot, indexed);
-    return indexed.getOpenCount() + (recent == null ? 0 : recent.getProgress().getOpenCount());
+    ReviewProgress indexed = snapshot.catalog().getReviewIndex().getProgress(snapshot.asOf());
+    long openCount = indexed.getOpenCount();
+    for (NoticeBatch batch = ReviewIndexer.readBatch(snapshot, indexed);
+        batch != null;
+        batch = ReviewIndexer.readBatch(snapshot, batch.getProgress())) {
+      openCount += batch.getProgress().getOpenCount();
+    }
+    return openCount;
   }
 
   /** Resolves an open item. Returns the resolution's system time, also on a resend. */
@@ -118,9 +124,9 @@ public final class ReviewService {
   private static List<QueueItem> explainItems(
       Snapshot snapshot, Explainer explainer, List<StoredReview> reviews) {
     List<ReviewView> actionReviews =
-        reviews.stream()
-            .filter(review -> review.getItem().hasAction())
-            .map(review -> ReviewView.of(review.row(), review.index(), review.resolution()))
+        StoredReview.readViews(
+                snapshot, reviews.stream().filter(review -> review.getItem().hasAction()).toList())
+            .stream()
             .map(view ->
                 view.withAction(
                     view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))))

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -12,6 +13,7 @@ import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Comparators;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -88,6 +90,46 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
             .flatMap(List::stream)
             .filter(StoredReview::isOpen)
             .count();
+  }
+
+  /**
+   * Returns the views of {@code reviews}, which concern actions, with the time of each one's latest
+   * cause.
+   */
+  static List<ReviewView> readViews(Snapshot snapshot, List<StoredReview> reviews) {
+    Iterator<List<Row>> answers =
+        snapshot
+            .readRows(
+                reviews.stream()
+                    .filter(review -> ActionReviews.isUndermined(review.getItem()))
+                    .map(review -> review.planUpdateRead(snapshot))
+                    .toList())
+            .iterator();
+    var views = new ArrayList<ReviewView>();
+    for (StoredReview review : reviews) {
+      ReviewView view = ReviewView.of(review.row, review.index, review.resolution);
+      for (Row update :
+          ActionReviews.isUndermined(review.getItem()) ? answers.next() : List.<Row>of()) {
+        byte[] key = update.key();
+        view =
+            view.withUpdateTime(
+                Keys.decodeNumber(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length)));
+      }
+      views.add(view);
+    }
+    return views;
+  }
+
+  private Read planUpdateRead(Snapshot snapshot) {
+    byte[] prefix = ActionReviews.encodePrefix(row.getMemberId(), getItem());
+    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime();
+    return new Read.Scan(
+        snapshot.catalog().getPartition(row.getMemberId()),
+        Table.ACTION_REVIEWS,
+        prefix,
+        Keys.append(prefix, lastTime + 1),
+        1,
+        true);
   }
 
   ReviewItem getItem() {

@@ -40,6 +40,8 @@ public enum Table {
   NEARLY_FULL_CHARTS(18),
   /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
   QUARANTINED_FACTS(19),
+  /** Member, action and each system time at which it was undermined, to the id of its review. */
+  ACTION_REVIEWS(24),
   /** Source, system time and message id to {@code ArchivedMessage}. */
   ARCHIVED_MESSAGES(28),
   /** Source and id of each archived message, with no value. */
@@ -87,7 +89,7 @@ public enum Table {
   NOTICES(50),
   /** Catalog: device to the system time of its latest row in {@code NOTICES}. */
   NOTICE_TIMES(51),
-  /** Catalog: one row of {@code ReviewProgress}. */
+  /** Catalog: system time to {@code ReviewProgress}. */
   REVIEW_PROGRESS(52),
   /** Catalog: device to its current {@code RecentAccesses}. */
   RECENT_ACCESSES(53),

@@ -38,6 +38,11 @@ public final class LocalCodes {
     return codeMap;
   }
 
+  public boolean mapsAllCodesOf(CodeMap other) {
+    return other.getMappingsList().stream()
+        .allMatch(mapping -> findTarget(mapping.getSystem(), mapping.getCode()) != null);
+  }
+
   @Nullable Code findTarget(String system, String code) {
     return targets.get(createKey(system, code));
   }

@@ -130,7 +130,10 @@ public final class Terminology {
   public ByteString encodeMergedWith(Terminology earlier) {
     var merged = new TreeMap<Long, Composition>();
     for (int index = 0; index < earlier.keys.length; index++) {
-      if (findByKey(DrugKeys.getProductKey(earlier.keys[index])) == null) {
+      // A retired package may differ from those that remain of its product.
+      if (!earlier
+          .getComposition(index)
+          .equals(findByKey(DrugKeys.getProductKey(earlier.keys[index])))) {
         merged.put(earlier.keys[index], earlier.getComposition(index));
       }
     }

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ActionBatches;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -70,5 +71,19 @@ public record ActionView(
     long time = hasPackage ? PackageIds.parseSystemTime(action.getPackageId()) : systemTime;
     return new ActionView(
         eventMemberId, deviceId, assignments.getClinicianId(time), systemTime, action, verdict);
+  }
+
+  public ActionView withAbridgedText() {
+    return new ActionView(
+        eventMemberId, deviceId, clinicianId, systemTime, abridgeText(action), verdict);
+  }
+
+  /** Cuts the texts of {@code action}, and drops the fields that the API does not define. */
+  public static Action abridgeText(Action action) {
+    return action.toBuilder()
+        .setNote(UnknownRecordTable.truncateText(action.getNote()))
+        .setOverrideReason(UnknownRecordTable.truncateText(action.getOverrideReason()))
+        .clearExtraFields()
+        .build();
   }
 }

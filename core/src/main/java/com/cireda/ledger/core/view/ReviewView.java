@@ -2,6 +2,7 @@ package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewItemsOrBuilder;
 import com.cireda.ledger.core.model.ReviewResolution;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -9,17 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * An action that needs a person's attention: the clinician did act on a real patient.
  *
+ * @param updatedAt the system time of its latest cause
  * @param omittedCount earlier undermined actions that have no item of their own
  */
 public record ReviewView(
     String reviewId,
     ReviewItem.Cause cause,
     long systemTime,
+    long updatedAt,
     ActionView action,
     long omittedCount,
     @Nullable ReviewResolution resolution) {
   public static ReviewView of(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
-    ReviewItem item = row.getItems(index);
+    return of(row, row.getItems(index), formatId(row, index), resolution);
+  }
+
+  public static ReviewView ofUpdate(ReviewItems row, ReviewItem update) {
+    return of(row, update, update.getReviewId(), null);
+  }
+
+  private static ReviewView of(
+      ReviewItems row, ReviewItem item, String reviewId, @Nullable ReviewResolution resolution) {
     var action =
         new ActionView(
             row.getMemberId(),
@@ -29,8 +40,9 @@ public record ReviewView(
             item.getAction().getAction(),
             item.getAction().getVerdict());
     return new ReviewView(
-        formatId(row, index),
+        reviewId,
         item.getCause(),
+        row.getSystemTime(),
         row.getSystemTime(),
         action,
         item.getOmittedCount(),
@@ -38,7 +50,7 @@ public record ReviewView(
   }
 
   /** Joins the system time in hex, the index within the row, and the member id in base64url. */
-  public static String formatId(ReviewItems row, int index) {
+  public static String formatId(ReviewItemsOrBuilder row, int index) {
     byte[] memberId = row.getMemberIdBytes().toByteArray();
     return Long.toHexString(row.getSystemTime())
         + '.'
@@ -48,6 +60,11 @@ public record ReviewView(
   }
 
   public ReviewView withAction(ActionView replacement) {
-    return new ReviewView(reviewId, cause, systemTime, replacement, omittedCount, resolution);
+    return new ReviewView(
+        reviewId, cause, systemTime, updatedAt, replacement, omittedCount, resolution);
+  }
+
+  public ReviewView withUpdateTime(long time) {
+    return new ReviewView(reviewId, cause, systemTime, time, action, omittedCount, resolution);
   }
 }

@@ -243,9 +243,18 @@ record AnswerChecks(Coverage coverage) {
     assertThat(listReviewed(reviews, ReviewItem.Cause.CONFLICT))
         .containsExactlyInAnyOrderElementsOf(
             listActions(model, saved -> CONFLICTS.contains(saved.reason())));
-    assertThat(listReviewed(reviews, ReviewItem.Cause.SPLIT))
-        .containsExactlyInAnyOrderElementsOf(
-            model.actionsUnderminedBySplit.stream().map(AnswerChecks::convertAction).toList());
+    List<Tuple> splitActions =
+        model.actionsUnderminedBySplit.stream().map(AnswerChecks::convertAction).toList();
+    assertThat(splitActions).containsAll(listReviewed(reviews, ReviewItem.Cause.SPLIT));
+    assertThat(reviews)
+        .filteredOn(review -> review.action().eventMemberId().equals(review.action().getMemberId()))
+        .map(review -> convertAction(review.action()))
+        .as("reviews after splits")
+        .containsAll(splitActions);
+    assertThat(reviews)
+        .map(review -> tuple(review.action().eventMemberId(), convertAction(review.action())))
+        .as("open reviews by member")
+        .doesNotHaveDuplicates();
     assertThat(listActions(model, saved -> isAppliedOn(saved, model.facts::isReplaced)))
         .containsAll(listReviewed(reviews, ReviewItem.Cause.RETRACTION));
     List<Tuple> retractionReviews = listReviewed(reviews, ReviewItem.Cause.RETRACTION);

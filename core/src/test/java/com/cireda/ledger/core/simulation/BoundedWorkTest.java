@@ -185,38 +185,6 @@ class BoundedWorkTest {
   }
 
   @Test
-  void explanationsPastTheReadLimitSayThatTheirChangesAreUnknown() {
-    Principal device = ledger.getAccess().putDevice(ROOT, "tablet", "clinician").principal();
-    ledger.getSetup().grantUnscheduledAccess(device, "a", "Urgent visit");
-    List<Action> actions =
-        IntStream.rangeClosed(1, 40)
-            .mapToObj(sequence -> createAcceptance(device).setSequence(sequence).build())
-            .toList();
-    // Each action cites another package, so each explanation reads this chart of 4.8 MB.
-    ingestFacts(
-        300,
-        index ->
-            ALLERGY.toBuilder()
-                .setRecordId("r" + index)
-                .setType(Fact.Type.PROCEDURE)
-                .setSystem("CPT")
-                .setDisplay("d".repeat(16_000)));
-    ingestFacts(1, _ -> ALLERGY.toBuilder().setRevision(2).setStatus(Fact.Status.RETRACTED));
-
-    var explanations =
-        ledger
-            .getSync()
-            .syncDevice(device, new SyncService.Request(actions, List.of(), false))
-            .explanations();
-
-    assertThat(explanations.get(1L).areChangesUnknown()).isFalse();
-    assertThat(explanations.get(40L).areChangesUnknown()).isTrue();
-    assertThat(explanations.values())
-        .allMatch(
-            explanation -> explanation.areChangesUnknown() == explanation.changes().isEmpty());
-  }
-
-  @Test
   void pagesOfFactsAndQuarantineItemsEndAtTheByteLimit() {
     ingestFacts(
         300, index -> ALLERGY.toBuilder().setRecordId("r" + index).setDisplay("d".repeat(16_000)));

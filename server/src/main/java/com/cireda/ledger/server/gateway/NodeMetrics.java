@@ -70,7 +70,7 @@ final class NodeMetrics {
                         .getCluster()
                         .getCatalog()
                         .getReviewIndex()
-                        .getProgress()
+                        .getProgress(Long.MAX_VALUE)
                         .getOpenCount()
                     : Double.NaN)
         .register(meters);

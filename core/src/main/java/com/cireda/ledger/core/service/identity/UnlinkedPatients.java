@@ -25,8 +25,11 @@ final class UnlinkedPatients {
   private static final int SCAN_ROW_COUNT = 64;
   private static final int CHARTS_PER_READ = 32;
 
-  /** Bounds one request's work when most charts were linked since; the page is then short. */
-  private static final int MAX_ROUND_COUNT = 4;
+  /**
+   * Bounds one request's work when most charts were linked since; the page is then short. Charts
+   * that are empty as of the snapshot do not count, because their number grows afterwards.
+   */
+  private static final int MAX_LINKED_COUNT = 10_000;
 
   private UnlinkedPatients() {}
 
@@ -34,15 +37,21 @@ final class UnlinkedPatients {
   static Page<UnlinkedPatient> readPage(Snapshot snapshot, String sourceId, PageRequest page) {
     var patients = new ArrayList<UnlinkedPatient>();
     String cursor = page.cursor();
-    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+    int linkedCount = 0;
+    while (linkedCount < MAX_LINKED_COUNT) {
       List<String> patientIds = scanPatientIds(snapshot, sourceId, cursor);
       if (patientIds.isEmpty()) {
         return new Page<>(snapshot.asOf(), patients, null);
       }
-      List<String> unlinked =
-          patientIds.stream()
-              .filter(id -> !Keys.isMember(snapshot.getHolder(sourceId, id)))
-              .toList();
+      var unlinked = new ArrayList<String>();
+      for (int index = 0; index < patientIds.size() && linkedCount < MAX_LINKED_COUNT; index++) {
+        cursor = patientIds.get(index);
+        if (Keys.isMember(snapshot.getHolder(sourceId, cursor))) {
+          linkedCount++;
+        } else {
+          unlinked.add(cursor);
+        }
+      }
       for (List<String> ids : Lists.partition(unlinked, CHARTS_PER_READ)) {
         Iterator<List<Row>> answers =
             snapshot
@@ -73,7 +82,6 @@ final class UnlinkedPatients {
           }
         }
       }
-      cursor = patientIds.getLast();
     }
     return new Page<>(snapshot.asOf(), patients, cursor);
   }

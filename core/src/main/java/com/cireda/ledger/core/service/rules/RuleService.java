@@ -256,7 +256,7 @@ public final class RuleService {
               TerminologyService.getBaseTable(snapshot),
               snapshot.getEnvironment().rules().getVocabulary().localCodesBySource());
       RuleBundle bundle = snapshot.catalog().compileRules(text).withVocabulary(vocabulary);
-      bundle.checkIngredients();
+      bundle.checkIngredients(/* allowsUnknown= */ false);
       bundle.checkSuccessorOf(
           snapshot
               .catalog()

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.CodeMap;
 import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.CodeTableSet.SourceTable;
 import com.cireda.ledger.core.model.StagedRules;
+import com.cireda.ledger.core.rules.InvalidBundleException;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Principal;
@@ -18,6 +19,7 @@ import com.cireda.ledger.core.terminology.Vocabulary;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.CodeReport;
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -50,6 +52,7 @@ public final class TerminologyService {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           ByteString table = replaces ? encoded : mergeTables(imported, getBaseTable(snapshot));
+          checkActiveRules(snapshot, table);
           String activeDigest = RuleStaging.getTableSet(snapshot).getDrugTableDigest();
           return activeDigest.equals(CodeTables.computeDigest(table))
               ? new Proposal()
@@ -64,7 +67,7 @@ public final class TerminologyService {
   }
 
   public long putCodeMap(Principal user, String sourceId, CodeMap codeMap) {
-    var _ = parseInput(() -> new LocalCodes(codeMap));
+    LocalCodes localCodes = parseInput(() -> new LocalCodes(codeMap));
     var staged = StagedRules.newBuilder().setCodeMap(codeMap.toByteString()).build();
     String digest = CodeTables.computeDigest(staged.getCodeMap());
     var staging = new RuleStaging();
@@ -80,6 +83,9 @@ public final class TerminologyService {
           codeMaps.put(
               sourceId, SourceTable.newBuilder().setSourceId(sourceId).setDigest(digest).build());
           Proposal proposal = staging.stageRules(snapshot, staged);
+          if (!localCodes.mapsAllCodesOf(findCodeMap(snapshot, sourceId))) {
+            UnclassifiedCodeLog.markIncomplete(sourceId, proposal);
+          }
           proposal
               .editCatalog()
               .setCodeTables(tables.toBuilder().clearCodeMaps().addAllCodeMaps(codeMaps.values()));
@@ -134,6 +140,24 @@ public final class TerminologyService {
           Code.REQUEST_TOO_LARGE,
           "the code maps of all sources would have %s codes in %s bytes; the limits are %s and %s"
               .formatted(mappingCount, byteCount, MAX_MAPPING_COUNT, MAX_MAPPING_BYTES));
+    }
+  }
+
+  /** A rule would silently miss an ingredient's products once they resolve to another RxCUI. */
+  private static void checkActiveRules(Snapshot snapshot, ByteString table) {
+    var vocabulary = new Vocabulary(parseInput(() -> Terminology.decode(table)), Map.of());
+    try {
+      snapshot
+          .getEnvironment()
+          .rules()
+          .withVocabulary(vocabulary)
+          .checkIngredients(/* allowsUnknown= */ true);
+    } catch (InvalidBundleException e) {
+      throw new LedgerException(
+          Code.INVALID_RULES,
+          "the release does not fit the active rules: "
+              + e.getMessage()
+              + ". List the old and the new RxCUI under 'codes' instead, activate the rules, and import again");
     }
   }
 

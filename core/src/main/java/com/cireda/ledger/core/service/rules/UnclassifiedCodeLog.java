@@ -56,6 +56,8 @@ public final class UnclassifiedCodeLog {
           items
               .computeIfAbsent(key, _ -> createItem(fact))
               .addRecordHashes((int) ClaimKeys.hashRecord(fact.getPatientId(), fact.getRecordId()));
+        } else {
+          markIncomplete(sourceId, proposal);
         }
       }
     }
@@ -64,10 +66,15 @@ public final class UnclassifiedCodeLog {
     }
   }
 
+  static void markIncomplete(String sourceId, Proposal proposal) {
+    proposal.editCatalog().getUnclassifiedCodesBuilder().setSourceId(sourceId).setIncomplete(true);
+  }
+
   static CodeReport createReport(Snapshot snapshot, String sourceId) {
     RuleBundle rules = snapshot.getEnvironment().rules();
     var totals = new LinkedHashMap<Key, Total>();
     long inputBytes = 0;
+    boolean hasGap = predatesClassifier(snapshot, sourceId);
     var history = snapshot.catalog().getUnclassifiedCodes();
     UnclassifiedCodes batch = history.findLatest(sourceId, snapshot.asOf());
     while (batch != null
@@ -82,6 +89,7 @@ public final class UnclassifiedCodeLog {
               .addAll(item.getRecordHashesList());
         }
       }
+      hasGap |= batch.getIncomplete();
       inputBytes += batch.getSerializedSize();
       batch = history.findLatest(sourceId, batch.getSystemTime() - 1);
     }
@@ -90,7 +98,7 @@ public final class UnclassifiedCodeLog {
             .map(Total::toReportItem)
             .sorted(Comparator.comparingInt(CodeReport.Item::recordCount).reversed())
             .toList(),
-        batch == null && !predatesClassifier(snapshot, sourceId));
+        batch == null && !hasGap);
   }
 
   /** Earlier engine versions took more codes as classified, and did not log them. */

@@ -37,8 +37,16 @@ final class WireMessages {
     NamedEvidence.listContradicting(version).stream()
         .limit(maxCount)
         .forEach(fact -> wire.addContradicting(encodeFact(fact)));
-    setIfPositive(version.getSupportingCount() - maxCount, wire::setSupportingOmitted);
-    setIfPositive(version.getContradictingCount() - maxCount, wire::setContradictingOmitted);
+    setIfPositive(
+        version.getSupportingCount()
+            - wire.getSupportingCount()
+            + version.getSupportingOmittedCount(),
+        wire::setSupportingOmitted);
+    setIfPositive(
+        version.getContradictingCount()
+            - wire.getContradictingCount()
+            + version.getContradictingOmittedCount(),
+        wire::setContradictingOmitted);
     return wire.build();
   }
 

@@ -97,7 +97,8 @@ final class SampleReplies {
       results.add(createResult(40L + results.size(), NOW, reason));
     }
     var review =
-        new ReviewView("", ReviewItem.Cause.RETRACTION, NOW - 1, results.getFirst(), 0, null);
+        new ReviewView(
+            "", ReviewItem.Cause.RETRACTION, NOW - 1, NOW - 1, results.getFirst(), 0, null);
     return new SyncReply(
         NOW,
         "nurse-1",

@@ -1,0 +1,190 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.CodeMap;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reviews, notices and explanations of actions on {@code metformin-renal}. */
+class ReviewScenarioTest {
+  private static final String EGFR = "e lab loinc:33914-3 2 ";
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+
+  @BeforeEach
+  void createAlert() {
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", EGFR + "value=24; d fill rx:860975 5");
+  }
+
+  @Test
+  void laterCauseUpdatesTheOpenReviewAndReopensAResolvedOne() {
+    acceptAlerts();
+    for (String correction : List.of("value=26 revision=2", "value=27 revision=3")) {
+      assertThat(sendAndReadNotices("m", EGFR + correction)).hasSize(1);
+    }
+
+    ExplainedReview open = Iterables.getOnlyElement(scenario.listOpenReviews());
+    assertThat(open.explanation().changes())
+        .map(change -> change.after().getValue())
+        .containsExactly(27.0);
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isOne();
+
+    scenario.ledger.getReviews().resolveReview(ROOT, open.review().reviewId(), "Called.");
+    assertThat(sendAndReadNotices("m", EGFR + "retracted revision=4")).hasSize(1);
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retractionRaisesAReviewAfterTheRulesStoppedReadingTheFact(boolean mergesFirst) {
+    acceptAlerts();
+    var codeMap = CodeMap.newBuilder();
+    codeMap.addMappingsBuilder().setSystem("LOINC").setCode("33914-3");
+    scenario.ledger.getTerminology(null).putCodeMap(ROOT, "clinic", codeMap.build());
+    assertThat(scenario.formatStanding("m", "metformin-renal")).isEqualTo("none");
+    if (mergesFirst) {
+      mergeMember();
+    }
+
+    var _ = sendAndReadNotices("m", EGFR + "retracted revision=2");
+
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue("H3")
+  void actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember() {
+    acceptAlerts();
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+    mergeMember();
+    var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
+
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  @Test
+  void longNotesDisplaceNoOtherAction() {
+    long acceptedAt = acceptAlerts();
+    Action verbose =
+        scenario.createAcceptances("other").getFirst().toBuilder()
+            .setNote("n".repeat(16_000))
+            .build();
+    scenario.syncDevice("other", Collections.nCopies(300, verbose), 0);
+    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+
+    assertThat(scenario.syncDevice("tablet", List.of(), acceptedAt).notices()).hasSize(1);
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isEqualTo(301);
+  }
+
+  @Test
+  void noticesPastOneReplyArriveWithTheNextSync() {
+    for (int revision = 2; revision < 2 + 510; revision++) {
+      acceptAlerts();
+      scenario.ingestFacts("m", "d fill rx:860975 5 revision=" + revision);
+    }
+    long afterTime = scenario.getTime();
+    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+
+    SyncReply first = scenario.syncDevice("tablet", List.of(), afterTime);
+    SyncReply second = scenario.syncDevice("tablet", List.of(), first.systemTime());
+
+    assertThat(first.notices()).hasSize(500);
+    assertThat(Iterables.concat(first.notices(), second.notices()))
+        .map(notice -> notice.review().reviewId())
+        .doesNotHaveDuplicates()
+        .hasSize(510);
+    assertThat(scenario.syncDevice("tablet", List.of(), second.systemTime()).notices()).isEmpty();
+  }
+
+  @Test
+  void countIncludesEveryUnindexedConflict() {
+    List<Action> outdated = scenario.createAcceptances("tablet");
+    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+    for (int syncCount = 0; syncCount < 100; syncCount++) {
+      scenario.syncDevice("tablet", outdated, 0);
+    }
+
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isEqualTo(100);
+  }
+
+  @Test
+  void withdrawalIsExplainedOnlyByFactsOfItsRule() {
+    List<Action> outdated = scenario.createAcceptances("tablet");
+    scenario.ingestFacts("m", "f lab loinc:33914-3 1 value=80; k lab loinc:2823-3 1 value=4");
+
+    assertThat(scenario.syncDevice("tablet", outdated, 0).explanations().get(1L).changes())
+        .map(change -> change.after().getRecordId())
+        .containsExactly("f");
+  }
+
+  @Test
+  void reviewsListTheChangesThatASyncPastItsReadLimitLeftUnknown() {
+    var outdated = new ArrayList<Action>();
+    for (int revision = 2; revision < 82; revision += 2) {
+      outdated.addAll(scenario.createAcceptances("tablet"));
+      scenario.ingestFacts("m", EGFR + "value=24 revision=" + revision);
+    }
+    scenario.ingestFacts("m", EGFR + "retracted revision=100");
+    // Each action cites another version, so each explanation reads this chart of 4.8 MB.
+    scenario.ingestFacts(
+        "m",
+        IntStream.range(0, 300)
+            .mapToObj(index -> "r" + index + " procedure cpt:99213 1 display=" + "d".repeat(16_000))
+            .collect(Collectors.joining("; ")));
+
+    Map<Long, Explanation> explanations = scenario.syncDevice("tablet", outdated, 0).explanations();
+
+    assertThat(explanations.get(1L).areChangesUnknown()).isFalse();
+    assertThat(explanations.get(40L).areChangesUnknown()).isTrue();
+    assertThat(explanations.values())
+        .allMatch(
+            explanation -> explanation.areChangesUnknown() == explanation.changes().isEmpty());
+    assertThat(scenario.listOpenReviews())
+        .hasSize(40)
+        .allMatch(review -> review.explanation().changes().size() == 1);
+  }
+
+  private void mergeMember() {
+    scenario.enrollMember("survivor");
+    scenario
+        .ledger
+        .getIdentity()
+        .commitChange(
+            ROOT,
+            IdentityChange.newBuilder()
+                .setChangeId("merge")
+                .setFromMemberId("m")
+                .setIntoMemberId("survivor")
+                .build());
+  }
+
+  private long acceptAlerts() {
+    return scenario
+        .syncDevice("tablet", scenario.createAcceptances("tablet"), scenario.getTime())
+        .systemTime();
+  }
+
+  private List<ExplainedReview> sendAndReadNotices(String patientId, String facts) {
+    long afterTime = scenario.getTime();
+    scenario.ingestFacts(patientId, facts);
+    return scenario.syncDevice("tablet", List.of(), afterTime).notices();
+  }
+}
