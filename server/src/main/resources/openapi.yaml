@@ -807,6 +807,7 @@ paths:
           description: >-
             The activatedAt of the bundle that was edited; 409 rulesChanged if another one is active by now.
             Required to remove a rule after another user's change, or to restore one that another user removed.
+            After one's own change, required if the bundle also alters another rule.
           schema: {$ref: "#/components/schemas/Time"}
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {$ref: "#/components/requestBodies/RuleBundle"}
@@ -1693,7 +1694,7 @@ components:
       properties:
         changes: {type: array, maxItems: 20, items: {$ref: "#/components/schemas/FactChange"}}
         changesOmitted: {type: integer, description: "The changes after the 20th, or all once a sync's reply has listed 2 MiB of facts."}
-        changesUnknown: {type: boolean, description: "The request had read 128 MiB of charts, so `changes` is empty. A smaller page of reviews lists them."}
+        changesUnknown: {type: boolean, description: "The sync had read 128 MiB of charts, so `changes` is empty. The review lists them."}
     FactChange:
       type: object
       required: [change]
@@ -2106,7 +2107,7 @@ components:
       allOf: [{$ref: "#/components/schemas/Read"}]
       required: [complete, codes]
       properties:
-        complete: {type: boolean, description: "False if only the latest batches were counted."}
+        complete: {type: boolean, description: "False if the source may have unclassified records that were not counted."}
         codes:
           type: array
           items:
