@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.terminology.Code;
 import com.cireda.ledger.core.terminology.Terminology;
 import com.cireda.ledger.core.terminology.Vocabulary;
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
@@ -124,6 +125,27 @@ final class CompiledBundle implements RuleBundle {
                 + ": RxCUI "
                 + ingredient.rxcui()
                 + " is not an ingredient (IN) in the terminology");
+      }
+    }
+  }
+
+  @Override
+  public void checkCodes() {
+    for (CompiledRule rule : compiledRules) {
+      for (ValueSet.Pattern pattern :
+          Iterables.concat(Iterables.transform(rule.valueSets(), ValueSet::patterns))) {
+        if (Code.isStandardSystem(pattern.system())
+            && !CharMatcher.ascii().matchesAllOf(pattern.code())) {
+          throw new InvalidBundleException(
+              rule.line(),
+              "rule "
+                  + rule.rule().id()
+                  + " reads the code '"
+                  + pattern.code()
+                  + "' of "
+                  + pattern.system()
+                  + ", which has a character outside ASCII");
+        }
       }
     }
   }

@@ -53,6 +53,14 @@ public interface RuleBundle {
    */
   void checkIngredients(boolean allowsUnknown);
 
+  /**
+   * Checks what compilation accepts only because logged bundles may have it.
+   *
+   * @throws InvalidBundleException if a standard code has a character outside ASCII, such as an en
+   *     dash
+   */
+  default void checkCodes() {}
+
   /** Evaluates every rule. Never throws on any input. */
   Assessment evaluate(RuleInput input);
 

@@ -169,4 +169,11 @@ class EvaluationScenarioTest {
     rules.activateBundle(ROOT, base);
     assertThat(rules.getActive(ROOT, OptionalLong.empty()).value().text()).isEqualTo(base);
   }
+
+  @Test
+  void codeWithAnEnDashIsRefused() {
+    String edited = RuleBundles.readBundledSource().replace("2823-3", "2823\u20133");
+    assertThatThrownBy(() -> scenario.ledger.getRules().validateBundle(ROOT, edited))
+        .hasMessageContaining("outside ASCII");
+  }
 }

@@ -87,6 +87,20 @@ class RxNormImporterTest {
   }
 
   @Test
+  void retiredPackageKeepsItsOwnIngredients() throws IOException {
+    Terminology earlier = Terminology.decode(importFiles());
+    files.put("RXNSAT.RRF", files.get("RXNSAT.RRF").replaceAll(".*33333044402.*\n", ""));
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    var retired = new Code(Code.NDC, "33333044402");
+    assertThat(merged.findComposition(retired))
+        .isNotNull()
+        .isEqualTo(earlier.findComposition(retired));
+  }
+
+  @Test
   void refusesATruncatedFileOrTable() throws IOException {
     ByteString table = importFiles();
     assertThatThrownBy(() -> Terminology.decode(table.substring(0, table.size() - 9)))

@@ -16,6 +16,16 @@ public final class SmallDrugTable {
 
   private SmallDrugTable() {}
 
+  /** Returns a table in which {@code rxcui} is a form of {@code ingredient}. */
+  public static ByteString encodeForm(int rxcui, int ingredient) {
+    return Terminology.encodeTable(
+        "form",
+        new TreeMap<>(
+            Map.of(
+                (long) rxcui,
+                Composition.newBuilder().addSystemicIngredients(ingredient).build())));
+  }
+
   private static ByteString encodeTable() {
     Terminology bundled = Terminology.decode(Terminology.readBundledTable());
     var compositions = new TreeMap<Long, Composition>();

@@ -257,6 +257,7 @@ public final class RuleService {
               snapshot.getEnvironment().rules().getVocabulary().localCodesBySource());
       RuleBundle bundle = snapshot.catalog().compileRules(text).withVocabulary(vocabulary);
       bundle.checkIngredients(/* allowsUnknown= */ false);
+      bundle.checkCodes();
       bundle.checkSuccessorOf(
           snapshot
               .catalog()
