@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's view of the log.
  *
+ * @param voters the newest known ones, even if their change has not committed
+ * @param committedVoters the voters after the last complete change
  * @param committedIndex the highest index that this node knows to be committed
  * @param firstRetainedIndex the lowest index in this node's own copy; 0 on a non-voter
  * @param retainedBytes the size of this node's own copy; 0 on a non-voter
@@ -21,6 +23,7 @@ public record LogStatus(
     @Nullable String leaderId,
     long term,
     List<Peer> voters,
+    List<Peer> committedVoters,
     long committedIndex,
     long firstRetainedIndex,
     long retainedBytes,

@@ -65,6 +65,7 @@ record ClusterDefinition(
     ClusterDefinition updated =
         new ClusterDefinition(initialNodes, initialVoters, clusterSecret, adminToken, merged);
     NodeConfig after = updated.toNodeConfig(initialNodes.getFirst());
+    checkUnchanged("clusterId", before.clusterId(), after.clusterId());
     checkUnchanged(HISTORY_ID_FIELD, before.resolveHistoryId(), after.resolveHistoryId());
     checkUnchanged(PARTITION_COUNT_FIELD, before.partitionCount(), after.partitionCount());
     checkUnchanged(SIMULATED_CLOCK_FIELD, before.simulatedClock(), after.simulatedClock());
@@ -76,14 +77,16 @@ record ClusterDefinition(
   }
 
   /** Continues a sole voter's history with {@code nodes}, the first of which is that voter. */
-  ClusterDefinition withSuccessorHistory(List<NodeAddress> nodes) throws IOException {
+  ClusterDefinition withSuccessorHistory(List<NodeAddress> nodes, List<NodeAddress> voterCandidates)
+      throws IOException {
     HistoryId history = toNodeConfig(nodes.getFirst()).resolveHistoryId();
     if (history.isSuccessor()) {
       return this; // Some nodes may already have started with these voters.
     }
     var fields = new TreeMap<>(overrides);
     fields.put(HISTORY_ID_FIELD, history.getSuccessor().value());
-    return new ClusterDefinition(nodes, selectVoters(nodes), clusterSecret, adminToken, fields);
+    return new ClusterDefinition(
+        nodes, selectVoters(voterCandidates), clusterSecret, adminToken, fields);
   }
 
   List<String> listPublicNames() {

@@ -109,8 +109,11 @@ record ClusterDirectory(Path root) {
   }
 
   /** See {@link ClusterDefinition#withSuccessorHistory}. */
-  void recordSuccessorHistory(List<String> nodeIds) throws IOException, GeneralSecurityException {
-    replaceDefinition(readDefinition().withSuccessorHistory(readAddresses(nodeIds)));
+  void recordSuccessorHistory(Growth growth) throws IOException, GeneralSecurityException {
+    replaceDefinition(
+        readDefinition()
+            .withSuccessorHistory(
+                readAddresses(growth.nodeIds()), readAddresses(growth.voterCandidateIds())));
   }
 
   List<NodeAddress> readAddresses(List<String> nodeIds) throws IOException {

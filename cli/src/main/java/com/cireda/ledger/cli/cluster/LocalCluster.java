@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster whose nodes all run on this machine. */
 record LocalCluster(
@@ -99,21 +100,21 @@ record LocalCluster(
   /**
    * Creates and launches {@code addedIds}. The caller holds the directory's lock.
    *
-   * @param successorIds the nodes that restart with the successor of the history, if any
+   * @param growth the nodes that restart with the successor of the history, if any
    */
-  void addNodes(List<String> addedIds, List<String> successorIds)
+  void addNodes(List<String> addedIds, @Nullable Growth growth)
       throws IOException, GeneralSecurityException, InterruptedException {
     LocalCluster grown = updateSettings(stored -> stored.withNodes(addedIds));
-    if (successorIds.isEmpty()) {
+    if (growth == null) {
       grown.startNodes(grown.selectNodes(addedIds));
       return;
     }
     for (NodeAddress node : grown.selectNodes(addedIds)) {
       directory.writeNodeFiles(definition, node);
     }
-    grown.stopNodes(grown.selectNodes(successorIds));
-    directory.recordSuccessorHistory(successorIds);
-    open(directory.root()).startNodes(grown.selectNodes(successorIds));
+    grown.stopNodes(grown.selectNodes(growth.nodeIds()));
+    directory.recordSuccessorHistory(growth);
+    open(directory.root()).startNodes(grown.selectNodes(growth.nodeIds()));
   }
 
   void stopNodes(List<NodeAddress> nodes) throws IOException, InterruptedException {

@@ -2,19 +2,19 @@ package com.cireda.ledger.cli.cluster;
 
 import com.cireda.ledger.cli.cluster.OperatorClient.Status;
 import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.runtime.NodeStatus;
+import com.cireda.ledger.server.topology.PlacementPlanner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -49,23 +49,23 @@ final class NodesCommand {
       })
   void addNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
-    List<String> restartedIds = listNodesOfSuccessorHistory(target);
+    Growth growth = planGrowth(target).orElse(null);
     var directory = new ClusterDirectory(target.path);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       if (LocalCluster.exists(target.path)) {
-        LocalCluster.open(target.path).addNodes(target.nodeIds, restartedIds);
-      } else if (!restartedIds.isEmpty()) {
-        directory.recordSuccessorHistory(restartedIds);
+        LocalCluster.open(target.path).addNodes(target.nodeIds, growth);
+      } else if (growth != null) {
+        directory.recordSuccessorHistory(growth);
         command
             .commandLine()
             .getErr()
             .println(
                 "To get three voters, copy the new node.json of each of %s to its host and restart the node."
-                    .formatted(restartedIds));
+                    .formatted(growth.nodeIds()));
       }
     }
-    if (!restartedIds.isEmpty()) {
-      try (var client = OperatorClient.connectTo(target.path, restartedIds.getFirst())) {
+    if (growth != null) {
+      try (var client = OperatorClient.connectTo(target.path, growth.nodeIds().getFirst())) {
         client.waitUntil(
             Instant.EPOCH,
             status -> status.voterCount() > 1,
@@ -96,34 +96,21 @@ final class NodesCommand {
         command
             .commandLine()
             .getErr()
-            .println(
-                "Rebalancing is paused, waiting for: " + String.join(", ", joined.waitingFor()));
+            .println("The cluster still waits for: " + String.join(", ", joined.waitingFor()));
       }
     }
   }
 
-  /** Returns all nodes, the voter first, if a cluster with one voter grows to need three. */
-  private List<String> listNodesOfSuccessorHistory(Target target)
-      throws IOException, InterruptedException {
+  private Optional<Growth> planGrowth(Target target) throws IOException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
-      client.checkReachable();
+      var _ = client.fetchStatus();
       Status status =
           client.waitUntil(
               Instant.EPOCH,
               _ -> true,
               Duration.ofSeconds(target.timeoutSeconds),
               command.commandLine().getErr());
-      List<String> nodeIds =
-          Stream.concat(
-                  status.nodes().stream()
-                      .sorted(Comparator.comparing(node -> !node.voter()))
-                      .map(NodeStatus.Member::id),
-                  target.nodeIds.stream())
-              .distinct()
-              .toList();
-      return status.voterCount() == 1 && nodeIds.size() >= LogConfig.MIN_REPLICATED_VOTER_COUNT
-          ? nodeIds
-          : List.of();
+      return Growth.planGrowth(status, target.nodeIds, LocalCluster.exists(target.path));
     }
   }
 
@@ -172,15 +159,18 @@ final class NodesCommand {
         "Drains nodes, which need not be running, and drops them from the cluster.",
         "On one machine it then stops them."
       })
-  void removeNodes(@Mixin Target target) throws IOException, InterruptedException {
+  void removeNodes(@Mixin Target target)
+      throws IOException, GeneralSecurityException, InterruptedException {
     try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
       Instant changeTime = sendChanges(client, target, "DELETE", "");
-      waitUntil(
-          client,
-          target,
-          changeTime,
-          "removed",
-          status -> status.selectNodes(target.nodeIds).isEmpty());
+      Status remaining =
+          waitUntil(
+              client,
+              target,
+              changeTime,
+              "removed",
+              status -> status.selectNodes(target.nodeIds).isEmpty());
+      recordMembers(target.path, remaining);
     }
     if (LocalCluster.exists(target.path)) {
       LocalCluster cluster = LocalCluster.open(target.path);
@@ -210,11 +200,29 @@ final class NodesCommand {
   /** Sends a request without a body for each node, and returns the last one's system time. */
   private static Instant sendChanges(
       OperatorClient client, Target target, String method, String pathSuffix) throws IOException {
+    // The cluster checks one node at a time, and would refuse a later one after changing the first.
+    if (target.nodeIds.size() > 1) {
+      requireRemainingNodes(client.fetchStatus(), target.nodeIds);
+    }
     Instant changeTime = Instant.EPOCH;
     for (String nodeId : target.nodeIds) {
       changeTime = client.sendChange(method, formatNodePath(nodeId) + pathSuffix, new byte[0]);
     }
     return changeTime;
+  }
+
+  private static void requireRemainingNodes(Status status, List<String> leavingIds) {
+    var activeIds =
+        new ArrayList<>(
+            status.nodes().stream()
+                .filter(node -> node.state().equals("active"))
+                .map(NodeStatus.Member::id)
+                .toList());
+    if (activeIds.removeAll(leavingIds) && activeIds.size() < PlacementPlanner.REPLICA_COUNT) {
+      throw new IllegalArgumentException(
+          "fewer than %d active nodes would remain without %s; add a node first"
+              .formatted(PlacementPlanner.REPLICA_COUNT, leavingIds));
+    }
   }
 
   private Status waitUntil(

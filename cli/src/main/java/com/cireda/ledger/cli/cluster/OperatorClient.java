@@ -108,8 +108,8 @@ public final class OperatorClient implements AutoCloseable {
   }
 
   /** Fails unless a node answers. */
-  void checkReachable() throws IOException {
-    var _ = executeRequest(Request.get("/v1/status", adminToken), Status.class);
+  Status fetchStatus() throws IOException {
+    return executeRequest(Request.get("/v1/status", adminToken), Status.class);
   }
 
   private <T> T executeRequest(Request request, Class<T> replyType) throws IOException {

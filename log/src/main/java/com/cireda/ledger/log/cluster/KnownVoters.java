@@ -18,12 +18,14 @@ public final class KnownVoters {
 
   private final Path file;
   private volatile VoterSet voters;
+  private volatile VoterSet committedVoters;
   private VoterSet savedVoters;
 
   public KnownVoters(Path file, List<Peer> initialVoters) throws IOException {
     this.file = file;
     voters = VoterSet.newBuilder().addAllCurrent(Protos.toAddresses(initialVoters)).build();
     savedVoters = voters;
+    committedVoters = voters;
     ChecksummedFile stored = ChecksummedFile.readFile(file);
     if (stored.isVerified()) {
       offerVoterSet(VoterSet.parseFrom(stored.getContent()));
@@ -51,6 +53,11 @@ public final class KnownVoters {
     return voters;
   }
 
+  /** Returns the voters after the last change that is known to be complete. */
+  public List<Peer> listCommittedVoters() {
+    return Protos.toPeers(committedVoters.getCurrentList());
+  }
+
   public synchronized void offerVoterSet(VoterSet candidate) {
     if (candidate.getCurrentCount() > 0
         && candidate.getSeenAt().getTerm() > 0
@@ -58,6 +65,9 @@ public final class KnownVoters {
         && (isGrownFrom(candidate, voters)
             || Protos.POSITION_ORDER.compare(candidate.getSeenAt(), voters.getSeenAt()) > 0)) {
       voters = candidate;
+      if (!candidate.getUncommitted() && candidate.getPreviousCount() == 0) {
+        committedVoters = candidate;
+      }
     }
   }
 
@@ -72,10 +82,12 @@ public final class KnownVoters {
             || grown.getPreviousCount() >= LogConfig.MIN_REPLICATED_VOTER_COUNT);
   }
 
-  /** Writes the set if its members or term have changed. One thread calls this. */
+  /** Writes the set if more than its index has changed. One thread calls this. */
   public void saveVoterSet() throws IOException {
     VoterSet latest = voters;
     if (latest.getSeenAt().getTerm() != savedVoters.getSeenAt().getTerm()
+        || latest.getUncommitted() != savedVoters.getUncommitted()
+        || latest.getPreviousCount() != savedVoters.getPreviousCount()
         || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {
       ChecksummedFile.writeFile(file, latest.toByteArray());
       savedVoters = latest;

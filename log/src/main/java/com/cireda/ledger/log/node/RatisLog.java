@@ -161,6 +161,7 @@ public final class RatisLog implements ReplicatedLog {
         leader == null ? null : leader.peer().nodeId(),
         Math.max(own.getTerm(), leader == null ? 0 : leader.status().getTerm()),
         Protos.toPeers(own.getVoters().getCurrentList()),
+        view.getKnownVoters().listCommittedVoters(),
         Math.max(view.getCommittedIndex(), own.getAppliedIndex()),
         own.getFirstRetainedIndex(),
         voter.getRetainedBytes(),

@@ -66,19 +66,44 @@ public final class Leadership {
     }
     List<Peer> current =
         division.getRaftConf().getCurrentPeers().stream().map(RaftPeers::toPeer).toList();
-    Set<String> reachableIds =
-        view.listReports().stream()
-            .filter(report -> report.status().getRecovered())
-            .map(report -> report.status().getNodeId())
-            .collect(Collectors.toSet());
+
     for (List<Peer> step :
-        VoterSteps.planSteps(current, voters, division.getId().toString(), reachableIds)) {
+        VoterSteps.planSteps(
+            current,
+            voters,
+            division.getId().toString(),
+            listReachableIds(NodeStatus::getRecovered))) {
+      requireReachableMajority(current, step);
       if (!replaceVoters(current, step)) {
         return false;
       }
       current = step;
     }
     return true;
+  }
+
+  /** A configuration takes effect before it commits, and only its own majority can replace it. */
+  private void requireReachableMajority(List<Peer> current, List<Peer> step) throws IOException {
+    Set<String> reachableIds = listReachableIds(NodeStatus::getAvailable);
+    // Ratis adds a voter only once it has caught up.
+    long reachableCount =
+        step.stream()
+            .filter(peer -> reachableIds.contains(peer.nodeId()) || !current.contains(peer))
+            .count();
+    if (reachableCount <= step.size() / 2) {
+      throw new IOException(
+          "no majority of the voters "
+              + step.stream().map(Peer::nodeId).toList()
+              + " is reachable");
+    }
+  }
+
+  private Set<String> listReachableIds(Predicate<NodeStatus> condition) {
+    return view.listReports().stream()
+        .map(StatusReport::status)
+        .filter(condition)
+        .map(NodeStatus::getNodeId)
+        .collect(Collectors.toSet());
   }
 
   /** Fails unless {@code expected} are the voters, so that concurrent changes skip no step. */

@@ -220,6 +220,7 @@ public final class RaftSession implements AutoCloseable {
   public NodeStatus.Builder getNodeStatus() {
     LogPosition lastEntry = getLastEntry();
     RaftConfiguration voters = division.getRaftConf();
+    boolean isCommitted = voters.getLogEntryIndex() <= committedLog.getLastIndex();
     return NodeStatus.newBuilder()
         // Ratis does not sync the renaming of its term file, so the log may be ahead of it.
         .setTerm(Math.max(division.getInfo().getCurrentTerm(), lastEntry.getTerm()))
@@ -229,11 +230,12 @@ public final class RaftSession implements AutoCloseable {
         .setLoggedClockMicros(stateMachine.getLoggedClockMicros())
         .setLeader(leadership.isAccepting())
         .setSyncNanos(syncDelay.getPeakNanos(System.nanoTime()))
-        .setVotersCommitted(voters.getLogEntryIndex() <= committedLog.getLastIndex())
+        .setVotersCommitted(isCommitted)
         .setVoters(
             VoterSet.newBuilder()
                 .addAllCurrent(RaftPeers.toAddresses(voters.getCurrentPeers()))
                 .addAllPrevious(RaftPeers.toAddresses(voters.getPreviousPeers()))
+                .setUncommitted(!isCommitted)
                 .setSeenAt(lastEntry));
   }
 

@@ -10,6 +10,7 @@ import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.SubmitException;
 import com.cireda.ledger.testing.TestCertificate;
 import java.nio.file.Files;
@@ -179,6 +180,25 @@ class MembershipTest {
       assertThatThrownBy(() -> cluster.startNodes(0))
           .hasMessageContaining("names format 2")
           .hasMessageContaining("expected format 1");
+    }
+  }
+
+  @Test
+  void changeThatWouldLeaveNoReachableMajorityIsRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5, 5).startAll()) {
+      cluster.crashNodes(3, 4);
+      for (int node = 0; node < 3; node++) {
+        ReplicatedLog log = cluster.getLog(node);
+        TestCluster.waitUntil(
+            "three voters report", () -> log.getStatus().clockSkews().size() == 3);
+      }
+      cluster.getLog(0).submitBarrier().join();
+
+      assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(2, 3, 4)))
+          .hasMessageContaining("no majority of the voters");
+
+      assertThat(cluster.getLog(0).submitBarrier().join().admitted()).isTrue();
+      assertThat(cluster.getLog(0).getStatus().voters()).hasSize(5);
     }
   }
 }

@@ -54,8 +54,7 @@ public final class Controller {
     Topology next =
         topology.version() == 0
             ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
-            : dropRemovedMembers(
-                PlacementPlanner.planNext(topology, plannedIds, reports), voterIds);
+            : dropRemovedMembers(PlacementPlanner.planNext(topology, plannedIds, reports), status);
     if (!next.equals(topology)) {
       writer.submitTopology(next);
     } else if (mayChangeVoters(topology, voterIds)) {
@@ -75,6 +74,7 @@ public final class Controller {
     String leaderId = status.leaderId();
     return topology.version() > 0
         && leaderId != null
+        && status.voters().equals(status.committedVoters())
         && !topology.hasMoves()
         && PlacementPlanner.planNext(topology, voterIds, reports).equals(topology)
         && VoterPlanner.planVoters(topology, voterIds, leaderId, reports).equals(voterIds);
@@ -84,11 +84,12 @@ public final class Controller {
     return status.voters().stream().map(Peer::nodeId).collect(Collectors.toSet());
   }
 
-  private static Topology dropRemovedMembers(Topology topology, Set<String> voterIds) {
+  private static Topology dropRemovedMembers(Topology topology, LogStatus status) {
     Topology remaining = topology;
     for (Member member : topology.members()) {
       if (member.state() == Topology.State.REMOVING
-          && !voterIds.contains(member.id())
+          && status.voters().equals(status.committedVoters())
+          && !getVoterIds(status).contains(member.id())
           && topology.findPartitions(member.id()).isEmpty()) {
         remaining = remaining.withoutMember(member.id());
       }

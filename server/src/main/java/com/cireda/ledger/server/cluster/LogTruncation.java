@@ -2,12 +2,14 @@ package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.server.replica.Replica;
+import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.Topology.Placement;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.util.Comparator;
+import java.util.List;
 
 /** Decides how much of the log may be discarded. */
 public final class LogTruncation {
@@ -43,7 +45,11 @@ public final class LogTruncation {
    * may already have used the budget.
    */
   public static long findTruncationIndex(
-      Topology topology, Reports reports, long retainedBytes, long budgetBytes) {
+      Topology topology,
+      List<String> voterIds,
+      Reports reports,
+      long retainedBytes,
+      long budgetBytes) {
     if (retainedBytes - budgetBytes <= Math.max(budgetBytes, MIN_BACKUP_ALLOWANCE_BYTES)
         && topology.members().stream()
             .map(Member::id)
@@ -53,6 +59,10 @@ public final class LogTruncation {
     long index = Long.MAX_VALUE;
     for (int storeId = Replica.CATALOG_ID; storeId < topology.placements().size(); storeId++) {
       index = Math.min(index, findMajorityIndex(topology.getPlacement(storeId), storeId, reports));
+      // A sole voter is the only disk that the cluster requires, so it must suffice by itself.
+      if (voterIds.size() == 1 && topology.getPlacement(storeId).replicas().containsAll(voterIds)) {
+        index = Math.min(index, reports.getStore(voterIds.getFirst(), storeId).getFlushedIndex());
+      }
     }
     if (retainedBytes <= budgetBytes) {
       for (Member member : topology.members()) {
@@ -66,6 +76,12 @@ public final class LogTruncation {
   private static long findMajorityIndex(Placement placement, int storeId, Reports reports) {
     // One of two suffices, or the log would grow without bound while the other is down.
     int requiredCount = placement.replicas().size() == 2 ? 1 : placement.countMajority();
+    if (storeId == Replica.CATALOG_ID) {
+      // Every node has the catalog, and the log continues while most of them are down.
+      int reachableCount = (int) placement.replicas().stream().filter(reports::isReachable).count();
+      requiredCount =
+          Math.min(requiredCount, Math.max(reachableCount, PlacementPlanner.REPLICA_COUNT) / 2 + 1);
+    }
     return placement.replicas().stream()
         .map(nodeId -> reports.getStore(nodeId, storeId).getFlushedIndex())
         .sorted(Comparator.reverseOrder())

@@ -112,6 +112,9 @@ final class NodeHealth {
     if (replicas.isCaughtUp()) {
       waitingFor.addAll(listClusterProblems(topology, members));
     }
+    if (!ready && waitingFor.isEmpty()) {
+      waitingFor.add("this node to finish starting");
+    }
     var clockSkewMillis = new TreeMap<String, Long>();
     logStatus.clockSkews().forEach((id, skew) -> clockSkewMillis.put(id, skew.toMillis()));
     return new NodeStatus(
@@ -120,7 +123,7 @@ final class NodeHealth {
         waitingFor,
         Controller.isSettled(topology, logStatus, reports),
         logStatus.leaderId(),
-        logStatus.voters().size(),
+        logStatus.committedVoters().size(),
         applied.index(),
         applied.systemTime(),
         pendingRecomputeCount.getAsLong(),
@@ -183,7 +186,7 @@ final class NodeHealth {
         member.address().zone(),
         member.address().toUrl(),
         member.state().name().toLowerCase(Locale.ROOT),
-        logStatus.voters().stream().anyMatch(voter -> voter.nodeId().equals(member.id())),
+        logStatus.committedVoters().stream().anyMatch(voter -> voter.nodeId().equals(member.id())),
         reachable,
         reachable && report.getReady(),
         switch (log.getMonitor().getHealth(member.id())) {

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
@@ -228,6 +229,7 @@ final class NodeServices implements NodeRuntime {
       log.truncateThrough(
           LogTruncation.findTruncationIndex(
               replicas.getTopology(),
+              log.getStatus().voters().stream().map(Peer::nodeId).toList(),
               reports,
               LogTruncation.measureUsedBytes(log.getStatus(), budgetBytes),
               budgetBytes));

@@ -153,8 +153,10 @@ public final class PlacementPlanner {
   /** Moves a replica if that adds a zone, or keeps the zones and narrows a load difference. */
   private Optional<Placement> planImprovement(int partition) {
     List<String> replicas = placements.get(partition).replicas();
-    // Moving a healthy replica while another is down would leave fewer to copy from and to serve.
-    if (!replicas.stream().allMatch(id -> isEligible(id) && liveness.isServing(id, partition))) {
+    // Copying from the last serving replica would delay every read of the partition.
+    if (!replicas.stream().allMatch(this::isEligible)
+        || replicas.stream().filter(id -> liveness.isServing(id, partition)).count()
+            < placements.get(partition).countMajority()) {
       return Optional.empty();
     }
     long zoneCount = countZones(replicas);

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Chooses the log's voters: five of five or more active nodes, and otherwise three. */
 public final class VoterPlanner {
@@ -16,7 +17,8 @@ public final class VoterPlanner {
 
   /**
    * Prefers live nodes, then new zones, then current voters, then the leader. Keeps a sole voter,
-   * which only a new history replaces, and any voters that would become fewer than three.
+   * which only a new history replaces, and any voters that would become fewer than three. A
+   * reachable majority matters more than zones.
    */
   public static Set<String> planVoters(
       Topology topology, Set<String> voterIds, String leaderId, Liveness liveness) {
@@ -27,15 +29,31 @@ public final class VoterPlanner {
     if (voterIds.size() == 1 || candidates.size() < LogConfig.MIN_REPLICATED_VOTER_COUNT) {
       return voterIds;
     }
+    Comparator<Member> byReachability =
+        Comparator.comparing(member -> !liveness.isReachable(member.id()));
+    Comparator<Member> byState =
+        Comparator.comparing((Member member) -> liveness.isDead(member.id()))
+            .thenComparing(member -> member.state() != State.ACTIVE);
+    Comparator<Member> byRole =
+        Comparator.comparing((Member member) -> !voterIds.contains(member.id()))
+            .thenComparing(byReachability)
+            .thenComparing(member -> !member.id().equals(leaderId));
+    return Stream.of(byState, byState.thenComparing(byReachability))
+        .map(beforeZones -> chooseVoters(candidates, beforeZones, byRole))
+        .filter(ids -> ids.stream().filter(liveness::isReachable).count() > ids.size() / 2)
+        .findFirst()
+        .orElse(voterIds);
+  }
+
+  private static Set<String> chooseVoters(
+      List<Member> members, Comparator<Member> beforeZones, Comparator<Member> afterZones) {
+    var candidates = new ArrayList<>(members);
     int voterCount = chooseVoterCount(candidates);
     var chosen = new ArrayList<Member>();
     Comparator<Member> preference =
-        Comparator.comparing((Member member) -> liveness.isDead(member.id()))
-            .thenComparing(member -> member.state() != State.ACTIVE)
+        beforeZones
             .thenComparingLong(member -> countInZone(chosen, member))
-            .thenComparing(member -> !voterIds.contains(member.id()))
-            .thenComparing(member -> !liveness.isReachable(member.id()))
-            .thenComparing(member -> !member.id().equals(leaderId));
+            .thenComparing(afterZones);
     while (chosen.size() < voterCount) {
       Member best = Collections.min(candidates, preference);
       candidates.remove(best);

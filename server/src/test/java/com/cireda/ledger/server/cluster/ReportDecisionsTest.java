@@ -20,6 +20,8 @@ class ReportDecisionsTest {
 
   private static final Duration DEAD_NODE_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final List<String> VOTER_IDS = List.of("n1", "n2", "n3");
+
   private final Topology topology =
       PlacementPlanner.planInitial(TestNodes.createAddresses(3, 1), Set.of(), 2);
   private long nowNanos;
@@ -70,8 +72,31 @@ class ReportDecisionsTest {
     assertThat(findTruncationIndex(BUDGET_BYTES + 1)).isEqualTo(300);
   }
 
+  @Test
+  void logIsKeptUntilTheSoleVoterHasFlushedIt() {
+    Topology pair = PlacementPlanner.planInitial(TestNodes.createAddresses(2, 1), Set.of(), 2);
+    reports.recordReport(createReport("n1", 100).build());
+    reports.recordReport(createReport("n2", 300).build());
+
+    assertThat(LogTruncation.findTruncationIndex(pair, List.of("n1"), reports, 2, 1))
+        .isEqualTo(100);
+    assertThat(LogTruncation.findTruncationIndex(pair, List.of("n2"), reports, 2, 1))
+        .isEqualTo(300);
+  }
+
+  @Test
+  void logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown() {
+    Topology four = PlacementPlanner.planInitial(TestNodes.createAddresses(4, 1), Set.of(), 1);
+    List<String> replicaIds = four.getPlacement(0).replicas();
+    reports.recordReport(createReport(replicaIds.get(0), 300).build());
+    reports.recordReport(createReport(replicaIds.get(1), 200).build());
+
+    assertThat(LogTruncation.findTruncationIndex(four, replicaIds, reports, 2, 1)).isEqualTo(200);
+  }
+
   private long findTruncationIndex(long retainedBytes) {
-    return LogTruncation.findTruncationIndex(topology, reports, retainedBytes, BUDGET_BYTES);
+    return LogTruncation.findTruncationIndex(
+        topology, VOTER_IDS, reports, retainedBytes, BUDGET_BYTES);
   }
 
   @Test

@@ -152,6 +152,25 @@ class PlannerTest {
         .hasSize(3);
   }
 
+  @Test
+  void plannedVotersHaveAReachableMajority() {
+    Topology topology = withState(createTopology(5, 3), createAddresses(1, 3), State.DRAINING);
+    nodes.unreachableIds.addAll(Set.of("n3", "n4"));
+
+    assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5"))
+        .containsExactlyInAnyOrder("n2", "n3", "n5");
+  }
+
+  @Test
+  void addedNodeGetsItsShareWhileAnotherIsDown() {
+    nodes.unreachableIds.add("n2");
+
+    assertBalanced(
+        planUntilStable(withState(createTopology(3, 1), createAddresses(4, 1), State.ACTIVE)),
+        3,
+        1);
+  }
+
   private Set<String> planVoters(Topology topology, String... voterIds) {
     return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes);
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 /** Nodes n1, n2, ... that serve every partition unless a test says otherwise. */
 public final class TestNodes implements Liveness {
   final Set<String> deadIds = new HashSet<>();
+  final Set<String> unreachableIds = new HashSet<>();
   final Set<String> copyingIds = new HashSet<>();
 
   /** Assigns the nodes to {@code zoneCount} zones in turn. */
@@ -20,7 +21,7 @@ public final class TestNodes implements Liveness {
 
   @Override
   public boolean isReachable(String nodeId) {
-    return !isDead(nodeId);
+    return !isDead(nodeId) && !unreachableIds.contains(nodeId);
   }
 
   @Override
