@@ -46,7 +46,12 @@ final class PlausibleDates {
         || (fact.qualifiers() != null && fact.qualifiers().contains(Qualifiers.PENDING))) {
       return;
     }
-    if (EVENT_TYPES.contains(type)
+    // A duration from a placeholder would end a course that has not ended.
+    boolean isEndedCourse =
+        type.startsWith("medication")
+            && fact.validTo() != null
+            && fact.validTo().compareTo("1980") < 0;
+    if ((EVENT_TYPES.contains(type) || isEndedCourse)
         && (start.compareTo("1901") < 0 || start.startsWith("1970-01-01"))) {
       throw new InvalidRecordException("the " + type + " time " + start + " is a placeholder");
     }

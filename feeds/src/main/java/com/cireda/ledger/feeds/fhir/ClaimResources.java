@@ -64,6 +64,13 @@ final class ClaimResources {
           continue;
         }
         Coding coding = facts.getCoding(concept);
+        if (element.equals("item")
+            && coding.isLocal()
+            && !(findChild(claim, "type") instanceof CodeableConcept type
+                && type.getCodingFirstRep().getCode() != null)) {
+          throw new InvalidRecordException(
+              "type has no code, so an item with a local code may be a fill or a service");
+        }
         boolean fill = element.equals("item") && isFill(coding, isPharmacy);
         if (fill && findChild(line, "quantity") instanceof Quantity amount) {
           MedicationResources.requirePositive(amount);

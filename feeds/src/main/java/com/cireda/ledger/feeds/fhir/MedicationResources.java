@@ -125,7 +125,7 @@ final class MedicationResources {
             statement.getMedication(),
             statement.getDosage(),
             start,
-            end != null
+            end != null || status.equals("stopped") || status.equals("on-hold")
                 ? end
                 : Dosages.readCourse(statement.getDosage()).findEnd(start).orElse(null));
       }
@@ -191,8 +191,10 @@ final class MedicationResources {
     String end = plannedEnd;
     if (interrupted || (ended && !type.equals("medicationOrder"))) {
       String updatedAt = facts.findEnd(start);
-      // An interrupted course did not reach its planned end.
-      end = findEarlier(interrupted && updatedAt == null ? null : plannedEnd, updatedAt);
+      // An interrupted order did not reach its planned end, but a statement reports its actual one.
+      end =
+          findEarlier(
+              type.equals("medicationOrder") && updatedAt == null ? null : plannedEnd, updatedAt);
     }
     Stage stage =
         ended && !status.equals("on-hold")

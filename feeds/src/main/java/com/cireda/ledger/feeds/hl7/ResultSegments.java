@@ -5,6 +5,8 @@ import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,8 +32,8 @@ final class ResultSegments {
   private final String factType;
   private final Map<String, Integer> occurrenceCounts = new HashMap<>();
 
-  /** How many OBX segments of the current order have each code, sub-id and time. */
-  private final Map<String, Integer> countsByTimeKey = new HashMap<>();
+  /** The OBX-14 of each result of the current order, by code and sub-id. */
+  private final Map<List<String>, Multiset<String>> timesByCode = new HashMap<>();
 
   ResultSegments(MessageContext context, String factType) {
     this.context = context;
@@ -40,11 +42,11 @@ final class ResultSegments {
 
   /** A cancelled order may come without OBX segments. */
   void translateOrder(Hl7Segment order, List<Hl7Segment> following) {
-    countsByTimeKey.clear();
+    timesByCode.clear();
     following.stream()
         .takeWhile(segment -> !segment.name().equals("OBR") && !segment.name().equals("PID"))
         .filter(segment -> segment.name().equals("OBX") && !segment.getText(11).isEmpty())
-        .forEach(result -> countsByTimeKey.merge(formatTimeKey(result), 1, Integer::sum));
+        .forEach(result -> getTimes(result).add(result.getText(14)));
     if (order.getCode(25).equals("X")) {
       context.addFact(
           Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
@@ -150,10 +152,12 @@ final class ResultSegments {
             case "C", "A", "D", "W", "X" -> "correction";
             default -> order.getCode(25).equals("C") ? "correction" : "original";
           };
-      String timeKey = formatTimeKey(result);
+      Multiset<String> counts = getTimes(result);
       int occurrence =
           occurrenceCounts.merge(
-              context.getPatientId() + key + "\r" + order.getText(7) + timeKey, 1, Integer::sum);
+              context.getPatientId() + key + "\r" + order.getText(7) + "\r" + result.getText(14),
+              1,
+              Integer::sum);
       fact.groupPrefix(getOrderPrefix())
           .namespace(getOrderNumber().namespace())
           .instance(
@@ -162,19 +166,20 @@ final class ResultSegments {
                   null,
                   Integer.toString(occurrence),
                   findObservationTime(result, following).orElse(null),
-                  getOrderNumber().isPlacerNumber(),
+                  getOrderNumber().isPlacerNumber() || counts.elementSet().size() > 1,
                   key,
                   // The lines of a text may be fewer in its correction.
                   result.getCode(2).equals("NM") || result.getCode(2).equals("SN")
-                      ? countsByTimeKey.get(timeKey)
+                      ? Integer.valueOf(counts.count(result.getText(14)))
                       : null));
     }
     context.addFact(fact, getRevision(status), !order.getText(22).isEmpty());
   }
 
-  private static String formatTimeKey(Hl7Segment result) {
-    return String.join(
-        "\r", result.getText(3), result.getText(3, 4), result.getText(4), result.getText(14));
+  private Multiset<String> getTimes(Hl7Segment result) {
+    return timesByCode.computeIfAbsent(
+        List.of(result.getText(3), result.getText(3, 4), result.getText(4)),
+        _ -> HashMultiset.create());
   }
 
   /**

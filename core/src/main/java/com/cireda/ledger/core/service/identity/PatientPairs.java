@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,9 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
 
   /** Covers a sender with the wrong time zone. */
   private static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
+
+  private static final long MAX_OFFSET_MICROS = TimeUnit.HOURS.toMicros(14);
+  private static final long OFFSET_STEP_MICROS = TimeUnit.MINUTES.toMicros(30);
 
   /**
    * The pair after an event.
@@ -79,7 +83,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
 
   Update addEvent(IdentityEvent event) {
     PatientPair pair = getPair(event.patientId(), event.otherPatientId());
-    long time = event.occurredAt();
+    long time = alignWithFirstRelease(pair, event);
     if (pair.getIsTruncated() && truncateToSecond(time) == pair.getOccurredAt()) {
       time = pair.getOccurredAt();
     }
@@ -112,6 +116,30 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
       return new Update(isRecorded ? pair : updated.addEvents(added).build(), false);
     }
     return new Update(updated.addEvents(added).build(), true);
+  }
+
+  /**
+   * Release 0.1.0 read times in the source's zone instead of their message's. Returns the time
+   * under which it applied {@code event}, or else the event's own.
+   */
+  private long alignWithFirstRelease(PatientPair pair, IdentityEvent event) {
+    if (pair.getEventsCount() == 0) {
+      return event.occurredAt();
+    }
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(2);
+    String prefix = formatChangePrefix(pair.getPairId());
+    long time = truncateToSecond(event.occurredAt());
+    return getDirectory()
+        .listChanges(prefix, "", Math.min(snapshot.asOf(), upgradeTime - 1), 64)
+        .stream()
+        .map(change -> CHANGE_SUFFIX.matcher(change.getChangeId().substring(prefix.length())))
+        .filter(suffix -> suffix.matches() && suffix.group(2).equals(event.kind().name()))
+        .map(suffix -> TimeUnit.SECONDS.toMicros(Long.parseLong(suffix.group(1))))
+        .filter(stored ->
+            Math.abs(stored - time) <= MAX_OFFSET_MICROS
+                && (stored - time) % OFFSET_STEP_MICROS == 0)
+        .min(Comparator.comparingLong(stored -> Math.abs(stored - time)))
+        .orElse(event.occurredAt());
   }
 
   /** Events of one time apply in their order of arrival, each kind once. */

@@ -1,0 +1,13 @@
+# O2: The upgrade shifted HL7 revisions
+
+**Who found it:** a model tester.
+
+**How it showed:** A resent original undid its correction, a new correction lost, and a split was merged again.
+
+**Cause:** 0.1.0 read times in the source's zone, and 0.2.0 in the offset of MSH-7.
+
+**Fix:** `earlierReading.revision` gives the shift, and the gateway compares stored revisions on the present scale. Keeping each
+record on its first scale fails once 0.2.0 has added a revision. An identity event repeats one of 0.1.0 if it has its kind and
+differs by whole half hours, up to 14. A new unlink within that shift after a link of 0.1.0 can still seem older.
+
+**Test:** `ImportUpgradeTest`, on data that the unchanged releases wrote: the cases east and west of UTC, and the merge.
