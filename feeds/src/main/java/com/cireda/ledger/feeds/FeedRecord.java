@@ -11,15 +11,38 @@ import java.util.function.Supplier;
  * @param line where the record starts, counted from 1
  * @param sizeBytes roughly the memory that the record holds, which bounds a batch
  * @param content a self-contained text in the record's format, from which it can be replayed
+ * @param describesPatient whether it is the record of a patient, to which other records refer
  */
 public record FeedRecord(
-    long line, int sizeBytes, Supplier<String> content, Consumer<Translation> translator) {
-  public static FeedRecord ofInvalid(long line, String content, String cause) {
-    return of(line, content, translation -> translation.addError(cause));
-  }
+    long line,
+    int sizeBytes,
+    Supplier<String> content,
+    Consumer<Translation> translator,
+    boolean describesPatient) {
 
   public static FeedRecord of(long line, String content, Consumer<Translation> translator) {
-    return new FeedRecord(line, content.length(), () -> content, translator);
+    return new FeedRecord(line, content.length(), () -> content, translator, false);
+  }
+
+  /** Returns this record as one that is quarantined because {@code part} may be incomplete. */
+  public FeedRecord markTruncated(String part) {
+    return withRefusal(part + " " + Translation.TRUNCATION_MARK);
+  }
+
+  /** Returns this record as one that only names its patients and is quarantined. */
+  public FeedRecord withRefusal(String cause) {
+    return new FeedRecord(
+        line,
+        sizeBytes,
+        content,
+        translation -> {
+          try {
+            translator.accept(translation);
+          } finally {
+            translation.refuseRecord(cause);
+          }
+        },
+        describesPatient);
   }
 
   public Translation translate() {
@@ -40,6 +63,8 @@ public record FeedRecord(
       translator.accept(translation);
     } catch (InvalidRecordException e) {
       translation.addError(e.getMessage());
+    } catch (RuntimeException e) {
+      translation.refuseRecord("the record could not be translated: " + e);
     }
     return translation;
   }

@@ -12,13 +12,33 @@ import org.jspecify.annotations.Nullable;
 
 /** What one record means for the ledger. Its readable parts are loaded even if it has errors. */
 public final class Translation {
+  /** Marks the cause of a record that must not be replayed unchanged. */
+  public static final String TRUNCATION_MARK = "may be truncated";
+
+  /** What an identity change may bring into a chart, or take out of it. */
+  public static final List<String> ALL_TYPES =
+      List.of(
+          "lab",
+          "vital",
+          "medicationOrder",
+          "medicationDispense",
+          "medicationStatement",
+          "condition",
+          "allergy",
+          "encounter",
+          "procedure",
+          "claim");
+
   private final List<Observation> observations = new ArrayList<>(1);
   private final List<Instruction> instructions = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
+  private final List<String> possiblePatientIds = new ArrayList<>();
 
   private final Map<PatientStatement.PatientNumber, String> patientIds;
   private final boolean isFormerReading;
   private boolean hasFormerReading;
+  private boolean hasUnknownPatients;
+  private boolean changesIdentity;
   private @Nullable String subjectId;
   private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
@@ -68,6 +88,20 @@ public final class Translation {
     subjectId = patientId;
   }
 
+  /** Names a patient whom a record with errors may concern. */
+  public void addPossiblePatient(String patientId) {
+    possiblePatientIds.add(patientId);
+  }
+
+  /** States that the record may concern patients besides {@link #listPatientIds}. */
+  public void markUnknownPatients() {
+    hasUnknownPatients = true;
+  }
+
+  public boolean hasUnknownPatients() {
+    return hasUnknownPatients;
+  }
+
   /** Sets the issuer of the record's id, where the record's container states it. */
   public void setNamespace(Observation.Namespace namespace) {
     this.namespace = namespace;
@@ -108,10 +142,18 @@ public final class Translation {
     instructions.removeIf(instruction -> !(instruction instanceof Instruction.Patient));
   }
 
+  /** Quarantines the record whole, so that it does not change its patients either. */
+  public void refuseRecord(String cause) {
+    discardEffects();
+    instructions.replaceAll(
+        patient -> new Instruction.Patient(((Instruction.Patient) patient).statement().toLookup()));
+    addError(cause);
+  }
+
   /** Returns the patients that a quarantine item of this record names. */
   public List<String> listPatientIds() {
     return Stream.concat(
-            Optional.ofNullable(subjectId).stream(),
+            Stream.concat(Optional.ofNullable(subjectId).stream(), possiblePatientIds.stream()),
             instructions.stream()
                 .flatMap(instruction ->
                     instruction instanceof Instruction.Patient(var statement)
@@ -122,11 +164,12 @@ public final class Translation {
   }
 
   public List<String> getFailedTypes() {
-    return failedTypes;
+    return changesIdentity ? ALL_TYPES : failedTypes;
   }
 
   public void addInstruction(Instruction instruction) {
     instructions.add(instruction);
+    changesIdentity |= instruction instanceof Instruction.IdentityEvent;
   }
 
   public void addUnsupported(String type) {

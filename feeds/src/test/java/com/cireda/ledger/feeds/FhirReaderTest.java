@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
+import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.ImportPlan;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
@@ -304,7 +306,10 @@ class FhirReaderTest {
     assertThatThrownBy(planner::call)
         .hasMessageContaining("1 has 0 resources, but the manifest's count is 1");
     Files.writeString(directory.resolve("1"), "{}\n");
-    assertThat(ImportPlan.create(List.of(manifest), null, UTF_8).watermark())
+    assertThat(
+            ExportWatermark.of(
+                    ImportPlan.create(List.of(manifest), null, UTF_8), "clinic", Instant.MIN)
+                .time())
         .isEqualTo("2026-03-05T00:00:00Z");
     for (String field : List.of("error", "outcome")) {
       Files.writeString(
@@ -312,7 +317,12 @@ class FhirReaderTest {
           complete
               .replace("[]", "[{\"url\": \"errors\"}]")
               .replace("\"error\"", '"' + field + '"'));
-      assertThat(ImportPlan.create(List.of(manifest), null, UTF_8).watermark()).as(field).isNull();
+      assertThat(
+              ExportWatermark.of(
+                      ImportPlan.create(List.of(manifest), null, UTF_8), "clinic", Instant.MIN)
+                  .time())
+          .as(field)
+          .isNull();
     }
   }
 }

@@ -10,16 +10,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MllpServerTest {
+  @TempDir Path directory;
+
   private static void startServing(MllpServer server) {
     var _ =
         Executors.newVirtualThreadPerTaskExecutor()
@@ -64,7 +68,8 @@ class MllpServerTest {
           return current.equals("saved") ? List.of() : List.of("bad value");
         };
     try (var server =
-            new MllpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
+            new MllpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory, handler);
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       startServing(server);
       var writer = new MinLLPWriter(socket.getOutputStream(), UTF_8);
@@ -95,7 +100,8 @@ class MllpServerTest {
           return text.contains("Zoë") ? List.of() : List.of("bad|value\r");
         };
     try (var server =
-            new MllpServer(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
+            new MllpServer(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory, handler);
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       startServing(server);
       var writer = new MinLLPWriter(socket.getOutputStream(), UTF_8);

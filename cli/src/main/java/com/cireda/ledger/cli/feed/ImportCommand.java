@@ -1,10 +1,9 @@
 package com.cireda.ledger.cli.feed;
 
-import com.cireda.ledger.feeds.load.Checkpoint;
+import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.Format;
 import com.cireda.ledger.feeds.load.ImportPlan;
 import com.cireda.ledger.feeds.load.Importer;
-import com.cireda.ledger.feeds.load.MappingHistory;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import java.io.IOException;
@@ -75,25 +74,21 @@ public final class ImportCommand implements Callable<Integer> {
       SourceSession session, ImportPlan plan, ReadOptions options, PrintWriter messages)
       throws IOException {
     newSource.requireMatch(session);
-    Path stateDirectory = source.getStateDirectory().resolve("imports");
-    Checkpoint checkpoint = Checkpoint.locate(stateDirectory, source.sourceId, plan, options);
-    var mappings = new MappingHistory(stateDirectory, source.sourceId, plan, options);
-    if (restart) {
-      checkpoint.delete();
-    } else {
-      mappings.requireSameOrNewerMapping();
-    }
-    Instant completeThrough = watermark != null ? watermark.toInstant() : plan.watermark();
-    long openItemCount = session.countQuarantined();
-    var importer = new Importer(session, options, checkpoint, messages);
-    int failedFileCount = importer.importFiles(plan, completeThrough != null);
-    if (importer.getCounts().getFactCount() > 0) {
-      mappings.recordMapping();
-    }
+    var importer =
+        new Importer(
+            session,
+            options,
+            plan,
+            source.getStateDirectory().resolve("imports"),
+            restart,
+            messages);
+    var exported = ExportWatermark.of(plan, session.source().kind(), session.readWatermark());
+    Instant completeThrough = watermark != null ? watermark.toInstant() : exported.time();
+    int failedFileCount = importer.importFiles(completeThrough != null);
     PrintWriter output = spec.commandLine().getOut();
     output.println("Imported " + importer.getCounts().formatTotals());
     importer.getCounts().formatNotes().forEach(output::println);
-    plan.notes().forEach(output::println);
+    exported.notes().forEach(output::println);
     if (!options.enroll() && importer.getCounts().getFactCount() > 0) {
       session.describeUnlinkedPatients().ifPresent(output::println);
     }
@@ -105,13 +100,9 @@ public final class ImportCommand implements Callable<Integer> {
               + " files could not be read to the end, so the watermark is unchanged");
     }
     Optional.ofNullable(completeThrough)
-        .or(importer.getCounts()::findWatermark)
+        .or(importer::findWatermark)
         .ifPresent(session.feed()::sendWatermark);
     QuarantineCommand.printSourceStatus(session, output);
-    // The cluster itself quarantines a result that is ambiguous after a deletion.
-    return importer.getCounts().getQuarantinedCount() == 0
-            && session.countQuarantined() <= openItemCount
-        ? 0
-        : 1;
+    return importer.hasQuarantined() ? 1 : 0;
   }
 }

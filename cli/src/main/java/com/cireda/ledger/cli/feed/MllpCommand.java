@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,6 +54,10 @@ public final class MllpCommand implements Callable<Integer> {
           try (var server =
               new MllpServer(
                   new InetSocketAddress(bindAddress, port),
+                  source
+                      .getStateDirectory()
+                      .resolve("mllp")
+                      .resolve(URLEncoder.encode(source.sourceId, StandardCharsets.UTF_8)),
                   frame ->
                       loader.commitFrame(
                           frame, counts -> counts.formatNotes().forEach(messages::println)))) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
@@ -10,11 +11,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -56,7 +56,8 @@ public final class QuarantineCommand {
   int showItem(@Mixin SourceOptions source, @Parameters(paramLabel = "ITEM") String quarantineId)
       throws IOException {
     return source.runWithExistingSource(session -> {
-      getContent(selectItems(session, List.of(quarantineId)).getFirst())
+      QuarantineItem item = selectItems(session, List.of(quarantineId)).getFirst();
+      ("hl7v2".equals(item.format()) ? Hl7Reader.declareUtf8(getContent(item)) : getContent(item))
           .lines()
           .forEach(getOutput()::println);
       return 0;
@@ -161,18 +162,19 @@ public final class QuarantineCommand {
     return Objects.requireNonNullElse(item.content(), "");
   }
 
+  /** Returns the items in the order of a replay, whatever the order of {@code quarantineIds}. */
   private static List<QuarantineItem> selectItems(
       SourceSession session, List<String> quarantineIds) {
-    Map<String, QuarantineItem> itemsById =
+    var missingIds = new LinkedHashSet<>(quarantineIds);
+    List<QuarantineItem> items =
         session.listQuarantine().stream()
-            .collect(Collectors.toMap(QuarantineItem::quarantineId, item -> item));
-    return quarantineIds.stream()
-        .map(id ->
-            Optional.ofNullable(itemsById.get(id))
-                .orElseThrow(() ->
-                    new IllegalArgumentException(
-                        "source '" + session.sourceId() + "' has no open item '" + id + "'")))
-        .toList();
+            .filter(item -> missingIds.remove(item.quarantineId()))
+            .toList();
+    if (!missingIds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "source '" + session.sourceId() + "' has no open item '" + missingIds.getFirst() + "'");
+    }
+    return items;
   }
 
   private PrintWriter getOutput() {

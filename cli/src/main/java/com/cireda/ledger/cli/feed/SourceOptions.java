@@ -64,7 +64,7 @@ final class SourceOptions {
       names = "--state-dir",
       paramLabel = "S",
       description =
-          "Where to keep mappings and checkpoints (default: D, or ~/.cache/cireda/HOST-PORT).")
+          "Where to keep mappings, checkpoints and unsaved MLLP messages (default: D, or ~/.cache/cireda/HOST-PORT).")
   private @Nullable Path stateDirectory;
 
   @Option(names = "--source", required = true, paramLabel = "ID", description = "The source's id.")

@@ -279,8 +279,9 @@ class ImportCommandTest {
             .toArray(String[]::new);
     assertThat(Main.createCommandLine().setErr(interrupting).execute(arguments)).isEqualTo(1);
 
-    assertThat(CommandResult.runCommand((Object[]) arguments).requireSuccess().errorOutput())
-        .contains("Resuming after");
+    CommandResult resumed = CommandResult.runCommand((Object[]) arguments);
+    assertThat(resumed.errorOutput()).contains("Resuming after", "it quarantined 1");
+    assertThat(resumed.exitCode()).isEqualTo(1);
     assertThat(IntStream.range(0, 70).map(index -> feed.readFacts("@" + index).size()))
         .containsOnly(1000);
     assertThat(feed.readQuarantine()).hasSize(1);

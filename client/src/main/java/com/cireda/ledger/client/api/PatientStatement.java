@@ -56,6 +56,13 @@ public record PatientStatement(
         null);
   }
 
+  /** Returns a statement that finds the same patient and changes nothing. */
+  public PatientStatement toLookup() {
+    return new PatientStatement(
+        patientId, authority, otherIds, "lookup", name, birthDate, sex, null, null, null, null,
+        null);
+  }
+
   public PatientNumber toNumber() {
     return new PatientNumber(patientId, authority);
   }

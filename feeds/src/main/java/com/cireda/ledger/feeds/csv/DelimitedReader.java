@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -122,19 +123,17 @@ public final class DelimitedReader implements FeedReader {
               "line " + line + ": a quote is not closed, so a field includes the rows after it");
         }
         if (!isBlank(fields) && !fields.equals(names)) {
-          consumer.accept(
+          var record =
               new FeedRecord(
                   line,
                   fields.stream().mapToInt(field -> field.length() + FIELD_OVERHEAD_BYTES).sum(),
                   () -> formatRows(separator, names, fields),
-                  translation -> {
-                    table.translator().translateRow(fields, translation);
-                    if (suspect) {
-                      translation.discardEffects();
-                      translation.addError(
-                          "the last row has no line break, so its last field may be truncated");
-                    }
-                  }));
+                  translation -> table.translator().translateRow(fields, translation),
+                  table.translator().hasOnlyPatients());
+          consumer.accept(
+              suspect
+                  ? record.markTruncated("the last row has no line break, so its last field")
+                  : record);
         }
       }
     } catch (CsvParseException e) {
@@ -147,11 +146,15 @@ public final class DelimitedReader implements FeedReader {
     }
   }
 
+  /** Whether a field's first line completes its row, and its separators make a whole row. */
   private static boolean hasSwallowedRow(List<String> fields, char separator, int columnCount) {
-    for (String field : fields) {
+    CharMatcher separators = CharMatcher.is(separator);
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
       if (field.length() >= columnCount
           && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-          && field.chars().filter(character -> character == separator).count() >= columnCount - 1) {
+          && separators.countIn(field) >= columnCount - 1
+          && separators.countIn(field.lines().findFirst().orElse("")) == columnCount - 1 - index) {
         return true;
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A layout bound to the header of one file. Not thread-safe. */
@@ -72,6 +73,7 @@ final class RowTranslator {
   void translateRow(List<String> row, Translation translation) {
     // An unquoted separator shifts every later value, so the count must match exactly.
     if (row.size() != columnCount) {
+      addPossiblePatients(row, translation);
       throw new InvalidRecordException(
           "the row has %d fields, but the header has %d".formatted(row.size(), columnCount));
     }
@@ -142,6 +144,17 @@ final class RowTranslator {
       translation.addObservation(order.buildPrefixRetraction(version));
     }
     previousVersion = version;
+  }
+
+  /** A missing or an extra separator may have shifted the patient's column. */
+  private void addPossiblePatients(List<String> row, Translation translation) {
+    int shift = patientId.index() == 0 ? 0 : row.size() - columnCount;
+    IntStream.rangeClosed(
+            patientId.index() + Math.min(0, shift), patientId.index() + Math.max(0, shift))
+        .filter(index -> index >= 0 && index < row.size())
+        .forEach(index ->
+            translation.addPossiblePatient(new Cell(patientId.name(), index, "").readValue(row)));
+    translation.markUnknownPatients();
   }
 
   private String readRecordId(List<String> row) {

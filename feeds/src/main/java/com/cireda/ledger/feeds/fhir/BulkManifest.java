@@ -16,19 +16,24 @@ import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The manifest of a Bulk Data export whose files were downloaded into its directory.
  *
  * @param baseUrl the server that was asked for the export, or null
+ * @param request the URL that started the export, or an empty string
+ * @param uncountedFiles the output files without a count
  * @param incompleteReason why {@code transactionTime} must not become the watermark, or null
  */
 public record BulkManifest(
     Instant transactionTime,
     @Nullable String baseUrl,
+    String request,
     List<Path> outputFiles,
     List<Path> deletionFiles,
+    List<Path> uncountedFiles,
     @Nullable String incompleteReason) {
   /** Returns empty if {@code file} is not a manifest. */
   public static Optional<BulkManifest> read(Path file, Charset charset) throws IOException {
@@ -50,10 +55,14 @@ public record BulkManifest(
       incompleteReason = "the manifest is one page of several";
     }
     List<Path> outputFiles = locateFiles(file, manifest.path("output"), charset);
-    for (int index = 0; index < outputFiles.size(); index++) {
-      if (Files.size(outputFiles.get(index)) == 0
-          && !manifest.path("output").path(index).has("count")) {
-        incompleteReason = outputFiles.get(index).getFileName() + " is empty and has no count";
+    List<Path> uncountedFiles =
+        IntStream.range(0, outputFiles.size())
+            .filter(index -> !manifest.path("output").path(index).has("count"))
+            .mapToObj(outputFiles::get)
+            .toList();
+    for (Path uncounted : uncountedFiles) {
+      if (Files.size(uncounted) == 0) {
+        incompleteReason = uncounted.getFileName() + " is empty and has no count";
       }
     }
     try {
@@ -66,8 +75,10 @@ public record BulkManifest(
                       .asText()
                       .replaceFirst("(/Patient|/Group/[^/]+)?/(\\$|%24)export.*", "")
                   : null,
+              manifest.path("request").asText(),
               outputFiles,
               locateFiles(file, manifest.path("deleted"), charset),
+              uncountedFiles,
               incompleteReason));
     } catch (DateTimeParseException e) {
       throw new IOException(

@@ -1,38 +1,59 @@
 package com.cireda.ledger.feeds.fhir;
 
 import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.hash.Hashing;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.hl7.fhir.r4.model.IdType;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits bundles and NDJSON into resources. HAPI reads a bundle whole, so Jackson streams it. */
 public final class FhirReader implements FeedReader {
+  /** What the default heap can copy a few times. */
+  private static final int STRING_LENGTH_MAX = 48_000_000;
+
   static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(STRING_LENGTH_MAX).build())
+                  .build())
           .enable(
               DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
               DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .build();
 
+  private static final Pattern PATIENT_REFERENCE =
+      Pattern.compile("Patient\\\\?/([^\"/\\\\]{1,128})[\"/]");
+
+  private static final int NAMESPACE_LENGTH_MAX = 256;
+
   /** Receives bundle entries; a resource outside a bundle is wrapped in one. */
   private interface EntryConsumer {
-    void accept(long line, JsonNode entry);
+    void accept(long line, JsonNode entry, List<String> bundleIds);
   }
 
   private final References references;
@@ -62,11 +83,12 @@ public final class FhirReader implements FeedReader {
         line ->
             line.contains("\"Medication\"")
                 || line.contains("\"fullUrl\"")
-                || line.contains("\"Patient\""),
-        (line, entry) -> {
-          references.addEntry(entry);
+                || line.contains("\"Patient\"")
+                || line.contains("HTEST"),
+        (line, entry, bundleIds) -> {
+          references.addEntry(entry, bundleIds);
           if (entry.path("resource").path("resourceType").asText().equals("Patient")) {
-            consumer.accept(createRecord(line, entry));
+            consumer.accept(createRecord(line, entry, bundleIds));
           }
         },
         _ -> {});
@@ -75,21 +97,30 @@ public final class FhirReader implements FeedReader {
   @Override
   public void readRecords(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
     readEntries(
-        text, _ -> true, (line, entry) -> consumer.accept(createRecord(line, entry)), consumer);
+        text,
+        _ -> true,
+        (line, entry, bundleIds) -> consumer.accept(createRecord(line, entry, bundleIds)),
+        consumer);
   }
 
-  private FeedRecord createRecord(long line, JsonNode entry) {
+  private FeedRecord createRecord(long line, JsonNode entry, List<String> bundleIds) {
+    FeedRecord record = createEntryRecord(line, entry, bundleIds);
+    return references.isTestData(bundleIds)
+        ? record.withRefusal("the label HTEST marks its bundle as test data, which is not loaded")
+        : record;
+  }
+
+  private FeedRecord createEntryRecord(long line, JsonNode entry, List<String> bundleIds) {
+    String server = references.getServer(entry);
     if (entry.path("resource") instanceof ObjectNode resource) {
-      references.resolveReferences(resource, entry.path("fullUrl").asText());
-      var outline = ResourceTranslator.Outline.of(resource);
-      String json = resource.toString();
-      return FeedRecord.of(
-          line,
-          json,
-          translation ->
-              translator.translateResource(
-                  outline, json, addNamespace(translation, entry, "implied")));
+      try {
+        references.resolveReferences(resource, entry, bundleIds);
+      } catch (InvalidRecordException e) {
+        return createResourceRecord(line, resource, server).withRefusal(e.getMessage());
+      }
+      return createResourceRecord(line, resource, server);
     }
+    references.addDeletion(entry);
     ObjectNode bundle = MAPPER.createObjectNode().put("resourceType", "Bundle");
     bundle.putArray("entry").add(entry);
     return FeedRecord.of(
@@ -97,14 +128,85 @@ public final class FhirReader implements FeedReader {
         bundle.toString(),
         translation ->
             translator.translateDeletion(
-                entry.path("request"), addNamespace(translation, entry, "hint")));
+                entry.path("request"), addNamespace(translation, server, "strict")));
+  }
+
+  private FeedRecord createResourceRecord(long line, ObjectNode resource, String server) {
+    var outline = ResourceTranslator.Outline.of(resource);
+    String json = resource.toString();
+    boolean isPatient = outline.type().equals("Patient");
+    return new FeedRecord(
+        line,
+        json.length(),
+        () -> json,
+        translation -> {
+          try {
+            translator.translateResource(
+                outline, json, addNamespace(translation, server, "implied"));
+          } catch (InvalidRecordException e) {
+            if (isPatient && translation.getInstructions().isEmpty()) {
+              addDemographics((ObjectNode) References.parseJson(json), translation);
+            }
+            throw e;
+          }
+        },
+        isPatient);
+  }
+
+  /** An invalid Patient is still compared with its member, if its demographics are readable. */
+  private void addDemographics(ObjectNode patient, Translation translation) {
+    int fieldCount = patient.size();
+    patient.retain(
+        "resourceType", "id", "meta", "modifierExtension", "name", "birthDate", "gender");
+    if (patient.size() < fieldCount) {
+      for (Instruction instruction :
+          createResourceRecord(1, patient, "").translate().getInstructions()) {
+        if (instruction instanceof Instruction.Patient(var stated)) {
+          translation.addInstruction(
+              new Instruction.Patient(
+                  PatientStatement.of(
+                      stated.toNumber(),
+                      "reference",
+                      new Observation.Patient(stated.name(), stated.birthDate(), stated.sex()))));
+        }
+      }
+    }
+  }
+
+  /** A line that is not JSON names each patient whose reference is intact. */
+  private static FeedRecord createInvalidRecord(long line, String text, String cause) {
+    return FeedRecord.of(
+        line,
+        text,
+        translation -> {
+          PATIENT_REFERENCE
+              .matcher(text)
+              .results()
+              .forEach(reference -> translation.addPossiblePatient(reference.group(1)));
+          translation.markUnknownPatients();
+          translation.addError(cause);
+        });
+  }
+
+  /** Whether {@code line} is well-formed, which a truncated resource never is. */
+  public static boolean isJson(String line) {
+    try {
+      MAPPER.readTree(line);
+      return true;
+    } catch (JsonProcessingException _) {
+      return false;
+    }
   }
 
   /** Two servers may give their resources the same ids. */
-  private static Translation addNamespace(Translation translation, JsonNode entry, String match) {
-    String baseUrl = new IdType(entry.path("fullUrl").asText()).getBaseUrl();
-    if (baseUrl != null && baseUrl.startsWith("http")) {
-      translation.setNamespace(new Observation.Namespace(baseUrl, match));
+  private static Translation addNamespace(Translation translation, String server, String match) {
+    if (!server.isEmpty()) {
+      translation.setNamespace(
+          new Observation.Namespace(
+              server.length() <= NAMESPACE_LENGTH_MAX
+                  ? server
+                  : Hashing.sha256().hashString(server, StandardCharsets.UTF_8).toString(),
+              match));
     }
     return translation;
   }
@@ -116,8 +218,8 @@ public final class FhirReader implements FeedReader {
       Consumer<FeedRecord> invalidLines)
       throws IOException {
     if (!lineDelimited) {
-      try (JsonParser parser = MAPPER.createParser(text)) {
-        readDocuments(parser, entries);
+      try (JsonParser parser = new AttachmentFilter(MAPPER.createParser(text))) {
+        readDocuments(parser, 0, entries);
       } catch (JsonProcessingException e) {
         throw new IOException(
             (e.getLocation() == null ? "" : "line " + e.getLocation().getLineNr() + ": ")
@@ -130,10 +232,13 @@ public final class FhirReader implements FeedReader {
     for (String line = text.readLine(); line != null; line = text.readLine()) {
       long lineNumber = ++lineCount;
       if (lineFilter.test(line)) {
-        try (JsonParser parser = MAPPER.createParser(line)) {
-          readDocuments(parser, (_, entry) -> entries.accept(lineNumber, entry));
+        try (JsonParser parser = new AttachmentFilter(MAPPER.createParser(line))) {
+          readDocuments(
+              parser,
+              lineNumber,
+              (_, entry, bundleIds) -> entries.accept(lineNumber, entry, bundleIds));
         } catch (JsonProcessingException e) {
-          invalidLines.accept(FeedRecord.ofInvalid(lineNumber, line, describeError(e)));
+          invalidLines.accept(createInvalidRecord(lineNumber, line, describeError(e)));
         }
       }
     }
@@ -143,8 +248,9 @@ public final class FhirReader implements FeedReader {
     return "not FHIR JSON: " + error.getOriginalMessage();
   }
 
-  private static void readDocuments(JsonParser parser, EntryConsumer entries) throws IOException {
-    while (parser.nextToken() != null) {
+  private void readDocuments(JsonParser parser, long textIndex, EntryConsumer entries)
+      throws IOException {
+    for (long documentIndex = 0; parser.nextToken() != null; documentIndex++) {
       if (!parser.isExpectedStartObjectToken()) {
         throw new JsonParseException(parser, "expected an object with a resourceType");
       }
@@ -156,26 +262,49 @@ public final class FhirReader implements FeedReader {
             && field.equals("entry")
             && document.path("resourceType").asText("Bundle").equals("Bundle")) {
           hasEntries = true;
-          while (parser.nextToken() != JsonToken.END_ARRAY) {
-            emitEntry(parser.currentTokenLocation().getLineNr(), MAPPER.readTree(parser), entries);
+          List<String> bundleIds = List.of(textIndex + "." + documentIndex);
+          for (long index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+            emitEntry(
+                parser.currentTokenLocation().getLineNr(),
+                MAPPER.readTree(parser),
+                bundleIds,
+                index,
+                entries);
           }
         } else {
           document.set(field, MAPPER.readTree(parser));
+          if (field.equals("meta")
+              && document.path("resourceType").asText("Bundle").equals("Bundle")) {
+            addLabels(document, textIndex + "." + documentIndex);
+          }
         }
       }
       if (!hasEntries) {
-        entries.accept(line, MAPPER.createObjectNode().set("resource", document));
+        entries.accept(line, MAPPER.createObjectNode().set("resource", document), List.of());
       }
     }
   }
 
-  private static void emitEntry(long line, JsonNode entry, EntryConsumer entries) {
+  private void addLabels(JsonNode bundle, String bundleId) {
+    if (bundle.path("meta").findValuesAsText("code").contains("HTEST")) {
+      references.addTestBundle(bundleId);
+    }
+  }
+
+  private void emitEntry(
+      long line, JsonNode entry, List<String> bundleIds, long entryIndex, EntryConsumer entries) {
     JsonNode resource = entry.path("resource");
     if (resource.path("resourceType").asText().equals("Bundle")
         && resource.path("entry").isArray()) {
-      resource.path("entry").forEach(nested -> emitEntry(line, nested, entries));
+      List<String> nestedIds =
+          Stream.concat(Stream.of(bundleIds.getFirst() + "." + entryIndex), bundleIds.stream())
+              .toList();
+      addLabels(resource, nestedIds.getFirst());
+      for (int index = 0; index < resource.path("entry").size(); index++) {
+        emitEntry(line, resource.path("entry").get(index), nestedIds, index, entries);
+      }
     } else {
-      entries.accept(line, entry);
+      entries.accept(line, entry, bundleIds);
     }
   }
 }

@@ -1,95 +1,335 @@
 package com.cireda.ledger.feeds.fhir;
 
+import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.InvalidRecordException;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.UncheckedIOException;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.IdType;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the references that a translation follows by rewriting the resource, so that a
- * quarantined resource can be replayed without its bundle.
+ * quarantined resource can be replayed without its bundle. The narrowest scope that has the target
+ * decides: the bundle, the file, the export, then the import.
  */
 public final class References {
-  private final Map<String, String> patientIdsByUrl = new HashMap<>();
-  private final Map<String, JsonNode> medicationCodesByUrl = new HashMap<>();
+  private static final String IMPORT_SCOPE = "";
+  private static final String ANY_SERVER = "*";
 
-  private final Set<String> baseUrls = new HashSet<>();
+  /** Keeps a reference from matching a resource of the other type. */
+  private static final String PATIENT_PREFIX = "Patient ";
 
-  /** Declares that absolute references under {@code baseUrl} name this source's own resources. */
+  private static final Set<String> MEDICATION_FIELDS =
+      Set.of("code", "status", "ingredient", "modifierExtension");
+
+  private static final String CONTAINED_ID = "referenced-medication";
+
+  private static final String TEST_LABEL = "HTEST";
+
+  private record Match(String url, ReferenceTarget target) {}
+
+  private final Map<String, String> targets;
+  private final Map<String, String> medicationUses;
+  private final List<String> fileScopes;
+  private final List<String> baseUrls = new ArrayList<>();
+
+  /** The base URLs of all of the import's files. */
+  private final Set<String> knownBaseUrls;
+
+  /** Keeps everything in memory, which suits a short text. */
+  public References() {
+    this(new HashMap<>(), new HashMap<>());
+  }
+
+  /**
+   * Uses two empty maps, which grow with the input.
+   *
+   * @param medicationUses receives, by resource URL, the input of {@link #findMedicationChange}, or
+   *     an empty string if the resource depends on no Medication
+   */
+  public References(Map<String, String> targets, Map<String, String> medicationUses) {
+    this(targets, medicationUses, List.of(IMPORT_SCOPE), new HashSet<>());
+  }
+
+  private References(
+      Map<String, String> targets,
+      Map<String, String> medicationUses,
+      List<String> fileScopes,
+      Set<String> knownBaseUrls) {
+    this.targets = targets;
+    this.medicationUses = medicationUses;
+    this.fileScopes = fileScopes;
+    this.knownBaseUrls = knownBaseUrls;
+  }
+
+  /** Returns the view of one file. The ids are unique in the import and have no spaces. */
+  public References selectFile(String fileId, String exportId) {
+    return new References(
+        targets, medicationUses, List.of(fileId, exportId, IMPORT_SCOPE), knownBaseUrls);
+  }
+
+  /**
+   * Declares that absolute references under {@code baseUrl} name this source's own resources. The
+   * first is the server of the entries that name none.
+   */
   public References addBaseUrl(@Nullable String baseUrl) {
     if (baseUrl != null) {
       baseUrls.add(baseUrl.replaceFirst("/$", ""));
+      knownBaseUrls.add(baseUrls.getLast());
     }
     return this;
   }
 
-  void addEntry(JsonNode entry) {
+  /** Returns a record for quarantine, if this import changes the drug that a resource took. */
+  public Optional<FeedRecord> findMedicationChange(String resourceUrl, String medicationUse) {
+    var use = MedicationUse.parse(medicationUse);
+    return Optional.ofNullable(targets.get(formatKey(IMPORT_SCOPE, use.medicationUrl())))
+        .flatMap(target -> use.findChange(resourceUrl, ReferenceTarget.parse(target)));
+  }
+
+  /** Returns the base URL of the entry's server, or an empty string. */
+  String getServer(JsonNode entry) {
+    for (JsonNode url : List.of(entry.path("fullUrl"), entry.path("request").path("url"))) {
+      String baseUrl =
+          url.asText().startsWith("http") ? new IdType(url.asText()).getBaseUrl() : null;
+      if (baseUrl != null) {
+        return baseUrl;
+      }
+    }
+    return baseUrls.isEmpty() ? "" : baseUrls.getFirst();
+  }
+
+  /** {@code bundleIds} are the bundles of the file that enclose {@code entry}, innermost first. */
+  void addEntry(JsonNode entry, List<String> bundleIds) {
     JsonNode resource = entry.path("resource");
     String fullUrl = entry.path("fullUrl").asText();
     String id = resource.path("id").asText(getUrlId(fullUrl));
-    switch (resource.path("resourceType").asText()) {
-      case "Patient" -> {
-        if (!fullUrl.isEmpty()) {
-          patientIdsByUrl.put(fullUrl, id);
-        }
+    String type = resource.path("resourceType").asText();
+    String value = id;
+    if (type.equals("Medication")) {
+      value = resource.<ObjectNode>deepCopy().retain(MEDICATION_FIELDS).toString();
+      boolean isOnServer = fullUrl.isEmpty() || fullUrl.startsWith("http");
+      putTarget(
+          listScopes(bundleIds),
+          formatUrl(getServer(entry), type, id),
+          new ReferenceTarget(isOnServer, isOnServer ? getUpdateTime(resource) : 0, value));
+      if (!getServer(entry).isEmpty()) {
+        putTarget(
+            listScopes(bundleIds),
+            formatUrl(ANY_SERVER, type, id),
+            new ReferenceTarget(false, 0, value));
       }
-      case "Medication" -> {
-        if (resource.has("code")) {
-          medicationCodesByUrl.put("Medication/" + id, resource.get("code"));
-          medicationCodesByUrl.put(fullUrl, resource.get("code"));
-        }
-      }
-      default -> {}
+    } else if (!type.equals("Patient")) {
+      return;
+    }
+    if (!fullUrl.isEmpty() && !fullUrl.equals(formatUrl(getServer(entry), "Medication", id))) {
+      // Any other URL, such as resource:0, has a meaning only in its bundle.
+      boolean isUniversal = fullUrl.startsWith("urn:") || fullUrl.startsWith("http");
+      List<String> scopes = listScopes(bundleIds);
+      putTarget(
+          isUniversal ? scopes : scopes.subList(0, 1),
+          type.equals("Patient") ? PATIENT_PREFIX + fullUrl : fullUrl,
+          new ReferenceTarget(false, 0, value));
     }
   }
 
-  void resolveReferences(ObjectNode resource, String fullUrl) {
+  /** Throws {@link InvalidRecordException} if a reference has several targets. */
+  void resolveReferences(ObjectNode resource, JsonNode entry, List<String> bundleIds) {
+    String fullUrl = entry.path("fullUrl").asText();
     if (!resource.has("id") && !fullUrl.isEmpty()) {
       resource.put("id", getUrlId(fullUrl));
     }
-    resolvePatient(resource.path("subject"), fullUrl);
-    resolvePatient(resource.path("patient"), fullUrl);
-    resource.path("link").forEach(link -> resolvePatient(link.path("other"), fullUrl));
-    String medicationUrl = resource.path("medicationReference").path("reference").asText();
-    JsonNode code =
-        medicationUrl.isEmpty()
-            ? null
-            : medicationCodesByUrl.get(toLocalUrl(medicationUrl, fullUrl));
-    for (JsonNode contained : resource.path("contained")) {
-      if (medicationUrl.equals("#" + contained.path("id").asText())) {
-        code = contained.get("code");
-      }
-    }
-    if (code != null) {
-      resource.remove("medicationReference");
-      resource.set("medicationCodeableConcept", code);
+    String server = getServer(entry);
+    List<String> scopes = listScopes(bundleIds);
+    resolvePatient(resource.path("subject"), server, scopes);
+    resolvePatient(resource.path("patient"), server, scopes);
+    resource.path("link").forEach(link -> resolvePatient(link.path("other"), server, scopes));
+    if (resource.has("medicationReference") || resource.has("medicationCodeableConcept")) {
+      resolveMedication(resource, server, scopes);
     }
   }
 
+  void addTestBundle(String bundleId) {
+    targets.put(
+        formatKey(TEST_LABEL, listScopes(List.of(bundleId)).getFirst()),
+        ReferenceTarget.AMBIGUOUS.format());
+  }
+
+  boolean isTestData(List<String> bundleIds) {
+    return listScopes(bundleIds).stream()
+        .limit(bundleIds.size())
+        .anyMatch(scope -> targets.containsKey(formatKey(TEST_LABEL, scope)));
+  }
+
+  /** A deleted resource no longer depends on a Medication. */
+  void addDeletion(JsonNode entry) {
+    var id = new IdType(entry.path("request").path("url").asText());
+    if (id.hasResourceType() && id.hasIdPart() && id.getResourceType().startsWith("Medication")) {
+      medicationUses.put(formatUrl(getServer(entry), id.getResourceType(), id.getIdPart()), "");
+    }
+  }
+
+  static JsonNode parseJson(String text) {
+    try {
+      return FhirReader.MAPPER.readTree(text);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void resolveMedication(ObjectNode resource, String server, List<String> scopes) {
+    String url = resource.path("medicationReference").path("reference").asText();
+    Match match = url.isEmpty() ? null : findMatch(scopes, listMedicationUrls(url, server));
+    JsonNode medication = parseJson(match == null ? "" : match.target().value());
+    for (JsonNode contained : resource.path("contained")) {
+      if (url.equals("#" + contained.path("id").asText())) {
+        medication = contained;
+      }
+    }
+    if (medication.isMissingNode() && !url.isEmpty()) {
+      return;
+    }
+    if (medication.has("code")
+        && !medication.has("ingredient")
+        && !medication.has("modifierExtension")
+        && !medication.path("status").asText().equals("entered-in-error")) {
+      resource.remove("medicationReference");
+      resource.set("medicationCodeableConcept", medication.get("code"));
+    } else if (match != null
+        && (!resource.has("contained") || resource.get("contained").isArray())) {
+      medication
+          .path("ingredient")
+          .forEach(ingredient -> resolveIngredient(ingredient, server, scopes));
+      resource
+          .withArrayProperty("contained")
+          .add(((ObjectNode) medication).put("resourceType", "Medication").put("id", CONTAINED_ID));
+      resource.withObjectProperty("medicationReference").put("reference", "#" + CONTAINED_ID);
+    }
+    var outline = ResourceTranslator.Outline.of(resource);
+    medicationUses.put(
+        formatUrl(server, outline.type(), resource.path("id").asText()),
+        match != null && match.target().isOnServer() && outline.patientId() != null
+            ? new MedicationUse(
+                    match.url(),
+                    match.target().updatedAt(),
+                    MedicationUse.listCodes(medication),
+                    outline.patientId(),
+                    outline.factTypes())
+                .format()
+            : "");
+  }
+
+  private void resolveIngredient(JsonNode ingredient, String server, List<String> scopes) {
+    Match match =
+        findMatch(
+            scopes,
+            listMedicationUrls(
+                ingredient.path("itemReference").path("reference").asText(), server));
+    JsonNode code = match == null ? null : parseJson(match.target().value()).get("code");
+    if (code != null && ingredient instanceof ObjectNode object) {
+      object.remove("itemReference");
+      object.set("itemCodeableConcept", code);
+    }
+  }
+
+  /** Returns the URLs that {@code url} may mean, best first. None is another server's. */
+  private List<String> listMedicationUrls(String url, String server) {
+    var id = new IdType(url);
+    if (!"Medication".equals(id.getResourceType()) || !id.hasIdPart()) {
+      return List.of(url);
+    }
+    String baseUrl = Objects.requireNonNullElse(id.getBaseUrl(), server);
+    return (isLocal(id, server)
+            ? Stream.of(baseUrl, baseUrl.isEmpty() ? ANY_SERVER : server, "")
+            : Stream.of(baseUrl))
+        .map(candidate -> formatUrl(candidate, "Medication", id.getIdPart()))
+        .toList();
+  }
+
+  private boolean isLocal(IdType id, String server) {
+    return !id.hasBaseUrl() || baseUrls.contains(id.getBaseUrl()) || id.getBaseUrl().equals(server);
+  }
+
   /** Drops the version, and the base of this source's own server. */
-  private String toLocalUrl(String url, String fullUrl) {
+  private String toLocalUrl(String url, String server) {
     var id = new IdType(url);
     if (!id.hasResourceType() || !id.hasIdPart()) {
       return url;
     }
-    boolean isLocal =
-        !id.hasBaseUrl()
-            || baseUrls.contains(id.getBaseUrl())
-            || id.getBaseUrl().equals(new IdType(fullUrl).getBaseUrl());
-    return (isLocal ? id.toUnqualifiedVersionless() : id.toVersionless()).getValue();
+    return (isLocal(id, server) || knownBaseUrls.contains(id.getBaseUrl())
+            ? id.toUnqualifiedVersionless()
+            : id.toVersionless())
+        .getValue();
   }
 
-  private void resolvePatient(JsonNode reference, String fullUrl) {
+  private void resolvePatient(JsonNode reference, String server, List<String> scopes) {
     if (reference instanceof ObjectNode object && object.path("reference").isTextual()) {
-      String url = toLocalUrl(object.get("reference").asText(), fullUrl);
-      object.put(
-          "reference",
-          patientIdsByUrl.containsKey(url) ? "Patient/" + patientIdsByUrl.get(url) : url);
+      String url = toLocalUrl(object.get("reference").asText(), server);
+      Match match = findMatch(scopes, List.of(PATIENT_PREFIX + url));
+      object.put("reference", match == null ? url : "Patient/" + match.target().value());
     }
+  }
+
+  private @Nullable Match findMatch(List<String> scopes, List<String> urls) {
+    for (String scope : scopes) {
+      for (String url : urls) {
+        String text = targets.get(formatKey(scope, url));
+        if (text != null) {
+          var target = ReferenceTarget.parse(text);
+          if (target.equals(ReferenceTarget.AMBIGUOUS)) {
+            throw new InvalidRecordException(
+                "the reference '" + urls.getFirst() + "' matches several different resources");
+          }
+          return new Match(url, target);
+        }
+      }
+    }
+    return null;
+  }
+
+  private void putTarget(List<String> scopes, String url, ReferenceTarget target) {
+    for (String scope : scopes) {
+      targets.merge(
+          formatKey(scope, url),
+          target.format(),
+          (stored, _) -> ReferenceTarget.parse(stored).mergeWith(target).format());
+    }
+  }
+
+  private List<String> listScopes(List<String> bundleIds) {
+    return Stream.concat(
+            bundleIds.stream().map(id -> fileScopes.getFirst() + "/" + id), fileScopes.stream())
+        .toList();
+  }
+
+  private static long getUpdateTime(JsonNode resource) {
+    String time = resource.path("meta").path("lastUpdated").asText();
+    try {
+      return time.isEmpty() ? 0 : OffsetDateTime.parse(time).toInstant().toEpochMilli();
+    } catch (DateTimeParseException _) {
+      return 0;
+    }
+  }
+
+  private static String formatKey(String scope, String url) {
+    return url + " " + scope;
+  }
+
+  private static String formatUrl(String server, String type, String id) {
+    return (server.isEmpty() ? "" : server + "/") + type + "/" + id;
   }
 
   private static String getUrlId(String url) {

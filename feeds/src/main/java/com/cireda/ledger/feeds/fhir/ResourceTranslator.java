@@ -72,8 +72,8 @@ final class ResourceTranslator {
           Map.entry("MedicationDispense", List.of("medicationDispense")),
           Map.entry("MedicationStatement", List.of("medicationStatement")),
           Map.entry("MedicationAdministration", List.of("medicationStatement")),
-          Map.entry("Claim", List.of("claim", "medicationDispense")),
-          Map.entry("ExplanationOfBenefit", List.of("claim", "medicationDispense")));
+          Map.entry("Claim", List.of("claim", "medicationDispense", "encounter")),
+          Map.entry("ExplanationOfBenefit", List.of("claim", "medicationDispense", "encounter")));
 
   /** What a quarantine item needs, read without HAPI because the resource may be invalid. */
   record Outline(String type, @Nullable String patientId, List<String> factTypes) {

@@ -56,6 +56,11 @@ final class Acknowledgements {
     return !isEnhancedMode() || !getCondition(15).equals("NE") || !getCondition(16).equals("NE");
   }
 
+  /** Whether the sender can tell a saved message from one that was lost. */
+  boolean isSuccessAnswered() {
+    return !isEnhancedMode() || isRequested(15, true) || isRequested(16, true);
+  }
+
   List<String> formatReplies(Outcome outcome, String cause) {
     if (!isEnhancedMode()) {
       return List.of(formatReply(outcome.applicationCode, cause, false));

@@ -2,7 +2,9 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.TextFiles;
+import com.cireda.ledger.feeds.Translation;
 import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -10,6 +12,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,12 +27,18 @@ public final class Hl7Reader implements FeedReader {
       CharMatcher.anyOf("\u000b\u001c\u001a\ufeff").precomputed();
   private static final Pattern BATCH_SEGMENT = Pattern.compile("(FHS|BHS|BTS|FTS)(\\W.*)?");
 
-  private static final Pattern BATCH_COUNT = Pattern.compile("BTS\\W(\\d{1,9})(\\W.*)?");
+  private static final Pattern BATCH_COUNT = Pattern.compile("[BF]TS\\W(\\d{1,9})(\\W.*)?");
+
+  /** Field text cannot have the encoding characters unescaped. */
+  private static final Pattern HEADER_START = Pattern.compile("(?=(?:MSH|[BF]HS)\\|\\^~\\\\&)");
+
+  private static final Pattern WATERMARK_SEGMENT = Pattern.compile("(?m)^\\h*ZWM");
 
   private static final String UTF_8_BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
 
   private final MessageTranslator translator;
   private final boolean undecoded;
+  private final boolean mayBeTruncated;
 
   /**
    * Creates a reader for a source in {@code zone}.
@@ -37,8 +47,30 @@ public final class Hl7Reader implements FeedReader {
    *     decoded as its MSH-18 declares
    */
   public Hl7Reader(@Nullable ZoneId zone, boolean undecoded) {
+    this(zone, undecoded, false);
+  }
+
+  /** With {@code mayBeTruncated}, the last segment of the text is not trusted. */
+  public Hl7Reader(@Nullable ZoneId zone, boolean undecoded, boolean mayBeTruncated) {
+    this.mayBeTruncated = mayBeTruncated;
     translator = new MessageTranslator(zone);
     this.undecoded = undecoded;
+  }
+
+  public static boolean hasWatermark(String messages) {
+    return WATERMARK_SEGMENT.matcher(messages).find();
+  }
+
+  /**
+   * Returns {@code messages} with each MSH-18 that names another character set changed to UTF-8.
+   */
+  public static String declareUtf8(String messages) {
+    return messages.replaceAll("(?m)^(MSH(\\W)(?:(?>.*?\\2)){16})8859/\\d+", "$1UNICODE UTF-8");
+  }
+
+  /** Returns a record that names the patients of {@code text} and has no effect. */
+  public FeedRecord createUnreadRecord(long line, String text) {
+    return FeedRecord.of(line, text, translation -> translator.describeMessage(text, translation));
   }
 
   @Override
@@ -48,62 +80,112 @@ public final class Hl7Reader implements FeedReader {
     long firstLine = 0;
     long batchMessageCount = 0;
     boolean hasBatchSegment = false;
-    String expectedTrailer = "";
+    long batchCount = 0;
+    var expectedTrailers = new TreeSet<String>();
     for (String line = text.readLine(); line != null; line = text.readLine()) {
       lineCount++;
-      String segment = FRAMING.removeFrom(line.replace(UTF_8_BYTE_ORDER_MARK, "")).stripLeading();
-      if (segment.isEmpty()) {
-        continue;
-      }
-      if (BATCH_SEGMENT.matcher(segment).matches()) {
-        emitMessage(firstLine, message, consumer);
-        checkBatchCount(segment, batchMessageCount, lineCount);
-        firstLine = 0;
-        batchMessageCount = 0;
-        hasBatchSegment = true;
-        expectedTrailer = segment.startsWith("HS", 1) ? segment.charAt(0) + "TS" : "";
-        continue;
-      }
-      if (segment.regionMatches(true, 0, "MSH", 0, 3)) {
-        emitMessage(firstLine, message, consumer);
-        firstLine = lineCount;
-        batchMessageCount++;
-      } else if (firstLine == 0) {
-        throw new IOException(
-            "line "
-                + lineCount
-                + ": not HL7 v2: expected an MSH segment; pass --encoding if the file is UTF-16");
-      }
-      if (message.append(segment).append('\r').length() > MESSAGE_LENGTH_MAX) {
-        throw new IOException(
-            "line " + firstLine + ": the message exceeds " + MESSAGE_LENGTH_MAX + " characters");
+      for (String segment :
+          splitAtHeaders(
+              FRAMING.removeFrom(line.replace(UTF_8_BYTE_ORDER_MARK, "")).stripLeading())) {
+        if (segment.isEmpty()) {
+          continue;
+        }
+        if (BATCH_SEGMENT.matcher(segment).matches()) {
+          emitMessage(firstLine, message, consumer);
+          checkTrailerCount(
+              segment, segment.startsWith("B") ? batchMessageCount : batchCount, lineCount);
+          batchCount =
+              segment.startsWith("F") ? 0 : batchCount + (segment.startsWith("BHS") ? 1 : 0);
+          firstLine = 0;
+          batchMessageCount = 0;
+          hasBatchSegment = true;
+          String trailer = segment.charAt(0) + "TS";
+          if (!segment.startsWith("HS", 1)) {
+            expectedTrailers.remove(trailer);
+          } else {
+            expectedTrailers.add(trailer);
+          }
+          continue;
+        }
+        if (segment.regionMatches(true, 0, "MSH", 0, 3)) {
+          emitMessage(firstLine, message, consumer);
+          firstLine = lineCount;
+          batchMessageCount++;
+        } else if (firstLine == 0) {
+          throw new IOException(
+              "line "
+                  + lineCount
+                  + ": not HL7 v2: expected an MSH segment; pass --encoding if the file is UTF-16");
+        }
+        if (message.append(segment).append('\r').length() > MESSAGE_LENGTH_MAX) {
+          consumer.accept(
+              createUnreadRecord(firstLine, message.substring(0, MESSAGE_LENGTH_MAX))
+                  .markTruncated("the message is too long, so it"));
+          throw new IOException(
+              "line " + firstLine + ": the message exceeds " + MESSAGE_LENGTH_MAX + " characters");
+        }
       }
     }
-    if (!expectedTrailer.isEmpty()) {
+    if (!expectedTrailers.isEmpty()) {
+      emitMessage(
+          firstLine,
+          message,
+          last ->
+              consumer.accept(last.markTruncated("the batch has no trailer, so its last message")));
       throw new IOException(
           "the batch has no "
-              + expectedTrailer
+              + expectedTrailers.first()
               + " segment, so it may be truncated; its last message was not loaded");
     }
     // A periodic batch may have no messages.
     if (firstLine == 0 && !hasBatchSegment) {
       throw new IOException("the file is empty");
     }
-    emitMessage(firstLine, message, consumer);
+    boolean suspect =
+        mayBeTruncated && !message.isEmpty() && dependsOnLastSegment(message.toString());
+    emitMessage(
+        firstLine,
+        message,
+        last ->
+            consumer.accept(
+                suspect ? last.markTruncated("the last segment has no line break, so it") : last));
   }
 
-  private static void checkBatchCount(String segment, long messageCount, long line)
-      throws IOException {
+  private boolean dependsOnLastSegment(String message) {
+    int start = message.lastIndexOf('\r', message.length() - 2) + 1;
+    if (start == 0) {
+      return true;
+    }
+    Translation whole = createRecord(1, message).translate();
+    Translation head = createRecord(1, message.substring(0, start)).translate();
+    return !whole.getErrors().isEmpty()
+        || !whole.getObservations().equals(head.getObservations())
+        || !whole.getInstructions().stream()
+            .filter(instruction -> !(instruction instanceof Instruction.Watermark))
+            .toList()
+            .equals(head.getInstructions());
+  }
+
+  /** Joining a file without a final line break to another puts a header inside a line. */
+  private static List<String> splitAtHeaders(String line) {
+    return line.indexOf("|^~", 4) < 0 ? List.of(line) : List.of(HEADER_START.split(line, -1));
+  }
+
+  private static void checkTrailerCount(String segment, long count, long line) throws IOException {
     Matcher trailer = BATCH_COUNT.matcher(segment);
-    if (trailer.matches() && Long.parseLong(trailer.group(1)) != messageCount) {
+    boolean isBatch = segment.startsWith("B");
+    // BHS is optional, so a file may have batches that were not counted.
+    if (trailer.matches() && Long.parseLong(trailer.group(1)) != count && (isBatch || count > 0)) {
       throw new IOException(
           "line "
               + line
-              + ": BTS-1 is "
+              + ": "
+              + segment.substring(0, 3)
+              + "-1 is "
               + trailer.group(1)
-              + ", but the batch has "
-              + messageCount
-              + " messages");
+              + (isBatch
+                  ? ", but the batch has " + count + " messages"
+                  : ", but the file has " + count + " batches"));
     }
   }
 
@@ -124,11 +206,7 @@ public final class Hl7Reader implements FeedReader {
       return FeedRecord.of(
           line, message, translation -> translator.translateMessage(message, translation));
     } catch (CharacterCodingException e) {
-      return FeedRecord.of(
-          line,
-          text,
-          translation ->
-              translator.refuseMessage(text, TextFiles.describeFailure(e, charset), translation));
+      return createUnreadRecord(line, text).withRefusal(TextFiles.describeFailure(e, charset));
     }
   }
 

@@ -7,6 +7,7 @@ import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent.Kind;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,25 +55,63 @@ final class IdentitySegments {
 
   /** Names the patients of a message that is not loaded, and changes none of them. */
   static void addLookups(List<Hl7Segment> segments, Translation translation) {
-    listPatientSegments(segments).stream()
-        .filter(segment -> !segment.getText(getIdField(segment)).isEmpty())
-        .forEach(segment ->
-            translation.addInstruction(
-                new Instruction.Patient(PatientStatement.of(readNumber(segment), "lookup"))));
+    for (Hl7Segment segment : listPatientSegments(segments)) {
+      List<PatientNumber> numbers = new ArrayList<>(listOtherIds(segment));
+      if (!segment.getText(getIdField(segment)).isEmpty()) {
+        numbers.addFirst(readNumber(segment));
+      }
+      if (numbers.isEmpty()) {
+        translation.markUnknownPatients();
+        continue;
+      }
+      PatientNumber number = numbers.removeFirst();
+      translation.addInstruction(
+          new Instruction.Patient(
+              segment.name().equals("MRG")
+                  ? PatientStatement.of(number, "lookup")
+                  : new PatientStatement(
+                      number.patientId(),
+                      number.authority(),
+                      numbers,
+                      "lookup",
+                      readName(segment),
+                      findValidBirthDate(segment),
+                      SEXES.get(segment.getCode(8)),
+                      null,
+                      null,
+                      null,
+                      null,
+                      null)));
+    }
+  }
+
+  private static @Nullable String findValidBirthDate(Hl7Segment patient) {
+    try {
+      return patient.findDate(7).orElse(null);
+    } catch (InvalidRecordException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable String readName(Hl7Segment patient) {
+    return toNullable((patient.getText(5, 2) + " " + patient.getText(5)).strip());
+  }
+
+  private static List<PatientNumber> listOtherIds(Hl7Segment patient) {
+    return IntStream.range(1, patient.name().equals("PID") ? patient.countRepetitions(3) : 0)
+        .filter(index ->
+            !patient.getText(3, index, 1).isEmpty()
+                && PERSON_ID_TYPES.contains(getIdType(patient, index)))
+        .mapToObj(index ->
+            new PatientNumber(
+                patient.getText(3, index, 1), toNullable(patient.getAuthority(3, index))))
+        .limit(OTHER_ID_COUNT_MAX)
+        .toList();
   }
 
   static void translatePatient(Hl7Segment patient, MessageContext context) {
     PatientNumber number = readNumber(patient);
-    List<PatientNumber> otherIds =
-        IntStream.range(1, patient.countRepetitions(3))
-            .filter(index ->
-                !patient.getText(3, index, 1).isEmpty()
-                    && PERSON_ID_TYPES.contains(getIdType(patient, index)))
-            .mapToObj(index ->
-                new PatientNumber(
-                    patient.getText(3, index, 1), toNullable(patient.getAuthority(3, index))))
-            .limit(OTHER_ID_COUNT_MAX)
-            .toList();
+
     boolean updates = Set.of("A08", "A31").contains(context.getEvent());
     String deceasedAt = patient.findTime(29).orElse(null);
     String vitalStatus = null;
@@ -90,9 +129,9 @@ final class IdentitySegments {
             new PatientStatement(
                 number.patientId(),
                 number.authority(),
-                otherIds,
+                listOtherIds(patient),
                 updates ? "update" : "reference",
-                toNullable((patient.getText(5, 2) + " " + patient.getText(5)).strip()),
+                readName(patient),
                 patient.findDate(7).orElse(null),
                 SEXES.get(patient.getCode(8)),
                 vitalStatus,

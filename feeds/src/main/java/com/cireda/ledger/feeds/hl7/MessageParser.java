@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class MessageParser {
     var encoding = new EncodingCharacters(separator, header.group(2));
     List<Hl7Segment> segments = new ArrayList<>();
     // An ADD segment continues the one before it.
-    for (String line : message.replace("\rADD" + separator, "").lines().toList()) {
+    for (String line : splitSegments(message.replace("\rADD" + separator, ""), separator)) {
       if (line.equals("ADD")) {
         throw new InvalidRecordException(
             "segment " + segments.size() + " continues in another message; join the fragments");
@@ -62,6 +63,41 @@ final class MessageParser {
                   : segments.getFirst().zone()));
     }
     return segments;
+  }
+
+  /** Reads each line as a segment, in upper or lower case, and never fails. */
+  static List<Hl7Segment> parseReadableSegments(String message) {
+    Matcher header = HEADER.matcher(message);
+    var encoding =
+        header.find()
+            ? new EncodingCharacters(header.group(1).charAt(0), header.group(2))
+            : EncodingCharacters.defaultInstance();
+    return message
+        .lines()
+        .map(String::trim)
+        .filter(line -> line.length() > 3)
+        .map(line ->
+            new Hl7Segment(
+                line.substring(0, 3).toUpperCase(Locale.ROOT),
+                SegmentFields.parseLine(line, encoding),
+                ZoneOffset.UTC))
+        .toList();
+  }
+
+  /** After a note, a line without fields is the note's next line. */
+  private static List<String> splitSegments(String message, char separator) {
+    List<StringBuilder> segments = new ArrayList<>();
+    for (String line : message.lines().toList()) {
+      if (!segments.isEmpty()
+          && line.indexOf(separator) < 0
+          && !line.equals("ADD")
+          && segments.getLast().indexOf("NTE" + separator) == 0) {
+        segments.getLast().append(' ').append(line);
+      } else {
+        segments.add(new StringBuilder(line));
+      }
+    }
+    return segments.stream().map(StringBuilder::toString).toList();
   }
 
   /** An offset in MSH-7 is the default of the whole message (HL7 v2.5.1, section 2.15.9.7). */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a message is loaded, and walks its segments in order. */
@@ -58,7 +59,7 @@ final class MessageTranslator {
   }
 
   void translateMessage(String message, Translation translation) {
-    List<Hl7Segment> segments = chooseZone(parser.parseSegments(message), translation);
+    List<Hl7Segment> segments = chooseZone(parseMessage(message, translation), translation);
     List<String> types =
         segments.stream().flatMap(segment -> listTypes(segment).stream()).distinct().toList();
     try {
@@ -70,20 +71,64 @@ final class MessageTranslator {
       segments.stream()
           .filter(segment -> segment.name().equals("ZWM"))
           .forEach(segment -> translateWatermark(segment, translation));
-    } catch (InvalidRecordException e) {
+    } catch (RuntimeException e) {
       translation.discardEffects();
       translation.getInstructions().clear();
       IdentitySegments.addLookups(segments, translation);
       throw e;
     } finally {
-      translation.setPartTypes(types.isEmpty() ? VISIT_TYPES : types);
+      translation.setPartTypes(listMessageTypes(segments));
     }
   }
 
-  /** Reports {@code cause}, with the patients that the message names. */
-  void refuseMessage(String message, String cause, Translation translation) {
-    translation.addError(cause);
-    IdentitySegments.addLookups(parser.parseSegments(message), translation);
+  /** Names the patients and types of a message that is not loaded. */
+  void describeMessage(String message, Translation translation) {
+    describeSegments(parseMessage(message, translation), translation);
+  }
+
+  /** A message with a syntax error still names the patients of its readable segments. */
+  private List<Hl7Segment> parseMessage(String message, Translation translation) {
+    try {
+      return parser.parseSegments(message);
+    } catch (InvalidRecordException e) {
+      describeSegments(MessageParser.parseReadableSegments(message), translation);
+      translation.markUnknownPatients();
+      throw e;
+    }
+  }
+
+  private static void describeSegments(List<Hl7Segment> segments, Translation translation) {
+    IdentitySegments.addLookups(segments, translation);
+    translation.setPartTypes(listMessageTypes(segments));
+  }
+
+  private static boolean changesIdentity(Hl7Segment segment) {
+    String event =
+        switch (segment.name()) {
+          case "MSH" -> segment.getText(9, 2).toUpperCase(Locale.ROOT);
+          case "EVN" -> segment.getCode(1);
+          default -> "";
+        };
+    return segment.name().equals("MRG")
+        || IdentitySegments.isIdentityEvent(event)
+        || STEWARD_EVENTS.matcher(event).matches();
+  }
+
+  /** A message without an order may state a stay or a death, whatever else it has. */
+  private static List<String> listMessageTypes(List<Hl7Segment> segments) {
+    if (segments.stream().anyMatch(MessageTranslator::changesIdentity)) {
+      return Translation.ALL_TYPES;
+    }
+    List<String> types =
+        hasSegment(segments, "OBR")
+            ? List.of()
+            : hasSegment(segments, "ORC") || hasSegment(segments, "RXD")
+                ? MEDICATION_TYPES
+                : VISIT_TYPES;
+    return Stream.concat(
+            types.stream(), segments.stream().flatMap(segment -> listTypes(segment).stream()))
+        .distinct()
+        .toList();
   }
 
   /** Release 0.1.0 ignored the offset of MSH-7. */

@@ -1,21 +1,16 @@
 package com.cireda.ledger.feeds.hl7;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import ca.uhn.hl7v2.llp.LLPException;
-import ca.uhn.hl7v2.llp.MinLLPReader;
-import ca.uhn.hl7v2.llp.MinLLPWriter;
-import com.cireda.ledger.feeds.hl7.Acknowledgements.Outcome;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.apache.commons.io.input.ProxyInputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,21 +19,27 @@ public final class MllpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
   private static final int CONNECTION_COUNT_MAX = 64;
 
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  /** After this time without a frame, a connection gives way to a new one. */
+  private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
 
   /** Commits one frame. */
   public interface Handler {
-    /** Returns the causes of quarantine, if any. An exception means that it may not be saved. */
+    /**
+     * Returns the causes of quarantine, if any. An exception means that it may not be saved. See
+     * also {@link MllpFrames#isIncomplete}.
+     */
     List<String> commitFrame(byte[] frame) throws IOException;
   }
 
   private final ServerSocket serverSocket;
-  private final Handler handler;
-  private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
+  private final FrameCommitter committer;
+  private final Set<MllpConnection> connections = ConcurrentHashMap.newKeySet();
 
-  public MllpServer(InetSocketAddress address, Handler handler) throws IOException {
-    this.handler = handler;
+  /** {@code spoolDirectory} keeps the frames that are not yet saved, across restarts. */
+  public MllpServer(InetSocketAddress address, Path spoolDirectory, Handler handler)
+      throws IOException {
     serverSocket = new ServerSocket(address.getPort(), CONNECTION_COUNT_MAX, address.getAddress());
+    committer = new FrameCommitter(spoolDirectory, handler);
   }
 
   public int getPort() {
@@ -49,14 +50,16 @@ public final class MllpServer implements AutoCloseable {
   public void serveConnections() throws IOException {
     try {
       while (true) {
-        Socket socket = serverSocket.accept();
-        if (connections.size() >= CONNECTION_COUNT_MAX) {
-          LOGGER.warn("Refused a connection: {} are open", CONNECTION_COUNT_MAX);
-          socket.close();
-        } else {
-          connections.add(socket);
-          Thread.startVirtualThread(() -> serveConnection(socket));
-        }
+        var connection = new MllpConnection(serverSocket.accept());
+        awaitCapacity();
+        connections.add(connection);
+        Thread.startVirtualThread(() -> {
+          try {
+            connection.serveFrames(committer);
+          } finally {
+            connections.remove(connection);
+          }
+        });
       }
     } catch (IOException e) {
       if (!serverSocket.isClosed()) {
@@ -65,51 +68,19 @@ public final class MllpServer implements AutoCloseable {
     }
   }
 
-  private void serveConnection(Socket socket) {
-    try (socket) {
-      socket.setKeepAlive(true);
-      socket.setTcpNoDelay(true);
-      var input = new FrameInput(socket.getInputStream());
-      // ISO 8859-1 maps bytes to characters one to one, which leaves decoding to the handler.
-      var reader = new MinLLPReader(input, ISO_8859_1);
-      var writer = new MinLLPWriter(socket.getOutputStream(), ISO_8859_1);
-      for (String frame = reader.getMessage(); frame != null; frame = reader.getMessage()) {
-        input.frameByteCount = 0;
-        for (String reply : commitFrame(frame)) {
-          writer.writeMessage(reply);
-        }
-      }
-    } catch (LLPException e) {
-      LOGGER.warn(
-          "Closed the connection from {}: invalid MLLP framing", socket.getRemoteSocketAddress());
-    } catch (IOException e) {
-      LOGGER.debug(
-          "The connection from {} ended: {}", socket.getRemoteSocketAddress(), e.getMessage());
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    } finally {
-      connections.remove(socket);
-    }
-  }
-
-  /** Returns the acknowledgements to send. */
-  private List<String> commitFrame(String frame) throws InterruptedException {
-    var acknowledgements = new Acknowledgements(frame);
-    while (true) {
-      try {
-        List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
-        return causes.isEmpty()
-            ? acknowledgements.formatReplies(Outcome.SAVED, "")
-            : acknowledgements.formatReplies(
-                Outcome.QUARANTINED, "Quarantined: " + causes.getFirst());
-      } catch (IOException | RuntimeException e) {
-        LOGGER.warn("A message was not saved: {}", e.getClass().getSimpleName());
-        if (acknowledgements.isAnyRequested() || serverSocket.isClosed()) {
-          return acknowledgements.formatReplies(
-              Outcome.NOT_SAVED, "Not saved, resend: " + e.getMessage());
-        }
-        // This sender cannot learn of the failure, so it would never resend.
-        Thread.sleep(RETRY_DELAY);
+  /** Waits instead of refusing, because a sender that asks for no reply may have sent already. */
+  private void awaitCapacity() throws IOException {
+    while (connections.size() >= CONNECTION_COUNT_MAX && !serverSocket.isClosed()) {
+      Optional<MllpConnection> idlest =
+          connections.stream()
+              .max(Comparator.comparing(MllpConnection::getIdleTime))
+              .filter(connection -> connection.getIdleTime().compareTo(IDLE_TIME_MIN) >= 0);
+      if (idlest.isPresent()) {
+        idlest.get().close();
+        connections.remove(idlest.get());
+      } else {
+        LOGGER.warn("A connection is waiting: {} are in use", CONNECTION_COUNT_MAX);
+        Uninterruptibles.sleepUninterruptibly(IDLE_TIME_MIN);
       }
     }
   }
@@ -117,26 +88,9 @@ public final class MllpServer implements AutoCloseable {
   @Override
   public void close() throws IOException {
     serverSocket.close();
-    for (Socket socket : connections) {
-      socket.close();
+    for (MllpConnection connection : connections) {
+      connection.close();
     }
-  }
-
-  /** Fails a frame that never ends, which HAPI would buffer without limit. */
-  private static final class FrameInput extends ProxyInputStream {
-    long frameByteCount;
-
-    FrameInput(InputStream input) {
-      super(input);
-    }
-
-    @Override
-    protected void afterRead(int byteCount) throws IOException {
-      frameByteCount += byteCount;
-      if (frameByteCount > Hl7Reader.MESSAGE_LENGTH_MAX) {
-        LOGGER.warn("Closing a connection: a frame exceeds {} bytes", Hl7Reader.MESSAGE_LENGTH_MAX);
-        throw new IOException("frame too long");
-      }
-    }
+    committer.close();
   }
 }

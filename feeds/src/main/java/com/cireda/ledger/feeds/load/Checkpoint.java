@@ -3,46 +3,65 @@ package com.cireda.ledger.feeds.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.AtomicFiles;
+import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Instant;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
-/** How many records of an unfinished import are complete. Losing it only repeats work. */
-public final class Checkpoint {
+/** How far an unfinished import has come. Losing it only repeats work. */
+final class Checkpoint {
+  /**
+   * The outcome of an import's first {@code recordCount} records.
+   *
+   * @param watermark the highest that they state
+   * @param requestKey the idempotency key of the next batch with ties
+   * @param systemTime by when they were saved
+   * @param openItemCount the source's quarantine items before the import
+   */
+  record Progress(
+      long recordCount,
+      long quarantinedCount,
+      @Nullable Instant watermark,
+      String requestKey,
+      Instant systemTime,
+      long openItemCount) {}
+
+  private final SourceSession session;
   private final Path file;
 
-  private Checkpoint(Path file) {
-    this.file = file;
+  /** Tokens differ between clusters, and releases may count a file's records differently. */
+  Checkpoint(Path directory, SourceSession session, String importId) {
+    this.session = session;
+    file =
+        directory.resolve(
+            LoadItem.computeDigest(
+                    importId
+                        + session.tokenDigest()
+                        + Checkpoint.class.getPackage().getImplementationVersion())
+                + ".checkpoint");
   }
 
-  /** Any change to the files or the options selects another checkpoint. */
-  public static Checkpoint locate(
-      Path directory, String sourceId, ImportPlan plan, ReadOptions options) throws IOException {
-    var key = new StringBuilder(sourceId + "\n" + options);
-    for (ImportPlan.InputFile input : plan.files()) {
-      key.append('\n')
-          .append(
-              List.of(
-                  input.path().toRealPath(),
-                  input.format(),
-                  Files.size(input.path()),
-                  Files.getLastModifiedTime(input.path())));
+  /** Ignores a damaged file, and progress that a restore of the cluster has undone. */
+  Optional<Progress> readProgress() throws IOException {
+    if (!Files.exists(file)) {
+      return Optional.empty();
     }
-    Files.createDirectories(directory);
-    return new Checkpoint(
-        directory.resolve(LoadItem.computeDigest(key.toString()) + ".checkpoint"));
+    String[] lines = new String(Files.readAllBytes(file), UTF_8).split("\n", 2);
+    return lines.length == 2 && lines[0].equals(LoadItem.computeDigest(lines[1]))
+        ? Optional.of(Json.decode(lines[1].getBytes(UTF_8), Progress.class))
+            .filter(progress -> session.hasSystemTime(progress.systemTime()))
+        : Optional.empty();
   }
 
-  long readCompletedCount() throws IOException {
-    return Files.exists(file) ? Long.parseLong(Files.readString(file)) : 0;
+  void writeProgress(Progress progress) throws IOException {
+    String json = new String(Json.encode(progress), UTF_8);
+    AtomicFiles.writeFile(file, (LoadItem.computeDigest(json) + "\n" + json).getBytes(UTF_8));
   }
 
-  void writeCompletedCount(long recordCount) throws IOException {
-    AtomicFiles.writeFile(file, Long.toString(recordCount).getBytes(UTF_8));
-  }
-
-  public void delete() throws IOException {
+  void delete() throws IOException {
     Files.deleteIfExists(file);
   }
 }

@@ -2,6 +2,8 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
+import com.cireda.ledger.feeds.fhir.FhirReader;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -9,9 +11,6 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +20,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The files of an import, with Bulk Data manifests replaced by the files that they list.
- *
- * @param watermark what the manifests promise, or null
- * @param notes why a manifest promises nothing
- */
-public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, List<String> notes) {
+/** The files of an import, with Bulk Data manifests replaced by the files that they list. */
+public record ImportPlan(List<InputFile> files, Map<Path, BulkManifest> manifests) {
   private static final int TAIL_SIZE_BYTES = 512;
 
   /**
@@ -42,12 +36,21 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
       Path path, Format format, boolean lineDelimited, @Nullable BulkManifest manifest) {
     /** Whether the file ends inside a line whose syntax does not show that it is complete. */
     boolean isUnterminated(Charset charset) throws IOException {
-      if (format == Format.FHIR) {
+      if (format == Format.FHIR && (!lineDelimited || Files.size(path) == 0)) {
         return false;
       }
       try (InputStream input = Files.newInputStream(path)) {
         input.skipNBytes(Math.max(0, Files.size(path) - TAIL_SIZE_BYTES));
-        return !COMPLETE_END.matcher(new String(input.readAllBytes(), charset)).find();
+        if (COMPLETE_END.matcher(new String(input.readAllBytes(), charset)).find()) {
+          return false;
+        }
+      }
+      // A Bulk Data server may omit the final line break.
+      if (manifest == null || manifest.uncountedFiles().contains(path)) {
+        return true;
+      }
+      try (BufferedReader text = TextFiles.openText(path, charset)) {
+        return !FhirReader.isJson(text.lines().reduce("", (_, line) -> line));
       }
     }
   }
@@ -56,8 +59,7 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
   public static ImportPlan create(List<Path> paths, @Nullable Format format, Charset charset)
       throws IOException {
     Map<Path, InputFile> files = new LinkedHashMap<>();
-    List<Instant> watermarks = new ArrayList<>();
-    List<String> notes = new ArrayList<>();
+    Map<Path, BulkManifest> manifests = new LinkedHashMap<>();
     for (Path path : paths) {
       InputFile file = describeFile(path, format);
       Optional<BulkManifest> manifest =
@@ -74,18 +76,31 @@ public record ImportPlan(List<InputFile> files, @Nullable Instant watermark, Lis
               .toList()) {
         files.put(listed.toRealPath(), new InputFile(listed, Format.FHIR, true, manifest.get()));
       }
-      watermarks.add(manifest.get().transactionTime());
-      if (manifest.get().incompleteReason() != null) {
-        notes.add(
-            path
-                + ": transactionTime is not used as the watermark, because "
-                + manifest.get().incompleteReason());
-      }
+      manifests.put(path, manifest.get());
     }
-    return new ImportPlan(
-        List.copyOf(files.values()),
-        notes.isEmpty() ? watermarks.stream().max(Comparator.naturalOrder()).orElse(null) : null,
-        notes);
+    return new ImportPlan(List.copyOf(files.values()), manifests);
+  }
+
+  /** Any change to the files, the options or the source gives another id. */
+  String computeId(SourceSession session, ReadOptions options) throws IOException {
+    var key =
+        new StringBuilder(
+            String.join(
+                "\n",
+                session.sourceId(),
+                session.source().kind(),
+                String.valueOf(session.getZone()),
+                options.toString()));
+    for (InputFile input : files) {
+      key.append('\n')
+          .append(
+              List.of(
+                  input.path().toRealPath(),
+                  input.format(),
+                  Files.size(input.path()),
+                  Files.getLastModifiedTime(input.path())));
+    }
+    return LoadItem.computeDigest(key.toString());
   }
 
   private static InputFile describeFile(Path path, @Nullable Format format) throws IOException {

@@ -3,14 +3,24 @@ package com.cireda.ledger.feeds.load;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.References;
+import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.h2.mvstore.MVStoreException;
 
 /** Runs one import: streams its files into a source, reports progress and keeps a checkpoint. */
 public final class Importer {
@@ -22,25 +32,69 @@ public final class Importer {
 
   private final SourceSession session;
   private final ReadOptions options;
+  private final ImportPlan plan;
+  private final Path stateDirectory;
   private final Checkpoint checkpoint;
+  private final MappingHistory mappings;
   private final PrintWriter messages;
   private final LoadCounts counts = new LoadCounts();
-  private final References references = new References();
   private final Loader loader;
-  private long resumedCount;
+
+  /** What an interrupted run saved. */
+  private final Checkpoint.Progress resumed;
+
+  private final Supplier<Boolean> hasWatermarkSegment =
+      Suppliers.memoize(this::findWatermarkSegment);
   private long readCount;
   private int failedFileCount;
   private long fileRecordCount;
   private long fileErrorCount;
   private long progressNanos = System.nanoTime();
 
+  /** With {@code restart}, ignores the checkpoint and mappings in {@code stateDirectory}. */
   public Importer(
-      SourceSession session, ReadOptions options, Checkpoint checkpoint, PrintWriter messages) {
+      SourceSession session,
+      ReadOptions options,
+      ImportPlan plan,
+      Path stateDirectory,
+      boolean restart,
+      PrintWriter messages)
+      throws IOException {
     this.session = session;
     this.options = options;
-    this.checkpoint = checkpoint;
+    this.plan = plan;
+    this.stateDirectory = Files.createDirectories(stateDirectory);
     this.messages = messages;
-    loader = new Loader(session, options, counts, this::printQuarantined);
+    String importId = plan.computeId(session, options);
+    checkpoint = new Checkpoint(stateDirectory, session, importId);
+    mappings = new MappingHistory(stateDirectory, session.sourceId(), plan, options);
+    if (restart) {
+      checkpoint.delete();
+    } else {
+      mappings.requireSameOrNewerMapping();
+    }
+    resumed =
+        checkpoint
+            .readProgress()
+            .orElseGet(() ->
+                new Checkpoint.Progress(
+                    0, 0, null, importId, Instant.EPOCH, session.countQuarantined()));
+    loader =
+        new Loader(
+            session, options, importId, resumed.requestKey(), counts, this::printQuarantined);
+  }
+
+  /** Returns the highest watermark that a record stated, also before an interruption. */
+  public Optional<Instant> findWatermark() {
+    return Stream.concat(
+            counts.findWatermark().stream(), Optional.ofNullable(resumed.watermark()).stream())
+        .max(Comparator.naturalOrder());
+  }
+
+  /** Includes the records before an interruption, and those that the cluster itself quarantined. */
+  public boolean hasQuarantined() {
+    return resumed.quarantinedCount() + counts.getQuarantinedCount() > 0
+        || session.countQuarantined() > resumed.openItemCount();
   }
 
   public LoadCounts getCounts() {
@@ -50,32 +104,58 @@ public final class Importer {
   /**
    * Returns how many files could not be read to their end. The other files are still loaded.
    *
-   * @param setsWatermark whether a file that may be truncated counts as failed
+   * @param setsWatermark whether a file that may be truncated counts as failed, as it also does if
+   *     a record states a watermark
    */
-  public int importFiles(ImportPlan plan, boolean setsWatermark) throws IOException {
-    resumedCount = checkpoint.readCompletedCount();
-    if (resumedCount > 0) {
+  public int importFiles(boolean setsWatermark) throws IOException {
+    if (resumed.recordCount() > 0) {
       messages.println(
-          "Resuming after " + resumedCount + " records that an interrupted import saved");
+          "Resuming after "
+              + resumed.recordCount()
+              + " records that an interrupted import saved"
+              + (resumed.quarantinedCount() > 0
+                  ? "; it quarantined " + resumed.quarantinedCount()
+                  : ""));
     }
-    plan.files().forEach(this::previewPatients);
-    loader.flushPreviews();
-
-    for (InputFile file : plan.files()) {
-      try {
-        importFile(file, setsWatermark);
-      } catch (IOException | UncheckedIOException e) {
-        messages.println(
-            file.path() + ": " + TextFiles.describeFailure(e, options.getCharset(file.format())));
-        failedFileCount++;
+    try (var references = new ReferenceStore(stateDirectory)) {
+      plan.files().forEach(file -> previewPatients(file, references.selectFile(file)));
+      loader.flushPreviews();
+      for (InputFile file : plan.files()) {
+        try {
+          importFile(file, references.selectFile(file), setsWatermark);
+        } catch (IOException | UncheckedIOException e) {
+          messages.println(
+              file.path() + ": " + TextFiles.describeFailure(e, options.getCharset(file.format())));
+          failedFileCount++;
+        }
+        loader.finishFile();
       }
+      references.reportMedicationChanges(
+          stateDirectory.resolve(LoadItem.computeDigest(session.sourceId()) + ".medications"),
+          record -> loader.addItem(LoadItem.translateRecord("Medication", Format.FHIR, record)));
+    } catch (MVStoreException e) {
+      throw new IOException(stateDirectory + ": " + e.getMessage(), e);
     }
     loader.flush();
     checkpoint.delete();
     return failedFileCount;
   }
 
-  private void previewPatients(InputFile file) {
+  private boolean findWatermarkSegment() {
+    for (InputFile file : plan.files()) {
+      try (BufferedReader text =
+          TextFiles.openText(file.path(), options.getCharset(file.format()))) {
+        if (file.format() == Format.HL7V2 && text.lines().anyMatch(Hl7Reader::hasWatermark)) {
+          return true;
+        }
+      } catch (IOException | UncheckedIOException _) {
+        // The file also fails when it is loaded, which withholds the watermark.
+      }
+    }
+    return false;
+  }
+
+  private void previewPatients(InputFile file, References references) {
     try (BufferedReader text = TextFiles.openText(file.path(), options.getCharset(file.format()))) {
       options
           .createReader(file, session, references, false)
@@ -89,9 +169,11 @@ public final class Importer {
     }
   }
 
-  private void importFile(InputFile file, boolean setsWatermark) throws IOException {
+  private void importFile(InputFile file, References references, boolean setsWatermark)
+      throws IOException {
     Charset charset = options.getCharset(file.format());
     boolean unterminated = file.isUnterminated(charset);
+    boolean mayBeTruncated = unterminated && (setsWatermark || hasWatermarkSegment.get());
     fileRecordCount = 0;
     fileErrorCount = 0;
     long fileSize = Files.size(file.path());
@@ -103,22 +185,14 @@ public final class Importer {
                 name,
                 file.format(),
                 item -> {
-                  addItem(item);
+                  addItem(file, item);
                   if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
                     recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
                   }
                 })) {
       options
-          .createReader(file, session, references, unterminated && setsWatermark)
-          .readRecords(
-              text,
-              record -> {
-                if (++readCount > resumedCount) {
-                  queue.addRecord(record);
-                } else {
-                  fileRecordCount++;
-                }
-              });
+          .createReader(file, session, references, mayBeTruncated)
+          .readRecords(text, queue::addRecord);
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
@@ -126,7 +200,7 @@ public final class Importer {
     }
     if (unterminated) {
       String problem = "the last line has no line break, so the file may be truncated";
-      if (setsWatermark) {
+      if (mayBeTruncated) {
         throw new IOException(
             problem + "; if it is complete, add one or send --watermark without files");
       }
@@ -137,10 +211,20 @@ public final class Importer {
     }
   }
 
-  private void addItem(LoadItem item) {
+  /** Saved records are translated too, because the meaning of a row may depend on earlier ones. */
+  private void addItem(InputFile file, LoadItem item) {
     fileRecordCount++;
     boolean failed = item.hasErrors();
-    loader.addItem(item);
+    if (++readCount > resumed.recordCount()) {
+      if (!item.translation().getObservations().isEmpty()) {
+        try {
+          mappings.recordMapping(file.path());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      loader.addItem(item);
+    }
     if (failed && ++fileErrorCount >= ERROR_COUNT_MAX && fileErrorCount > fileRecordCount / 2) {
       throw new UncheckedIOException(
           new IOException(
@@ -154,7 +238,14 @@ public final class Importer {
     try {
       // A resumed import must meet a failed file again, or it would send the watermark.
       if (failedFileCount == 0) {
-        checkpoint.writeCompletedCount(resumedCount + loader.getCompletedCount());
+        checkpoint.writeProgress(
+            new Checkpoint.Progress(
+                resumed.recordCount() + loader.getCompletedCount(),
+                resumed.quarantinedCount() + counts.getQuarantinedCount(),
+                findWatermark().orElse(null),
+                loader.getCompletedRequestKey(),
+                Comparators.max(resumed.systemTime(), loader.getCompletedAt()),
+                resumed.openItemCount()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

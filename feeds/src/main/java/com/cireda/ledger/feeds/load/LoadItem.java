@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch.ArchivedMessage;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
@@ -13,22 +14,24 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record with its origin and its translation.
  *
- * @param disputesPatient whether it contradicts the member of a patient that other records refer to
+ * @param disputeId the quarantine id of a patient's record that may describe another person
  */
 record LoadItem(
     String file,
     Format format,
     FeedRecord record,
     Translation translation,
-    boolean disputesPatient) {
+    @Nullable String disputeId) {
   /** Starts the quarantine id of such a record. */
   static final String DISPUTE_PREFIX = "patient-";
 
-  private static final int PATIENT_COUNT_MAX = 8;
+  private static final int PATIENT_COUNT_MAX = 10_000;
+  private static final int PATIENT_ID_BYTES_MAX = 128;
 
   /** At three bytes a character, this is within the cluster's limit of 1 MiB. */
   private static final int CONTENT_LENGTH_MAX = 340_000;
@@ -36,7 +39,7 @@ record LoadItem(
   private static final int CAUSE_LENGTH_MAX = 2000;
 
   static LoadItem translateRecord(String file, Format format, FeedRecord record) {
-    return new LoadItem(file, format, record, record.translate(), false);
+    return new LoadItem(file, format, record, record.translate(), null);
   }
 
   boolean hasErrors() {
@@ -53,11 +56,15 @@ record LoadItem(
   QuarantineItem toQuarantineItem() {
     String content = record.content().get();
     String cause = String.join("; ", translation.getErrors());
-    List<String> patientIds = translation.listPatientIds();
-    boolean namesPatients = !patientIds.isEmpty() && patientIds.size() <= PATIENT_COUNT_MAX;
+    List<String> namedIds = translation.listPatientIds();
+    List<String> patientIds =
+        namedIds.stream().filter(LoadItem::isValidPatientId).limit(PATIENT_COUNT_MAX).toList();
+    boolean namesPatients = !patientIds.isEmpty();
+    boolean isPartial = translation.hasUnknownPatients() || patientIds.size() < namedIds.size();
+    Observation.Namespace namespace = translation.getNamespace();
     // A truncated record could be replayed as a different one, so it is archived instead.
     return new QuarantineItem(
-        (disputesPatient ? DISPUTE_PREFIX : "") + computeDigest(content),
+        disputeId != null ? disputeId : computeDigest(content),
         file,
         record.line(),
         toWellFormed(cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH_MAX))),
@@ -66,19 +73,29 @@ record LoadItem(
         namesPatients ? patientIds : null,
         namesPatients && !translation.getFailedTypes().isEmpty()
             ? translation.getFailedTypes()
-            : null);
+            : null,
+        (namesPatients && isPartial) ? Boolean.TRUE : null,
+        namespace == null ? null : namespace.name());
+  }
+
+  private static boolean isValidPatientId(String id) {
+    return !id.matches("\\.{0,2}")
+        && id.getBytes(UTF_8).length <= PATIENT_ID_BYTES_MAX
+        && id.chars().noneMatch(Character::isISOControl);
   }
 
   /**
    * Returns the record in parts if it would otherwise not be stored: an HL7 message that states
-   * nothing for the ledger, or a record too large for its quarantine item.
+   * nothing for the ledger or has unsupported content, or a record too large for its quarantine
+   * item.
    */
   List<ArchivedMessage> listArchivedParts() {
-    boolean hasNoEffect =
+    boolean isUnread =
         format == Format.HL7V2
-            && translation.getObservations().isEmpty()
-            && listInstructions(Instruction.Watermark.class).isEmpty();
-    if (!hasErrors() && !hasNoEffect) {
+            && (!listInstructions(Instruction.Unsupported.class).isEmpty()
+                || (translation.getObservations().isEmpty()
+                    && listInstructions(Instruction.Watermark.class).isEmpty()));
+    if (!hasErrors() && !isUnread) {
       return List.of();
     }
     String content = toWellFormed(record.content().get());

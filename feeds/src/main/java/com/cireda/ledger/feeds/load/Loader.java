@@ -2,39 +2,43 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
-import com.cireda.ledger.client.api.ObservationBatch;
-import com.cireda.ledger.client.api.ObservationBatch.ArchivedMessage;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
+import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Commits records in bounded batches, several at a time. Revisions make the order of facts
- * irrelevant; patients, identity events and tied revisions are applied in input order. Not
- * thread-safe.
+ * Commits records in bounded batches, several at a time. Patients, identity events, the revisions
+ * of a record and quarantine items are applied in input order. Not thread-safe.
  */
 final class Loader {
   private static final int BATCH_ROW_COUNT = 5000;
   private static final int BATCH_SIZE_BYTES = 4 << 20;
   private static final int IN_FLIGHT_BATCH_COUNT_MAX = 12;
 
+  /** Order keys that no record id can equal. */
+  private static final String TIE_KEY = "\0tie";
+
+  private static final String QUARANTINE_KEY = "\0quarantine";
+
+  /** Batches that share one of their {@code orderKeys} commit in input order. */
   private record Batch(
       List<LoadItem> items,
-      List<Observation> facts,
-      boolean hasTie,
+      Set<String> orderKeys,
+      BatchSender sender,
       CompletableFuture<Void> task) {}
 
   private record Registration(List<LoadItem> items, CompletableFuture<Void> task) {}
@@ -54,17 +58,23 @@ final class Loader {
   private int openRowCount;
   private long openSizeBytes;
   private long completedCount;
+  private String completedRequestKey;
+  private Instant completedAt = Instant.EPOCH;
 
+  /** Loaders with an equal {@code inputId}, {@code requestKey} and input change the ledger once. */
   Loader(
       SourceSession session,
       ReadOptions options,
+      String inputId,
+      String requestKey,
       LoadCounts counts,
       Consumer<QuarantineItem> onQuarantined) {
+    completedRequestKey = requestKey;
     this.session = session;
     this.counts = counts;
     this.onQuarantined = onQuarantined;
     this.options = options;
-    registrar = new PatientRegistrar(session, options, counts);
+    registrar = new PatientRegistrar(session, options, inputId, counts);
   }
 
   /** Checks a patient ahead of the records that refer to it. The item must still be added. */
@@ -113,6 +123,22 @@ final class Loader {
   /** Returns how many of the first records added need nothing more. */
   long getCompletedCount() {
     return completedCount;
+  }
+
+  /** Returns the {@code requestKey} of a loader that continues after the completed records. */
+  String getCompletedRequestKey() {
+    return completedRequestKey;
+  }
+
+  Instant getCompletedAt() {
+    return completedAt;
+  }
+
+  /** Keeps the quarantine items of two files in two entries, whose times order their replay. */
+  void finishFile() {
+    if (openItems.stream().anyMatch(LoadItem::hasErrors)) {
+      sendOpenBatch();
+    }
   }
 
   private void applyIdentityEvents(LoadItem item) {
@@ -185,86 +211,43 @@ final class Loader {
     startBatch(items);
   }
 
-  /** Arrival breaks ties, so a batch waits for those with which it may have one. */
   private void startBatch(List<LoadItem> items) {
-    List<Observation> facts =
-        session.isClaims()
-            ? List.of()
-            : items.stream()
-                .flatMap(item -> item.translation().getObservations().stream())
-                .toList();
-    boolean hasTie = facts.stream().anyMatch(fact -> fact.tie() != null);
-    if (hasTie || inFlight.stream().anyMatch(Batch::hasTie)) {
-      Set<String> recordIds = facts.stream().map(Observation::recordId).collect(Collectors.toSet());
-      inFlight.stream()
-          .filter(batch ->
-              batch.facts().stream().map(Observation::recordId).anyMatch(recordIds::contains))
-          .forEach(batch -> Tasks.joinTask(batch.task()));
+    Set<String> orderKeys = listOrderKeys(items);
+    String requestKey = completedRequestKey;
+    for (Batch batch : inFlight) {
+      if (!Collections.disjoint(orderKeys, batch.orderKeys())) {
+        Tasks.joinTask(batch.task());
+        if (batch.orderKeys().contains(TIE_KEY)) {
+          requestKey = batch.sender().getNextRequestKey();
+        }
+      }
     }
     while (inFlight.size() >= IN_FLIGHT_BATCH_COUNT_MAX
         || (!inFlight.isEmpty() && inFlight.getFirst().task().isDone())) {
       finishOldestBatch();
     }
+    var sender = new BatchSender(session.feed(), requestKey);
     inFlight.add(
-        new Batch(
-            items,
-            facts,
-            hasTie,
-            Tasks.startTask(() ->
-                Tasks.sendIsolatingRefusals(items, this::sendItems, this::isolateRefusedFacts))));
+        new Batch(items, orderKeys, sender, Tasks.startTask(() -> sender.commitItems(items))));
   }
 
-  private void sendItems(List<LoadItem> items) {
-    List<Observation> observations = new ArrayList<>(items.size());
-    items.forEach(item -> observations.addAll(item.translation().getObservations()));
-    List<QuarantineItem> quarantined =
-        items.stream().filter(LoadItem::hasErrors).map(LoadItem::toQuarantineItem).toList();
-    List<ArchivedMessage> archived =
-        items.stream().flatMap(item -> item.listArchivedParts().stream()).toList();
-    if (!observations.isEmpty() || !quarantined.isEmpty() || !archived.isEmpty()) {
-      session
-          .feed()
-          .sendBatch(
-              new ObservationBatch(
-                  observations, null, quarantined.isEmpty() ? null : quarantined, null, archived));
+  private static Set<String> listOrderKeys(List<LoadItem> items) {
+    Set<String> keys = new HashSet<>();
+    for (LoadItem item : items) {
+      if (item.hasErrors()) {
+        keys.add(QUARANTINE_KEY);
+      }
+      for (Observation fact : item.translation().getObservations()) {
+        keys.add(fact.recordId());
+        if (fact.groupPrefix() != null) {
+          keys.add(fact.groupPrefix());
+        }
+        if (fact.tie() != null) {
+          keys.add(TIE_KEY);
+        }
+      }
     }
-  }
-
-  /** Saves the acceptable facts of a refused record, and quarantines it if any is left over. */
-  private void isolateRefusedFacts(LoadItem item, ApiException unused) {
-    List<Observation> observations = item.translation().getObservations();
-    Tasks.sendIsolatingRefusals(
-        List.copyOf(observations),
-        facts -> session.feed().sendBatch(ObservationBatch.of(facts, null)),
-        (fact, refusal) -> {
-          observations.remove(fact);
-          item.translation().setPartTypes(Optional.ofNullable(fact.type()).stream().toList());
-          item.translation().addError("refused by the cluster: " + refusal.getMessage());
-        });
-    for (ArchivedMessage part : item.listArchivedParts()) {
-      session.feed().sendBatch(new ObservationBatch(List.of(), null, null, null, List.of(part)));
-    }
-    if (item.hasErrors()) {
-      QuarantineItem named = item.toQuarantineItem();
-      // The patient id may be what the cluster refuses.
-      Tasks.sendIsolatingRefusals(
-          List.of(named),
-          this::sendQuarantined,
-          (_, _) ->
-              sendQuarantined(
-                  List.of(
-                      new QuarantineItem(
-                          named.quarantineId(),
-                          named.file(),
-                          named.line(),
-                          named.cause(),
-                          named.format(),
-                          named.content()))));
-    }
-  }
-
-  private void sendQuarantined(List<QuarantineItem> items) {
-    session.feed().sendBatch(new ObservationBatch(List.of(), null, items, null));
+    return keys;
   }
 
   private void finishOldestBatch() {
@@ -277,5 +260,9 @@ final class Loader {
       }
     }
     completedCount += batch.items().size();
+    completedAt = Comparators.max(completedAt, batch.sender().getSystemTime());
+    if (batch.orderKeys().contains(TIE_KEY)) {
+      completedRequestKey = batch.sender().getNextRequestKey();
+    }
   }
 }

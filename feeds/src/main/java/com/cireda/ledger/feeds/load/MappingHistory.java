@@ -14,14 +14,14 @@ import java.util.Map;
  * Remembers the mapping with which each delimited file was imported. The same revisions under
  * another mapping would contradict the stored facts instead of replacing them.
  */
-public final class MappingHistory {
+final class MappingHistory {
   private static final int FINGERPRINT_SIZE_BYTES = 1 << 16;
 
   private final Map<Path, Path> entriesByFile = new LinkedHashMap<>();
   private final int version;
   private final String entry;
 
-  public MappingHistory(Path directory, String sourceId, ImportPlan plan, ReadOptions options)
+  MappingHistory(Path directory, String sourceId, ImportPlan plan, ReadOptions options)
       throws IOException {
     version = options.mapping().version();
     entry =
@@ -45,7 +45,7 @@ public final class MappingHistory {
     }
   }
 
-  public void requireSameOrNewerMapping() throws IOException {
+  void requireSameOrNewerMapping() throws IOException {
     for (var file : entriesByFile.entrySet()) {
       String earlier = Files.exists(file.getValue()) ? Files.readString(file.getValue()) : entry;
       int earlierVersion = Integer.parseInt(earlier.substring(0, earlier.indexOf(' ')));
@@ -59,9 +59,11 @@ public final class MappingHistory {
     }
   }
 
-  public void recordMapping() throws IOException {
-    for (Path file : entriesByFile.values()) {
-      AtomicFiles.writeFile(file, entry.getBytes(StandardCharsets.UTF_8));
+  /** Call before the first fact of {@code file} is sent. */
+  void recordMapping(Path file) throws IOException {
+    Path entryFile = entriesByFile.remove(file);
+    if (entryFile != null) {
+      AtomicFiles.writeFile(entryFile, entry.getBytes(StandardCharsets.UTF_8));
     }
   }
 }

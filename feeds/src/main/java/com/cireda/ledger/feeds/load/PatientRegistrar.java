@@ -5,16 +5,22 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.PatientStatement.Outcome;
 import com.cireda.ledger.client.api.PatientStatement.PatientNumber;
+import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +56,16 @@ final class PatientRegistrar {
    */
   private @Nullable Set<String> disputedIds;
 
-  PatientRegistrar(SourceSession session, ReadOptions options, LoadCounts counts) {
+  /**
+   * By patient, the digests of this input's disputed records. No other record ends their dispute.
+   */
+  private final SetMultimap<String, String> disputedDigests = HashMultimap.create();
+
+  private final Map<String, String> openItemIdsByDigest = new HashMap<>();
+  private final String inputId;
+
+  PatientRegistrar(SourceSession session, ReadOptions options, String inputId, LoadCounts counts) {
+    this.inputId = inputId;
     this.session = session;
     this.options = options;
     this.counts = counts;
@@ -63,6 +78,18 @@ final class PatientRegistrar {
     }
     List<List<Registration>> registrations =
         items.stream().map(item -> addStatements(item, enroll)).toList();
+    sendUnsent(enroll);
+    for (int index = 0; index < items.size(); index++) {
+      if (registrations.get(index).isEmpty() && !items.get(index).record().describesPatient()) {
+        withholdIfDisputed(items.get(index));
+      } else {
+        items.set(index, applyOutcomes(items.get(index), registrations.get(index)));
+      }
+    }
+    addPossiblePatients(items, registrations);
+  }
+
+  private void sendUnsent(boolean enroll) {
     unsent.stream()
         .gather(Gatherers.windowFixed(PatientClient.MAX_STATEMENT_COUNT))
         .forEach(chunk ->
@@ -76,13 +103,34 @@ final class PatientRegistrar {
                             CONTRADICTED,
                             "the patient was refused: " + refusal.getMessage())));
     unsent.clear();
+  }
+
+  /** A failed record whose patient is uncertain names the member of each of its identifiers. */
+  private void addPossiblePatients(List<LoadItem> items, List<List<Registration>> registrations) {
+    Map<Registration, Translation> lookups = new LinkedHashMap<>();
     for (int index = 0; index < items.size(); index++) {
-      if (registrations.get(index).isEmpty()) {
-        withholdIfDisputed(items.get(index));
-      } else {
-        items.set(index, applyOutcomes(items.get(index), registrations.get(index)));
+      LoadItem item = items.get(index);
+      for (Registration registration : registrations.get(index)) {
+        if (item.hasErrors()
+            && Set.of(CONTRADICTED, "unlinked").contains(registration.getOutcome().status())) {
+          PatientStatement statement = registration.statement;
+          Stream.concat(
+                  Stream.of(statement.toNumber()),
+                  Objects.requireNonNullElse(statement.otherIds(), List.<PatientNumber>of())
+                      .stream())
+              .forEach(number ->
+                  lookups.put(
+                      new Registration(PatientStatement.of(number, "lookup")), item.translation()));
+        }
       }
     }
+    unsent.addAll(lookups.keySet());
+    sendUnsent(false);
+    lookups.forEach((lookup, translation) -> {
+      if (lookup.getOutcome().status().equals("linked")) {
+        translation.addPossiblePatient(lookup.getOutcome().patientId());
+      }
+    });
   }
 
   /** Call after an identity change, which may change any outcome. */
@@ -144,23 +192,49 @@ final class PatientRegistrar {
     Translation translation =
         patientIds.isEmpty() ? item.translation() : item.record().translate(patientIds);
     // Every HL7 message has its own demographics; other formats describe a patient once.
-    boolean isReferenced =
-        item.format() != Format.HL7V2
-            && "update".equals(registrations.getFirst().statement.purpose());
+    boolean isUnchecked =
+        registrations.stream()
+            .allMatch(registration -> "lookup".equals(registration.statement.purpose()));
+    String disputeId =
+        item.record().describesPatient()
+            ? updateDisputes(item, contradicted || (isUnchecked && item.hasErrors()))
+            : null;
     if (contradicted) {
       translation.discardEffects();
-    }
-    if (isReferenced) {
-      translation
-          .listPatientIds()
-          .forEach(contradicted ? getDisputedIds()::add : getDisputedIds()::remove);
     }
     registrations.stream()
         .flatMap(registration -> Optional.ofNullable(registration.getOutcome().cause()).stream())
         .distinct()
         .forEach(translation::addError);
-    return new LoadItem(
-        item.file(), item.format(), item.record(), translation, isReferenced && contradicted);
+    return new LoadItem(item.file(), item.format(), item.record(), translation, disputeId);
+  }
+
+  /**
+   * Returns the quarantine id of a disputed record. Once that is resolved, other input opens a new
+   * item.
+   */
+  private @Nullable String updateDisputes(LoadItem item, boolean isDisputed) {
+    Set<String> disputed = getDisputedIds();
+    List<String> patientIds = item.translation().listPatientIds();
+    if (!isDisputed && patientIds.stream().noneMatch(disputed::contains)) {
+      return null;
+    }
+    String digest = LoadItem.computeDigest(item.record().content().get());
+    for (String patientId : patientIds) {
+      if (isDisputed) {
+        disputedDigests.put(patientId, digest);
+        disputed.add(patientId);
+      } else {
+        disputedDigests.remove(patientId, digest);
+        if (!disputedDigests.containsKey(patientId)) {
+          disputed.remove(patientId);
+        }
+      }
+    }
+    return isDisputed
+        ? openItemIdsByDigest.getOrDefault(
+            digest, LoadItem.DISPUTE_PREFIX + LoadItem.computeDigest(digest + inputId))
+        : null;
   }
 
   private void withholdIfDisputed(LoadItem item) {
@@ -177,7 +251,12 @@ final class PatientRegistrar {
 
   private Set<String> getDisputedIds() {
     if (disputedIds == null) {
-      disputedIds = session.readDisputedIds();
+      disputedIds = new HashSet<>();
+      for (QuarantineItem item : session.listDisputes()) {
+        disputedIds.addAll(Objects.requireNonNullElse(item.patientIds(), List.of()));
+        openItemIdsByDigest.put(
+            LoadItem.computeDigest(Objects.toString(item.content(), "")), item.quarantineId());
+      }
     }
     return disputedIds;
   }

@@ -45,12 +45,12 @@ public record ReadOptions(
       case FHIR ->
           new FhirReader(
               references
-                  .addBaseUrl(fhirBase)
-                  .addBaseUrl(manifest == null ? null : manifest.baseUrl()),
+                  .addBaseUrl(manifest == null ? null : manifest.baseUrl())
+                  .addBaseUrl(fhirBase),
               file.lineDelimited(),
               session.isClaims(),
               manifest == null ? null : manifest.transactionTime());
-      case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null);
+      case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null, mayBeTruncated);
       case CSV ->
           new DelimitedReader(
               mapping, dateFormat, session.getZone(), session.isClaims(), mayBeTruncated);

@@ -10,14 +10,12 @@ import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 public record SourceSession(
     String sourceId,
     Source source,
+    String tokenDigest,
+    AdminClient sourceApi,
     AdminClient api,
     FeedClient feed,
     PatientClient patients,
@@ -42,6 +42,8 @@ public record SourceSession(
         api.findSource(sourceId)
             .orElseThrow(
                 () -> new IllegalArgumentException("source '" + sourceId + "' does not exist")),
+        LoadItem.computeDigest(token),
+        new AdminClient(transport, token),
         api,
         new FeedClient(transport, sourceId, token),
         new PatientClient(transport, sourceId, token),
@@ -56,27 +58,58 @@ public record SourceSession(
     return source.kind().equals("claims");
   }
 
+  /** Reads the source's current configuration with its own token, and fails if that is revoked. */
+  SourceSession refreshSource() {
+    return new SourceSession(
+        sourceId,
+        sourceApi.findSource(sourceId).orElseThrow(),
+        tokenDigest,
+        sourceApi,
+        api,
+        feed,
+        patients,
+        privilegedPatients);
+  }
+
+  /**
+   * Call before each request: a user's token acts for the source only while the source's is valid.
+   */
   PatientClient getPatientClient(ReadOptions options) {
-    return options.enroll() || options.confirmPatient() ? privilegedPatients : patients;
+    return options.enroll() || options.confirmPatient()
+        ? refreshSource().privilegedPatients
+        : patients;
   }
 
-  /** Returns the open items in the order in which they can be replayed. */
+  /** Whether the cluster's history includes {@code systemTime}. */
+  boolean hasSystemTime(Instant systemTime) {
+    try {
+      api.get(Request.formatPath("/v1/sources/%s?asOf=%s", sourceId, systemTime));
+      return true;
+    } catch (ApiException e) {
+      if (e.getStatus() >= 500) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns the source's watermark, or {@link Instant#MIN}. */
+  public Instant readWatermark() {
+    JsonNode watermark = getStatus().path("watermark");
+    return watermark.isTextual() ? Instant.parse(watermark.asText()) : Instant.MIN;
+  }
+
+  /** Returns the open items in the order of a replay: disputed patients, then by arrival. */
   public List<QuarantineItem> listQuarantine() {
-    return streamQuarantine("")
-        .sorted(
-            Comparator.comparing((QuarantineItem item) -> !isDispute(item))
-                .thenComparing(QuarantineItem::file)
-                .thenComparingLong(QuarantineItem::line))
-        .toList();
+    return streamQuarantine("").sorted(Comparator.comparing(item -> !isDispute(item))).toList();
   }
 
-  /** Returns the patients whose own record is quarantined for contradicting their member. */
-  Set<String> readDisputedIds() {
+  /** Returns the open items of patients' records that may describe another person. */
+  List<QuarantineItem> listDisputes() {
     // The cursor skips the items of other records, whose ids are hexadecimal.
     return streamQuarantine("?cursor=" + LoadItem.DISPUTE_PREFIX)
         .filter(SourceSession::isDispute)
-        .flatMap(item -> Objects.requireNonNullElse(item.patientIds(), List.<String>of()).stream())
-        .collect(Collectors.toCollection(HashSet::new));
+        .toList();
   }
 
   public JsonNode getStatus() {
@@ -111,6 +144,9 @@ public record SourceSession(
     return api
         .getAllPages(Request.formatPath("/v1/sources/%s/quarantine", sourceId) + query, "items")
         .stream()
+        .sorted(
+            Comparator.comparing((JsonNode item) -> Instant.parse(item.path("systemTime").asText()))
+                .thenComparingLong(item -> item.path("line").asLong()))
         .map(item -> Json.MAPPER.convertValue(item, QuarantineItem.class));
   }
 

@@ -7,9 +7,13 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.QuarantineItem;
+import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextFiles;
+import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.References;
+import com.cireda.ledger.feeds.hl7.Hl7Reader;
+import com.cireda.ledger.feeds.hl7.MllpFrames;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -18,6 +22,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,26 +38,40 @@ public final class TextLoader {
 
   /** Saves or quarantines a frame and returns the causes of quarantine. */
   public List<String> commitFrame(byte[] frame, Consumer<LoadCounts> onCommitted) {
-    List<LoadItem> items;
-    try {
-      items = readItems("mllp", Format.HL7V2, frame, options);
-    } catch (IOException e) {
-      // ISO 8859-1 keeps every byte.
-      items =
-          List.of(
-              LoadItem.translateRecord(
-                  "mllp",
-                  Format.HL7V2,
-                  FeedRecord.ofInvalid(
-                      1,
-                      new String(frame, ISO_8859_1),
-                      TextFiles.describeFailure(e, options.getCharset(Format.HL7V2)))));
-    }
+    // The source's time zone may change while a listener runs.
+    var loader = new TextLoader(session.refreshSource(), options);
     var counts = new LoadCounts();
-    List<QuarantineItem> quarantined = commitItems(items, counts);
-    counts.findWatermark().ifPresent(session.feed()::sendWatermark);
+    List<QuarantineItem> quarantined = loader.saveFrame(frame, counts);
     onCommitted.accept(counts);
     return quarantined.stream().map(QuarantineItem::cause).toList();
+  }
+
+  private List<QuarantineItem> saveFrame(byte[] frame, LoadCounts counts) {
+    // ISO 8859-1 keeps every byte.
+    String text = new String(frame, ISO_8859_1);
+    String cause;
+    if (MllpFrames.isIncomplete(text)) {
+      text = text.substring(1);
+      cause = "the frame has no end mark or exceeds 16 MiB, so it " + Translation.TRUNCATION_MARK;
+    } else {
+      try {
+        List<QuarantineItem> quarantined =
+            commitItems(readItems("mllp", null, Format.HL7V2, frame, options), counts);
+        counts.findWatermark().ifPresent(session.feed()::sendWatermark);
+        return quarantined;
+      } catch (IOException e) {
+        cause = TextFiles.describeFailure(e, options.getCharset(Format.HL7V2));
+      } catch (ApiException e) {
+        // A resend would fail again, and block the messages behind it.
+        if (!SourceSession.isRefusal(e) && e.getStatus() != 500) {
+          throw e;
+        }
+        cause = "refused by the cluster: " + e.getMessage();
+      }
+    }
+    FeedRecord record =
+        new Hl7Reader(session.getZone(), false).createUnreadRecord(1, text).withRefusal(cause);
+    return commitItems(List.of(LoadItem.translateRecord("mllp", Format.HL7V2, record)), counts);
   }
 
   /**
@@ -67,16 +86,23 @@ public final class TextLoader {
     if (format.isEmpty()) {
       return List.of("the item has no FHIR, HL7 v2 or CSV content: " + item.cause());
     }
+    if (correction == null && item.cause().contains(Translation.TRUNCATION_MARK)) {
+      return List.of(
+          "the record "
+              + Translation.TRUNCATION_MARK
+              + "; replay it whole with --file, or import the complete file and resolve the item");
+    }
     List<LoadItem> items;
     try {
       items =
           correction == null
               ? readItems(
                   item.file(),
+                  item.namespace(),
                   format.get(),
                   item.content().getBytes(StandardCharsets.UTF_8),
                   options.withEncoding(StandardCharsets.UTF_8))
-              : readItems(item.file(), format.get(), correction, options);
+              : readItems(item.file(), item.namespace(), format.get(), correction, options);
     } catch (IOException e) {
       return List.of(TextFiles.describeFailure(e, options.getCharset(format.get())));
     }
@@ -135,13 +161,18 @@ public final class TextLoader {
   }
 
   private List<LoadItem> readItems(
-      String file, Format format, byte[] content, ReadOptions contentOptions) throws IOException {
+      String file,
+      @Nullable String namespace,
+      Format format,
+      byte[] content,
+      ReadOptions contentOptions)
+      throws IOException {
     List<LoadItem> items = new ArrayList<>();
     contentOptions
         .createReader(
             new ImportPlan.InputFile(Path.of(""), format, false, null),
             session,
-            new References(),
+            new References().addBaseUrl(namespace),
             false)
         .readRecords(
             TextFiles.openText(
@@ -155,7 +186,8 @@ public final class TextLoader {
 
   private List<QuarantineItem> commitItems(List<LoadItem> items, LoadCounts counts) {
     List<QuarantineItem> quarantined = new ArrayList<>();
-    var loader = new Loader(session, options, counts, quarantined::add);
+    String inputId = UUID.randomUUID().toString();
+    var loader = new Loader(session, options, inputId, inputId, counts, quarantined::add);
     items.forEach(loader::addItem);
     loader.flush();
     return quarantined;

@@ -1,0 +1,76 @@
+package com.cireda.ledger.cli.feed;
+
+import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
+import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
+import static com.cireda.ledger.cli.feed.LoadingInputs.importExport;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.CommandResult;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An import states completeness only if nothing is truncated or filtered. */
+class ImportWatermarkTest {
+  private static final String WATERMARK = "2026-03-06T00:00:00Z";
+  private static final String RESULT = createResult("1", "Patient/@", 24);
+
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  @Test
+  void aTruncatedFileWithholdsAnotherFilesWatermarkSegmentAndItsLastValue() throws IOException {
+    String result =
+        createMessage("ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||20260305\rOBX|1|NM|33914-3^^LN||10");
+    CommandResult imported =
+        feed.runCommand(
+            "import",
+            "--enroll",
+            feed.writeFile("a.hl7", result.strip()),
+            feed.writeFile("b.hl7", createMessage("NMD^N02", 2, "ZWM|202603051800")));
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
+    assertThat(imported.errorOutput()).contains("the watermark is unchanged");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("may be truncated");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "20"})
+  void truncatedNdjsonWithholdsTheWatermark(int missingLength) throws IOException {
+    String text = RESULT.substring(0, RESULT.length() - missingLength);
+
+    assertThat(
+            feed.runCommand("import", "--watermark", WATERMARK, feed.writeFile("a.ndjson", text))
+                .errorOutput())
+        .contains("the watermark is unchanged");
+    assertThat(importExport(feed, "https://east.example/$export", text).errorOutput())
+        .contains("the watermark is unchanged");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "$export?_type=Condition,01",
+    "$export?_typeFilter=Observation%3Fcode%3D1,01",
+    "Group/diabetes/$export,01",
+    "$export?_since=2026-03-02T00:00:00Z,01",
+    "'$export?_type=Patient,Observation&_since=2026-03-01T01:00:00+01:00',06",
+    "Group/all/%24export,06"
+  })
+  void anExportSetsTheWatermarkOnlyIfItLeavesNoGap(String request, String expectedDay)
+      throws IOException {
+    feed.createSource("lab");
+    feed.runCommand("import", "--watermark", "2026-03-01T00:00:00Z").requireSuccess();
+    importExport(feed, "https://east.example/" + request, RESULT).requireSuccess();
+
+    assertThat(feed.readWatermark()).startsWith("2026-03-" + expectedDay);
+  }
+
+  @Test
+  void aMissingFileTrailerWithholdsTheWatermark() throws IOException {
+    feed.importText(
+        "a.hl7", "FHS\rBHS\r" + createMessage("NMD^N02", 2, "ZWM|202603051800") + "BTS|1\r");
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+}

@@ -1,0 +1,162 @@
+package com.cireda.ledger.cli.feed;
+
+import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
+import static com.cireda.ledger.cli.feed.LoadingInputs.createMedication;
+import static com.cireda.ledger.cli.feed.LoadingInputs.createOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.Main;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Batching, repeating and resuming an import do not change its result. */
+class RepeatedImportTest {
+  private static final String MAPPING =
+      """
+      layouts:
+        - name: fills
+          patientId: $Member
+          recordId: $Rx
+          revisedAt: $Date
+          actions: {$Type: {B1: original, B2: cancellation}}
+          facts: [{type: medicationDispense, system: RxNorm, code: $Drug, validFrom: $Date, daysSupply: $Days}]
+      """;
+
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  /** The refused row delays the first batch, which is bisected. */
+  @Test
+  void aClaimsRebillFollowsItsReversalInAnEarlierBatch() throws IOException {
+    feed.createSource("claims");
+    String filler =
+        IntStream.range(0, 4997)
+            .mapToObj(index -> "@other,f" + index + ",2026-03-05,B1,860975,30\n")
+            .collect(Collectors.joining());
+    feed.runCommand(
+        "import",
+        "--enroll",
+        "--mapping",
+        feed.writeFile("mapping.yaml", MAPPING),
+        feed.writeFile(
+            "a.csv",
+            "Member,Rx,Date,Type,Drug,Days\n@other,"
+                + "x".repeat(2000)
+                + ",2026-03-05,B1,860975,30\n"
+                + filler
+                + "@,1,2026-03-05,B1,860975,30\n@,1,2026-03-05,B2,860975,30\n@,1,2026-03-05,B1,860975,90\n"));
+
+    assertThat(feed.readFactField("@", "daysSupply")).containsExactly("90");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "4"})
+  void aRepeatedDeletionSparesAnIdThatWasMergedLater(int mergeMinute) throws IOException {
+    String allergy = "\rIAM|1|DA|7980^^RXNORM|||";
+    String text =
+        createMessage("ADT^A60", 1, "PID|1||@a" + allergy + "A")
+            + createMessage("ADT^A60", 2, "PID|1||@b" + allergy + "A")
+            + createMessage("ADT^A60", 3, "PID|1||@a" + allergy + "D")
+            + createMessage("ADT^A40", mergeMinute, "PID|1||@a\rMRG|@b");
+    feed.importText("a.hl7", text).requireSuccess();
+    feed.importText("b.hl7", text).requireSuccess();
+
+    assertThat(feed.readFactField("@a", "type")).containsExactly("allergy");
+  }
+
+  @Test
+  void aRepeatedImportAddsNoRevisionOfAnUndatedOrder() throws IOException {
+    Path file =
+        feed.writeFile(
+            "a.ndjson",
+            createMedication("860975")
+                + createOrder("1", "@", "on-hold")
+                + "{\"resourceType\": \"Goal\"}\n".repeat(5000)
+                + createOrder("1", "@", "active"));
+    feed.runCommand("import", "--enroll", file).requireSuccess();
+    feed.runCommand("import", "--enroll", file).requireSuccess();
+
+    assertThat(feed.readJson("/v1/members/@/facts?history=true").get("facts")).hasSize(2);
+  }
+
+  @Test
+  void aResumedImportKeepsItsWatermarkExitStatusAndMapping() throws IOException {
+    feed.createSource("claims");
+    Path heartbeat = feed.writeFile("a.hl7", createMessage("NMD^N02", 2, "ZWM|202603051800"));
+    Path rows = writeLongFile();
+    interruptImport("--date-format=MM/dd/yyyy", heartbeat, rows);
+
+    assertThat(feed.runCommand("import", "--date-format=dd/MM/yyyy", rows).errorOutput())
+        .contains("another mapping");
+    CommandResult resumed = feed.runCommand("import", "--date-format=MM/dd/yyyy", heartbeat, rows);
+    assertThat(resumed.errorOutput()).contains("Resuming after");
+    assertThat(resumed.exitCode()).isEqualTo(1);
+    assertThat(feed.readWatermark()).startsWith("2026-03-05T18");
+  }
+
+  /** A new token stands for another cluster's. */
+  @Test
+  void aCheckpointIsValidOnlyWithItsToken() throws IOException {
+    feed.createSource("claims");
+    Path rows = writeLongFile();
+    interruptImport("--date-format=MM/dd/yyyy", rows);
+    feed.admin.post("/v1/credentials/revocations", Map.of("kind", "source", "id", feed.sourceId));
+    feed.createSource("claims");
+
+    assertThat(feed.runCommand("import", "--date-format=MM/dd/yyyy", rows).output())
+        .contains("Imported 70001 records");
+  }
+
+  /** The rows exceed what can be in flight, so the bad row is reported before the last is read. */
+  private Path writeLongFile() throws IOException {
+    return feed.writeFile(
+        "rows.csv",
+        IntStream.range(0, 70_000)
+            .mapToObj(index -> "@" + index % 70 + "," + index + ",claim,CPT,1,03/05/2026\n")
+            .collect(
+                Collectors.joining(
+                    "",
+                    "patientId,recordId,type,system,code,validFrom\n@,bad,claim,CPT,1,unknown\n",
+                    "")));
+  }
+
+  /** Stalls at the first quarantined record, and fails at the progress message that follows. */
+  private void interruptImport(Object... arguments) {
+    var messages =
+        new PrintWriter(new StringWriter()) {
+          private boolean stalled;
+
+          @Override
+          public void println(String line) {
+            if (stalled) {
+              stalled = false;
+              throw new IllegalArgumentException("interrupted");
+            }
+            if (line.contains("rows.csv:2")) {
+              stalled = true;
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1100));
+            }
+          }
+        };
+    assertThat(
+            Main.createCommandLine()
+                .setErr(messages)
+                .execute(
+                    Arrays.stream(feed.createArguments("import", arguments))
+                        .map(String::valueOf)
+                        .toArray(String[]::new)))
+        .isEqualTo(1);
+  }
+}

@@ -1,0 +1,60 @@
+package com.cireda.ledger.feeds.fhir;
+
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.feeds.FeedRecord;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The drug that an order, a fill or a statement took from a Medication.
+ *
+ * @param updatedAt the time of that version of the Medication, as in {@link ReferenceTarget}
+ */
+record MedicationUse(
+    String medicationUrl,
+    long updatedAt,
+    List<String> codes,
+    String patientId,
+    List<String> types) {
+  static MedicationUse parse(String text) {
+    return Json.decode(text.getBytes(StandardCharsets.UTF_8), MedicationUse.class);
+  }
+
+  static List<String> listCodes(JsonNode medication) {
+    return medication.path("status").asText().equals("entered-in-error")
+        ? List.of()
+        : medication.findValues("coding").stream()
+            .flatMap(JsonNode::valueStream)
+            .map(coding -> coding.path("code").asText())
+            .sorted()
+            .toList();
+  }
+
+  String format() {
+    return new String(Json.encode(this), StandardCharsets.UTF_8);
+  }
+
+  /** Returns a record that flags the patient, if {@code medication} has become another drug. */
+  Optional<FeedRecord> findChange(String resourceUrl, ReferenceTarget medication) {
+    if (!medication.isOnServer() || medication.updatedAt() < updatedAt) {
+      return Optional.empty();
+    }
+    List<String> newCodes = listCodes(References.parseJson(medication.value()));
+    String cause =
+        "%s took the codes %s from %s, which now has %s; import a new version of it, then resolve this item"
+            .formatted(resourceUrl, codes, medicationUrl, newCodes);
+    return newCodes.equals(codes)
+        ? Optional.empty()
+        : Optional.of(
+            FeedRecord.of(
+                1,
+                cause,
+                translation -> {
+                  translation.setSubjectId(patientId);
+                  translation.setPartTypes(types);
+                  translation.addError(cause);
+                }));
+  }
+}

@@ -1,0 +1,237 @@
+package com.cireda.ledger.feeds.hl7;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.cireda.ledger.client.transport.ApiException;
+import com.cireda.ledger.feeds.hl7.Acknowledgements.Outcome;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the frames of one listener. A frame that its sender may never resend is on disk until it
+ * is saved, and no watermark passes it.
+ */
+final class FrameCommitter implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameCommitter.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  private final MllpServer.Handler handler;
+  private final FileChannel lockFile;
+
+  /** The frames whose senders take silence for success. */
+  private final FrameSpool queued;
+
+  /** The frames that were answered as not saved, and not resent since. */
+  private final FrameSpool rejected;
+
+  /** Guarded by {@code queued}. */
+  private final Map<Path, Consumer<List<String>>> repliersByFile = new HashMap<>();
+
+  private final ReentrantLock queueLock = new ReentrantLock(true);
+  private final Semaphore queueSignal = new Semaphore(0);
+  private final Thread worker;
+
+  /** Takes the first subdirectory that no other listener uses, with the frames left in it. */
+  FrameCommitter(Path spoolDirectory, MllpServer.Handler handler) throws IOException {
+    this.handler = handler;
+    Path directory;
+    Optional<FileChannel> locked;
+    int index = 0;
+    do {
+      directory = Files.createDirectories(spoolDirectory.resolve(Integer.toString(index++)));
+      locked = tryLock(directory.resolve("lock"));
+    } while (locked.isEmpty());
+    lockFile = locked.get();
+    queued = new FrameSpool(directory.resolve("queued"));
+    rejected = new FrameSpool(directory.resolve("rejected"));
+    worker = Thread.startVirtualThread(this::runWorker);
+  }
+
+  /** Passes the acknowledgements to {@code replier}, after this returns if the frame is queued. */
+  void acceptFrame(String frame, Consumer<List<String>> replier) throws InterruptedException {
+    var acknowledgements = new Acknowledgements(frame);
+    if (acknowledgements.isSuccessAnswered()) {
+      replier.accept(answerFrame(frame, true));
+      return;
+    }
+    while (lockFile.isOpen()) {
+      try {
+        synchronized (queued) {
+          Path file = queued.appendFrame(frame);
+          if (acknowledgements.isAnyRequested()) {
+            repliersByFile.put(file, replier);
+          }
+        }
+        queueSignal.release();
+        return;
+      } catch (IOException e) {
+        LOGGER.warn("A message could not be queued: {}", e.getMessage());
+      }
+      try {
+        drainQueue();
+        replier.accept(formatReplies(frame, commitFrame(frame)));
+        return;
+      } catch (IOException | RuntimeException e) {
+        logFailure(e);
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+    worker.interrupt();
+  }
+
+  private void runWorker() {
+    try {
+      while (lockFile.isOpen()) {
+        try {
+          drainQueue();
+          queueSignal.acquire();
+          queueSignal.drainPermits();
+        } catch (IOException | RuntimeException e) {
+          logFailure(e);
+          Thread.sleep(RETRY_DELAY);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Commits the frames that were queued before this call. */
+  private void drainQueue() throws IOException {
+    Optional<Path> last = queued.findLast();
+    while (last.isPresent()) {
+      queueLock.lock();
+      try {
+        Optional<Path> first = queued.findFirst();
+        if (first.isEmpty() || first.get().compareTo(last.get()) > 0) {
+          return;
+        }
+        commitQueued(first.get());
+      } finally {
+        queueLock.unlock();
+      }
+    }
+  }
+
+  /** A queued frame is retried anyway, so its first failure does not fail the frame behind it. */
+  private void drainQueueWithRetry() throws IOException {
+    try {
+      drainQueue();
+    } catch (IOException | RuntimeException e) {
+      logFailure(e);
+      drainQueue();
+    }
+  }
+
+  private void commitQueued(Path file) throws IOException {
+    Consumer<List<String>> replier;
+    synchronized (queued) {
+      replier = repliersByFile.remove(file);
+    }
+    Optional<String> frame = readFrame(file);
+    if (frame.isPresent() && replier != null) {
+      replier.accept(answerFrame(frame.get(), false));
+    } else if (frame.isPresent()) {
+      commitFrame(frame.get());
+    }
+    queued.removeFile(file);
+  }
+
+  private List<String> answerFrame(String frame, boolean followsQueue) {
+    try {
+      if (followsQueue) {
+        drainQueueWithRetry();
+      }
+      return formatReplies(frame, commitFrame(frame));
+    } catch (IOException | RuntimeException e) {
+      logFailure(e);
+      // What arrives for a revoked source must never be loaded.
+      if (!(e instanceof ApiException refusal && refusal.getStatus() == 401)) {
+        keepRejected(frame);
+      }
+      return new Acknowledgements(frame)
+          .formatReplies(Outcome.NOT_SAVED, "Not saved, resend: " + e.getMessage());
+    }
+  }
+
+  private void keepRejected(String frame) {
+    try {
+      synchronized (rejected) {
+        rejected.removeCopies(frame);
+        rejected.appendFrame(frame);
+      }
+    } catch (IOException e) {
+      LOGGER.warn("A message that was not saved depends on its resend: {}", e.getMessage());
+    }
+  }
+
+  private List<String> commitFrame(String frame) throws IOException {
+    if (Hl7Reader.hasWatermark(frame)) {
+      for (Optional<Path> file = rejected.findFirst();
+          file.isPresent();
+          file = rejected.findFirst()) {
+        Optional<String> earlier = readFrame(file.get());
+        if (earlier.isPresent()) {
+          handler.commitFrame(earlier.get().getBytes(ISO_8859_1));
+        }
+        rejected.removeFile(file.get());
+      }
+    }
+    List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
+    rejected.removeCopies(frame);
+    return causes;
+  }
+
+  /** Returns empty if a resend or an operator has removed {@code file}. */
+  private static Optional<String> readFrame(Path file) throws IOException {
+    try {
+      return Optional.of(Files.readString(file, ISO_8859_1));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static List<String> formatReplies(String frame, List<String> causes) {
+    var acknowledgements = new Acknowledgements(frame);
+    return causes.isEmpty()
+        ? acknowledgements.formatReplies(Outcome.SAVED, "")
+        : acknowledgements.formatReplies(Outcome.QUARANTINED, "Quarantined: " + causes.getFirst());
+  }
+
+  private static void logFailure(Exception failure) {
+    LOGGER.warn("A message was not saved: {}", failure.getClass().getSimpleName());
+  }
+
+  private static Optional<FileChannel> tryLock(Path file) throws IOException {
+    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return Optional.of(channel);
+      }
+    } catch (OverlappingFileLockException _) {
+      // Another listener in this process has it.
+    }
+    channel.close();
+    return Optional.empty();
+  }
+}

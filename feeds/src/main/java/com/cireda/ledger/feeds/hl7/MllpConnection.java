@@ -1,0 +1,93 @@
+package com.cireda.ledger.feeds.hl7;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import ca.uhn.hl7v2.llp.LLPException;
+import ca.uhn.hl7v2.llp.MinLLPWriter;
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import jdk.net.ExtendedSocketOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One sender's connection. */
+final class MllpConnection {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MllpConnection.class);
+  private static final int KEEPALIVE_SECONDS = 30;
+
+  private final Socket socket;
+
+  /** Replies are written in the background, so a sender that reads none blocks no other. */
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+
+  private volatile long readStartNanos = System.nanoTime();
+  private volatile boolean isClosable = true;
+
+  MllpConnection(Socket socket) {
+    this.socket = socket;
+  }
+
+  /** Returns zero during a commit, and for a sender that would not resend after a close. */
+  Duration getIdleTime() {
+    return isClosable ? Duration.ofNanos(System.nanoTime() - readStartNanos) : Duration.ZERO;
+  }
+
+  void serveFrames(FrameCommitter committer) {
+    try (socket) {
+      socket.setKeepAlive(true);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
+      socket.setTcpNoDelay(true);
+      var frames = new MllpFrames(socket.getInputStream());
+      for (String frame = frames.readFrame(); frame != null; frame = frames.readFrame()) {
+        isClosable = false;
+        boolean resends = new Acknowledgements(frame).isSuccessAnswered();
+        // Such a sender repeats a frame that was interrupted, unless its size is the cause.
+        if (!resends
+            || !MllpFrames.isIncomplete(frame)
+            || frame.length() > Hl7Reader.MESSAGE_LENGTH_MAX) {
+          committer.acceptFrame(frame, this::sendReplies);
+        }
+        if (resends) {
+          getLastWrite().join();
+        }
+        readStartNanos = System.nanoTime();
+        isClosable = resends;
+      }
+    } catch (IOException e) {
+      logEnd(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  void close() throws IOException {
+    socket.close();
+  }
+
+  private synchronized CompletableFuture<Void> getLastWrite() {
+    return lastWrite;
+  }
+
+  private synchronized void sendReplies(List<String> replies) {
+    for (String reply : replies) {
+      lastWrite = lastWrite.thenRunAsync(() -> writeReply(reply), Thread::startVirtualThread);
+    }
+  }
+
+  private void writeReply(String reply) {
+    try {
+      new MinLLPWriter(socket.getOutputStream(), ISO_8859_1).writeMessage(reply);
+    } catch (IOException | LLPException e) {
+      logEnd(e);
+    }
+  }
+
+  private void logEnd(Exception cause) {
+    LOGGER.debug(
+        "The connection from {} ended: {}", socket.getRemoteSocketAddress(), cause.getMessage());
+  }
+}

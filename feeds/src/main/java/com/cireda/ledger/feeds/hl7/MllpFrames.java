@@ -1,0 +1,62 @@
+package com.cireda.ledger.feeds.hl7;
+
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits a stream into MLLP frames, with one character per byte. HAPI's reader fails at any byte
+ * between two frames, which discards all that follow.
+ */
+public final class MllpFrames {
+  private static final char START = 0x0b;
+  private static final char END = 0x1c;
+
+  private final InputStream input;
+  private boolean isInOversizeFrame;
+
+  MllpFrames(InputStream input) {
+    this.input = new BufferedInputStream(input);
+  }
+
+  /** A frame keeps its start mark if it has no end mark within the size limit. */
+  public static boolean isIncomplete(String frame) {
+    return !frame.isEmpty() && frame.charAt(0) == START;
+  }
+
+  /** Returns null at the end of the stream. */
+  @Nullable String readFrame() {
+    var frame = new StringBuilder();
+    while (true) {
+      int next = readByte();
+      if (next < 0 || next == START || next == END) {
+        isInOversizeFrame = false;
+        if (next == END && !frame.isEmpty()) {
+          return frame.toString();
+        }
+        if (frame.indexOf("MSH") >= 0) {
+          return START + frame.toString();
+        }
+        if (next < 0) {
+          return null;
+        }
+        frame.setLength(0);
+      } else if (frame.length() == Hl7Reader.MESSAGE_LENGTH_MAX) {
+        isInOversizeFrame = true;
+        return START + frame.toString();
+      } else if (!isInOversizeFrame && (next > ' ' || !frame.isEmpty())) {
+        frame.append((char) next);
+      }
+    }
+  }
+
+  /** A reset ends the stream, so that the frame that it interrupts is kept. */
+  private int readByte() {
+    try {
+      return input.read();
+    } catch (IOException _) {
+      return -1;
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package com.cireda.ledger.feeds;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import ca.uhn.hl7v2.llp.MinLLPReader;
+import com.cireda.ledger.feeds.hl7.MllpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A listener loses no frame that its sender may never resend. */
+class MllpDeliveryTest {
+  private static final String ANSWERED = createMessage("last", "|");
+
+  private final List<String> saved = new CopyOnWriteArrayList<>();
+  private final List<AutoCloseable> resources = new ArrayList<>();
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void closeResources() throws Exception {
+    for (AutoCloseable resource : resources) {
+      resource.close();
+    }
+  }
+
+  @Test
+  void bytesBetweenFramesAndAMissingEndMarkDiscardNoMessage() throws Exception {
+    String first = createMessage("1", "NE|NE");
+    String second = createMessage("2", "NE|NE");
+    Socket socket = openConnection(startServer(new AtomicBoolean(true)));
+
+    assertThat(
+            exchangeText(
+                socket,
+                toFrame(first) + "\n" + toFrame("") + "\u000b" + second + toFrame(ANSWERED)))
+        .contains("MSA|AA");
+    assertThat(saved).containsExactly(first, "\u000b" + second, ANSWERED);
+  }
+
+  @Test
+  void unansweredMessagesSurviveARestart() throws Exception {
+    String first = createMessage("1", "NE|NE");
+    String second = createMessage("2", "ER|NE");
+    try (MllpServer server = startServer(new AtomicBoolean(false))) {
+      assertThat(
+              exchangeText(
+                  openConnection(server), toFrame(first) + toFrame(second) + toFrame(ANSWERED)))
+          .contains("MSA|AR|last");
+    }
+
+    assertThat(
+            exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(ANSWERED)))
+        .contains("MSA|AA");
+    assertThat(saved).containsExactly(first, second, ANSWERED);
+  }
+
+  @Test
+  void aWatermarkFollowsAMessageThatWasNotSaved() throws Exception {
+    String result = createMessage("1", "ER|NE");
+    String heartbeat = ANSWERED + "ZWM|20260305\r";
+    var isAvailable = new AtomicBoolean(false);
+    MllpServer server = startServer(isAvailable);
+    assertThat(exchangeText(openConnection(server), toFrame(result))).contains("MSA|CE");
+    isAvailable.set(true);
+
+    assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
+    assertThat(saved).containsExactly(result, heartbeat);
+  }
+
+  @Test
+  void idleConnectionsDoNotExcludeANewSender() throws Exception {
+    MllpServer server = startServer(new AtomicBoolean(true));
+    for (int index = 0; index < 64; index++) {
+      openConnection(server);
+    }
+
+    assertThat(exchangeText(openConnection(server), toFrame(ANSWERED))).contains("MSA|AA");
+  }
+
+  private MllpServer startServer(AtomicBoolean isAvailable) throws IOException {
+    var server =
+        new MllpServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            directory,
+            frame -> {
+              if (!isAvailable.get()) {
+                throw new IOException("no quorum");
+              }
+              saved.add(new String(frame, UTF_8));
+              return List.of();
+            });
+    resources.add(server);
+    var _ =
+        Executors.newVirtualThreadPerTaskExecutor()
+            .submit(() -> {
+              server.serveConnections();
+              return null;
+            });
+    return server;
+  }
+
+  private Socket openConnection(MllpServer server) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+    socket.setSoTimeout(60_000);
+    resources.add(socket);
+    return socket;
+  }
+
+  private static String exchangeText(Socket socket, String text) throws Exception {
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return new MinLLPReader(socket.getInputStream(), UTF_8).getMessage();
+  }
+
+  private static String createMessage(String controlId, String acknowledgementTypes) {
+    return "MSH|^~\\&|LAB||||20260305||ORU^R01|"
+        + controlId
+        + "|P|2.5.1|||"
+        + acknowledgementTypes
+        + "\r";
+  }
+
+  private static String toFrame(String message) {
+    return "\u000b" + message + "\u001c\r";
+  }
+}
