@@ -1776,6 +1776,7 @@ components:
         visits: {type: array, items: {$ref: "#/components/schemas/ScheduledVisit"}}
     PackageReply:
       type: object
+      description: As of a time before a direct upgrade from 0.1.0, it has only the payload.
       allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/SignedPackage"}]
     IssuedPackage:
       type: object
@@ -2017,7 +2018,7 @@ components:
         openCount: {type: integer}
     Review:
       type: object
-      required: [reviewId, memberId, memberName, systemTime, resolution]
+      required: [reviewId, memberId, systemTime, resolution]
       properties:
         reviewId: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -27,9 +26,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Order(SharedCluster.BEFORE_START)
 class CompatibilityTest {
   private static final String FIXTURES = "com.cireda.ledger.cli.operations.Fixture#listAll";
-
-  /** The reads of stored history, which gain no field. */
-  private static final Pattern EXACT_PATH = Pattern.compile("/(actions|facts|trace)\\?.*asOf=");
 
   @TempDir Path directory;
   private EmbeddedCluster cluster;
@@ -90,7 +86,7 @@ class CompatibilityTest {
         assertThat(answers).isNotEmpty();
         for (FixtureAnswer answer : answers) {
           JsonNode actual = answer.fetchActual(http, clusterFile);
-          if (!EXACT_PATH.matcher(answer.path()).find()) {
+          if (!answer.path().contains("asOf=")) {
             removeAddedFields(actual, answer.expected());
           }
           assertThat(actual).as(answer.path()).isEqualTo(answer.expected());
@@ -99,7 +95,7 @@ class CompatibilityTest {
     }
   }
 
-  /** A later release may add fields to a reply. */
+  /** A later release may add fields to a reply that is not as of an earlier time. */
   private static void removeAddedFields(JsonNode actual, JsonNode expected) {
     if (actual instanceof ObjectNode object) {
       object.properties().removeIf(field -> !expected.has(field.getKey()));

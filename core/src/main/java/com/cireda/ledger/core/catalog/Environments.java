@@ -280,6 +280,14 @@ public final class Environments {
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * Returns whether 0.1.0 decided {@code asOf} and the cluster then skipped 0.2.0. Such answers
+   * keep their form, without the fields that 0.2.0 added to them.
+   */
+  public boolean hasFirstReleaseForm(long asOf) {
+    return get(asOf).engineVersion() == 1 && findEngineStartTime(2) == findEngineStartTime(3);
+  }
+
   private List<Row> listEngineVersions(byte[] endKey) {
     return reader.scan(Table.ENGINE_VERSIONS, Keys.FIRST, endKey, Integer.MAX_VALUE, false);
   }

@@ -44,6 +44,7 @@ public final class AdviceAssembler {
 
   private final Snapshot snapshot;
   private final Environment environment;
+  private final boolean omitsTitles;
   private final Set<Source.Kind> neededKinds = EnumSet.noneOf(Source.Kind.class);
 
   /** Most members of one sync have the same sources, and share these. */
@@ -54,6 +55,7 @@ public final class AdviceAssembler {
   public AdviceAssembler(Snapshot snapshot) {
     this.snapshot = snapshot;
     environment = snapshot.getEnvironment();
+    omitsTitles = snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf());
     environment.rules().getRules().forEach(rule -> neededKinds.addAll(rule.neededKinds()));
     for (Source source : environment.sources().values()) {
       if (source.getScope() != Source.Scope.ALL) {
@@ -107,7 +109,8 @@ public final class AdviceAssembler {
           records.recordCount() > 0 || evaluation.getIndeterminateRuleIdsList().contains(rule.id());
       if (indeterminate || staleness.isSourceBehind()) {
         cannotAssess.add(
-            new Advice.CannotAssess(rule.id(), rule.title(), staleness, indeterminate, records));
+            new Advice.CannotAssess(
+                rule.id(), omitsTitles ? "" : rule.title(), staleness, indeterminate, records));
       }
     }
     var recommendations = new ArrayList<RecommendationView>();

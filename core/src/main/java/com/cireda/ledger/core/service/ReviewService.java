@@ -129,7 +129,10 @@ public final class ReviewService {
             .stream()
             .map(view ->
                 view.withAction(
-                    view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))))
+                    snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf())
+                        ? view.action()
+                        : view.action()
+                            .withClinician(snapshot.getAssignments(view.action().deviceId()))))
             .toList();
     Iterator<ExplainedReview> explained = explainer.explainReviews(actionReviews).iterator();
     return reviews.stream()

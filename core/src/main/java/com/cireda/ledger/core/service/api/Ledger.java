@@ -71,6 +71,11 @@ public final class Ledger {
     return new TerminologyService(new Transactions(cluster, requestId));
   }
 
+  /** See {@link com.cireda.ledger.core.catalog.Environments#hasFirstReleaseForm}. */
+  public boolean hasFirstReleaseForm(long asOf) {
+    return cluster.getCatalog().getEnvironments().hasFirstReleaseForm(asOf);
+  }
+
   public SyncService getSync() {
     return sync;
   }

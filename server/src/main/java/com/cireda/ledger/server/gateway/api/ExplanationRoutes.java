@@ -23,11 +23,13 @@ import java.util.List;
 
 /** What a device was shown, why a version exists, and what changed between two times. */
 public final class ExplanationRoutes {
+  private final Ledger ledger;
   private final ExplanationService explanations;
   private final SigningKeyRing keyRing;
   private final VersionCache versionCache;
 
   public ExplanationRoutes(Ledger ledger, SigningKeyRing keyRing, VersionCache versionCache) {
+    this.ledger = ledger;
     this.keyRing = keyRing;
     this.explanations = ledger.getExplanations();
     this.versionCache = versionCache;
@@ -80,21 +82,28 @@ public final class ExplanationRoutes {
 
   private Reply getPackage(Request request) {
     AdviceWriter advice = versionCache.createWriter();
-    return Replies.ofRead(
+    var answer =
         explanations.getPackage(
             request.getCaller(),
             request.getPathIdentifier("memberId"),
             request.getPathParameter("packageId", ActionJson::checkReference),
-            Queries.findAsOf(request)),
+            Queries.findAsOf(request));
+    boolean isSigned = !ledger.hasFirstReleaseForm(answer.asOf());
+    return Replies.ofRead(
+        answer,
         (json, stored) -> {
           OutputBuffer payload = new OutputBuffer(0);
           // Ed25519 is deterministic, so the same key repeats the signature that the device
           // received.
           SigningKey key = keyRing.getKey(stored.signingKeyGeneration());
-          json.put("protected", key.getProtectedHeader());
+          if (isSigned) {
+            json.put("protected", key.getProtectedHeader());
+          }
           json.putDocumentText(
               "payload", payload, inner -> advice.writePayload(inner, stored.view()));
-          json.put("signature", key.sign(payload.getArray(), payload.size()));
+          if (isSigned) {
+            json.put("signature", key.sign(payload.getArray(), payload.size()));
+          }
         });
   }
 

@@ -24,9 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The queue of conflicts, undermined actions and unusual access. */
 public final class ReviewRoutes {
+  private final Ledger ledger;
   private final ReviewService reviews;
 
   public ReviewRoutes(Ledger ledger) {
+    this.ledger = ledger;
     reviews = ledger.getReviews();
   }
 
@@ -49,7 +51,13 @@ public final class ReviewRoutes {
             Queries.getFilter(request, "memberId"),
             openOnly,
             Queries.getPage(request));
-    return Replies.ofPage(request, "items", page, ReviewRoutes::writeItem);
+    return Replies.ofPage(
+        request,
+        "items",
+        page,
+        ledger.hasFirstReleaseForm(page.asOf())
+            ? ReviewRoutes::writeFirstReleaseItem
+            : ReviewRoutes::writeItem);
   }
 
   private Reply countItems(Request request) {
@@ -68,6 +76,16 @@ public final class ReviewRoutes {
       case ExplainedReview explained -> writeActionReview(json, explained);
       case AccessReview access -> writeAccessReview(json, access);
     }
+  }
+
+  private static void writeFirstReleaseItem(JsonWriter json, QueueItem queued) throws IOException {
+    ReviewView item = ((ExplainedReview) queued).review();
+    json.put("reviewId", item.reviewId());
+    json.put("memberId", item.action().getMemberId());
+    json.put("cause", item.cause());
+    json.putSystemTime("systemTime", item.systemTime());
+    json.putObjectOrNull("action", item.action(), VerdictJson::writeAction);
+    writeResolution(json, item.resolution());
   }
 
   private static void writeActionReview(JsonWriter json, ExplainedReview explained)

@@ -125,7 +125,7 @@ public final class AdviceWriter {
   private static void writeCannotAssess(JsonWriter json, Advice.CannotAssess item)
       throws IOException {
     json.put("ruleId", item.ruleId());
-    json.put("title", item.title());
+    json.putIfNotEmpty("title", item.title());
     json.putStrings(
         "sources", item.staleness().behindSources().stream().map(Source::getSourceId).toList());
     json.putEnums("missingKinds", item.staleness().missingKinds());

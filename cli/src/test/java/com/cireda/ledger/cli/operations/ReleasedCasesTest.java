@@ -1,0 +1,78 @@
+package com.cireda.ledger.cli.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.api.Json;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.luben.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Replays the logs of killed nodes of earlier releases. Their inputs are those that these releases
+ * decided wrongly, so a fix that is not gated on the engine version changes a recorded answer.
+ */
+@Tag("slow")
+@Order(SharedCluster.BEFORE_START)
+class ReleasedCasesTest {
+  @TempDir static Path casesDirectory;
+  @TempDir Path directory;
+
+  static List<Named<Path>> extractCases() throws IOException {
+    try (var archive =
+        new ZipInputStream(
+            new ZstdInputStream(Files.newInputStream(Fixture.ROOT.resolve("cases.zip.zst"))))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        Path file = casesDirectory.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(archive, file);
+      }
+    }
+    try (Stream<Path> cases = Files.list(casesDirectory)) {
+      return cases.sorted().map(path -> Named.of(path.getFileName().toString(), path)).toList();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("extractCases")
+  void logReplaysToTheRecordedAnswers(Path caseDirectory) throws IOException {
+    List<FixtureAnswer> answers = FixtureAnswer.readAll(caseDirectory.resolve("answers.jsonl"));
+    assertThat(answers).isNotEmpty();
+    try (var cluster = new EmbeddedCluster(directory)) {
+      Path dataDirectory = Files.createDirectories(Fixture.configureNode(cluster, "configure"));
+      Files.move(caseDirectory.resolve("log"), dataDirectory.resolve("log"));
+      var config = cluster.readConfig(Fixture.NODE_ID);
+      JsonNode settings = Json.MAPPER.readTree(caseDirectory.resolve("settings.json").toFile());
+      for (var setting : settings.properties()) {
+        config = config.withSetting(setting.getKey(), setting.getValue().asText());
+      }
+      Files.writeString(directory.resolve(Fixture.NODE_ID, "node.json"), config.toJson());
+      cluster.startNodes(Fixture.NODE_ID);
+      cluster.waitUntilHealthy();
+
+      String caseName = caseDirectory.getFileName().toString();
+      ClusterFile clusterFile = ClusterFile.read(directory);
+      try (HttpClient http = FixtureAnswer.createHttpClient(clusterFile)) {
+        for (FixtureAnswer answer : answers) {
+          assertThat(answer.fetchActual(http, clusterFile))
+              .as("%s: %s", caseName, answer.path())
+              .isEqualTo(answer.expected());
+        }
+      }
+    }
+  }
+}
