@@ -27,6 +27,17 @@ public final class DeathReports {
     }
   }
 
+  public static boolean hasEqualDeaths(Demographics first, Demographics second) {
+    return first.hasDeceasedAt() == second.hasDeceasedAt()
+        && first.getDeceasedAt() == second.getDeceasedAt();
+  }
+
+  /** Release 0.2.0 did not mark the reports that a steward overruled. */
+  public static boolean mayBeOverruled(
+      SourcePatientOrBuilder patient, Reconciliation.History history) {
+    return isStanding(patient) && patient.getDeathChangedAt() == 0 && history.hasRemovedDeath();
+  }
+
   /** Returns whether the member's death rests on this report, alone or with others. */
   static boolean isEffective(SourcePatientOrBuilder patient) {
     return isStanding(patient) && patient.getDeathStatus() == DeathStatus.EFFECTIVE;

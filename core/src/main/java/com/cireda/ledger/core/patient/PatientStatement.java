@@ -53,6 +53,10 @@ public record PatientStatement(
     DECEASED
   }
 
+  public boolean withdrawsDeath() {
+    return vitalStatus == VitalStatus.UNKNOWN || vitalStatus == VitalStatus.ALIVE;
+  }
+
   /** Returns empty for a placeholder such as 999-99-9999. The value itself is never stored. */
   public static Optional<String> formatStrongId(String type, String value) {
     String normalized = value.replaceAll("[^\\p{Alnum}]", "").toUpperCase(Locale.ROOT);

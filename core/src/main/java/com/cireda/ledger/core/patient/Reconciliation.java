@@ -31,6 +31,9 @@ public final class Reconciliation {
 
     /** Returns whether a death was ever removed from the member, or from one merged into it. */
     boolean hasRemovedDeath();
+
+    /** Returns whether a steward recorded this death, for the member or one merged into it. */
+    boolean hasStewardDeath(long deceasedAt);
   }
 
   private final PatientStatement statement;
@@ -187,7 +190,9 @@ public final class Reconciliation {
       member.clearDeceasedAt();
     } else if (isOwnDeath()) {
       member.clearDeceasedAt();
-      DeathReports.applyEarliest(member, otherPatients.get());
+      DeathReports.applyEarliest(
+          member,
+          otherPatients.get().filter(other -> !DeathReports.mayBeOverruled(other, history)));
     }
     if (known.getCurrent().hasDeceasedAt()) {
       known.setDeathChangedAt(DeathReports.isEffective(known) ? systemTime : 0);
@@ -199,7 +204,8 @@ public final class Reconciliation {
   private boolean isOwnDeath() {
     return DeathReports.isEffective(known)
         && member.hasDeceasedAt()
-        && member.getDeceasedAt() == known.getCurrent().getDeceasedAt();
+        && member.getDeceasedAt() == known.getCurrent().getDeceasedAt()
+        && !history.hasStewardDeath(member.getDeceasedAt());
   }
 
   /** Streams what release 0.1.0 may have stored from this same statement. */

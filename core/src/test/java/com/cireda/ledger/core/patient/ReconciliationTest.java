@@ -38,6 +38,11 @@ class ReconciliationTest {
           }
 
           @Override
+          public boolean hasStewardDeath(long deceasedAt) {
+            return false;
+          }
+
+          @Override
           public boolean hasRemovedDeath() {
             return true;
           }

@@ -13,6 +13,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.List;
@@ -136,6 +137,39 @@ class DemographicsTest {
                 .get("ehr", "a")
                 .getStrongIdsList())
         .containsExactly("medicareNumber:1");
+  }
+
+  @Test
+  void mergedReportOfTheSameDateDoesNotOwnAStewardsDeath() {
+    ledger.putMember("a", DECEASED);
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.mergeMember("b", "a");
+    assertThat(ledger.sendUpdate("ehr", "b", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+  }
+
+  @Test
+  void deathThatAnEnrolmentContradictedAppliesWhenRepeated() {
+    ledger.sendUpdate("ehr", "c", DECEASED);
+    ledger.putMember("c", withBirthDate("1958-04-03"));
+    ledger.putMember("c", MARY);
+    ledger.sendUpdate("ehr", "c", DECEASED);
+    assertThat(ledger.readDemographics("c")).isEqualTo(DECEASED);
+  }
+
+  @Test
+  void unmarkedReportThatAStewardRemovedDoesNotReturn() {
+    ledger.sendUpdate("ehr", "a", DECEASED);
+    ledger.removeDeath("a");
+    var report = ledger.readSnapshot().catalog().getDirectory().getSourcePatients().get("ehr", "a");
+    var asReleased = new Proposal();
+    asReleased
+        .editCatalog()
+        .addSourcePatients(report.toBuilder().clearDeathStatus().clearDeathChangedAt());
+    ledger.cluster.connectGateway(_ -> {}).submitProposal(asReleased);
+
+    ledger.sendUpdate("lab", "a", addDeath(MARY, 1));
+    ledger.sendUpdate("lab", "a", MARY);
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
   }
 
   static Stream<Demographics> listImpossibleDates() {

@@ -110,6 +110,36 @@ class IdentityEventTest {
     assertThat(applyEvent(null, event)).isFalse();
   }
 
+  @Test
+  void sourceReversesADeathThatItReportedUnderARetiredId() {
+    var deceased = IdentityLedger.addDeath(IdentityLedger.MARY, 5);
+    ledger.sendUpdate("ehr", "b", deceased);
+    sendEvent(MERGE, "a", "b", 1);
+    ledger.sendUpdate("ehr", "a", deceased);
+    ledger.sendUpdate("ehr", "a", IdentityLedger.MARY);
+    assertThat(ledger.readDemographics("a")).isEqualTo(IdentityLedger.MARY);
+  }
+
+  @Test
+  void linkThatTwoSourcesReportCanBeUndone() {
+    sendEvent(LINK, "a", "b", 2);
+    ledger
+        .ledger
+        .getPatients()
+        .applyEvent(ROOT, "lab", new IdentityEvent(LINK, "a", "b", NOW, ""), false);
+    assertThat(sendEvent(UNLINK, "a", "b", 1)).isTrue();
+  }
+
+  @Test
+  void unlinkLeavesAPatientWhoReturnedByAStewardsMerge() {
+    sendEvent(LINK, "a", "c", 4);
+    sendEvent(LINK, "b", "c", 3);
+    sendEvent(UNLINK, "a", "c", 2);
+    ledger.mergeMember("a", "b");
+    sendEvent(UNLINK, "b", "c", 1);
+    assertThat(Stream.of("a", "b", "c").map(ledger::readHolder)).containsExactly("b", "b", "c");
+  }
+
   private boolean sendEvent(Kind kind, String patientId, String otherPatientId, int hoursAgo) {
     return applyEvent(
         null, new IdentityEvent(kind, patientId, otherPatientId, NOW - hoursAgo * HOUR, "event"));

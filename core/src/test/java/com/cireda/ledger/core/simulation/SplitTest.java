@@ -22,6 +22,8 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Trace;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
@@ -100,6 +102,58 @@ class SplitTest {
             .isEqualTo(describePerson(unmerged, id));
       }
     }
+  }
+
+  /** Any merges of four people, undone in any order and one source at a time, leave no trace. */
+  @Test
+  void restoresMembersAfterMergeChains() {
+    for (int seed = 0; seed < 400; seed++) {
+      var random = new Random(31L * seed + 1000L * seed * seed);
+      var ids = new ArrayList<>(List.of("a" + seed, "b" + seed, "c" + seed, "d" + seed));
+      var expectedById = new HashMap<String, Demographics>();
+      for (String id : ids) {
+        ledger.putMember(id, MARY);
+        ledger.sendUpdate("ehr", id, MARY);
+        expectedById.put(id, MARY);
+      }
+      for (int step = 0; step < 12; step++) {
+        String id = ids.get(random.nextInt(4));
+        String otherHolder = ledger.readHolder(ids.get(random.nextInt(4)));
+        Demographics.Builder stated = expectedById.get(id).toBuilder();
+        switch (random.nextInt(5)) {
+          case 0 -> stated.setBirthDate(1960 + step + "-03-04");
+          case 1 -> stated.setDeceasedAt(NOW - random.nextInt(1, 3) * HOUR);
+          case 2 -> stated.clearDeceasedAt();
+          default -> {
+            if (!ledger.readHolder(id).equals(otherHolder)) {
+              ledger.mergeMember(ledger.readHolder(id), otherHolder);
+            }
+          }
+        }
+        expectedById.put(id, stated.build());
+        ledger.sendUpdate("ehr", id, stated.build());
+      }
+      Collections.shuffle(ids, random);
+      for (String id : ids) {
+        String holder = ledger.readHolder(id);
+        if (!holder.equals(id)) {
+          List<Identifier> identifiers = listIdentifiers(id);
+          (random.nextBoolean() ? identifiers : identifiers.reversed())
+              .forEach(identifier -> ledger.splitMember(holder, List.of(identifier), id));
+        }
+      }
+      expectedById.forEach(
+          (id, expected) -> assertThat(ledger.readDemographics(id)).as(id).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void stewardsValuesStayWhenAnAgreeingIdentifierLeaves() {
+    ledger.putMember("d", MARY.toBuilder().setSex("unknown").build());
+    ledger.putMember("d", DECEASED);
+    ledger.sendUpdate("ehr", "d", DECEASED);
+    ledger.splitMember("d", listIdentifiers("d").subList(0, 1), "new");
+    assertThat(ledger.readDemographics("d")).isEqualTo(DECEASED);
   }
 
   /** Omits the date of death, about which two sources may disagree. */

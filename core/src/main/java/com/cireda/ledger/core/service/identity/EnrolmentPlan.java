@@ -174,11 +174,14 @@ final class EnrolmentPlan {
                   .isContradiction())) {
         reports.add(patient);
       } else if (DeathReports.isStanding(patient)) {
+        // A report without its time of change applies when its source repeats it.
         proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
         proposal
             .editCatalog()
             .addSourcePatients(
-                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED));
+                patch.alive()
+                    ? patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED)
+                    : patient.toBuilder().clearDeathChangedAt());
       }
     }
     DeathReports.applyEarliest(demographics, reports.stream());

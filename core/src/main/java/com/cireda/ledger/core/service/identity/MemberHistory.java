@@ -5,11 +5,16 @@ import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,6 +37,24 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   }
 
   /**
+   * Returns the first of the merges that brought {@code identifier} here, or else its link time.
+   */
+  long findJoinTime(Identifier identifier) {
+    long linkTime = findLinkTime(List.of(identifier));
+    long joinTime = linkTime;
+    while (true) {
+      Snapshot before = snapshot.rewindTo(linkTime - 1);
+      String holder = before.getHolder(identifier.getSourceId(), identifier.getPatientId());
+      if (!Keys.isMember(holder)
+          || snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty()) {
+        return joinTime;
+      }
+      joinTime = linkTime;
+      linkTime = new MemberHistory(before, holder).findLinkTime(List.of(identifier));
+    }
+  }
+
+  /**
    * Returns the identifiers that the member had when it was merged away, less those that it had
    * from other merged members.
    */
@@ -48,17 +71,32 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     return identifiers;
   }
 
-  /** Returns whether the member has a death that it did not take from one merged into it. */
-  boolean hasOwnDeath() {
-    return streamVersions()
-        .takeWhile(version -> version.member().getDemographics().hasDeceasedAt())
-        .reduce((_, earlier) -> earlier)
-        .filter(first -> {
-          Member living = snapshot.rewindTo(first.systemTime() - 1).findMember(memberId);
-          return living == null
-              || living.getMergedFromCount() >= first.member().getMergedFromCount();
-        })
-        .isPresent();
+  /** Returns the member's death, unless a source, a merge or a split gave it that. */
+  OptionalLong findStewardDeath() {
+    Demographics current = snapshot.getMember(memberId).getDemographics();
+    if (!current.hasDeceasedAt()) {
+      return OptionalLong.empty();
+    }
+    long writtenAt =
+        findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current));
+    Member written = snapshot.rewindTo(writtenAt).getMember(memberId);
+    Member previous = snapshot.rewindTo(writtenAt - 1).findMember(memberId);
+    boolean isReported =
+        getDirectory().getSourcePatients().listStored(written.getIdentifiersList()).stream()
+            .filter(patient -> patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT)
+            .anyMatch(patient ->
+                DeathReports.hasEqualDeaths(patient.getCurrent(), current)
+                    || patient.getDeathChangedAt() >= writtenAt);
+    return isReported
+            || (previous != null && previous.getIdentityVersion() != written.getIdentityVersion())
+        ? OptionalLong.empty()
+        : OptionalLong.of(current.getDeceasedAt());
+  }
+
+  @Override
+  public boolean hasStewardDeath(long deceasedAt) {
+    return streamMergeTree()
+        .anyMatch(history -> history.findStewardDeath().equals(OptionalLong.of(deceasedAt)));
   }
 
   @Override
@@ -82,12 +120,21 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
 
   @Override
   public boolean hasRemovedDeath() {
+    return streamMergeTree()
+        .anyMatch(history ->
+            history
+                .streamVersions()
+                .map(version -> version.member().getDemographics())
+                .dropWhile(Demographics::hasDeceasedAt)
+                .anyMatch(Demographics::hasDeceasedAt));
+  }
+
+  private Stream<MemberHistory> streamMergeTree() {
     Member root = snapshot.findMember(memberId);
-    return root != null
-        && Streams.stream(getDirectory().iterateMergeTree(root, snapshot.asOf()))
-            .filter(member -> !member.getDemographics().hasDeceasedAt())
-            .flatMap(member -> new MemberHistory(snapshot, member.getMemberId()).streamVersions())
-            .anyMatch(version -> version.member().getDemographics().hasDeceasedAt());
+    return root == null
+        ? Stream.empty()
+        : Streams.stream(getDirectory().iterateMergeTree(root, snapshot.asOf()))
+            .map(member -> new MemberHistory(snapshot, member.getMemberId()));
   }
 
   private MemberVersion findLastUnmerged() {

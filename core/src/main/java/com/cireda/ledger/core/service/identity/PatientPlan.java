@@ -221,6 +221,9 @@ final class PatientPlan {
           describeContradiction(statement, patientId, fields.get()));
     }
     boolean isOutdated = reconciliation.isOutdated();
+    if (!isOutdated && statement.withdrawsDeath() && known.getCurrent().hasDeceasedAt()) {
+      withdrawRetiredReports(known, demographics);
+    }
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
     Optional<String> dateError =
         LifeDates.findError(statement.demographics(), snapshot.asOf())
@@ -250,6 +253,22 @@ final class PatientPlan {
                 + patientId
                 + "' is stated to be alive, but a death is recorded from elsewhere; a steward must confirm the statement or resolve the item")
         : new PatientOutcome(patientId, status, "");
+  }
+
+  /** The source sends nothing more under the ids that it has merged with this one. */
+  private void withdrawRetiredReports(SourcePatient.Builder known, Demographics.Builder member) {
+    for (String mergedId :
+        new IdentityEvents(snapshot, sourceId)
+            .listMergedIds(known.getIdentifier().getPatientId(), Long.MAX_VALUE)) {
+      SourcePatient.Builder retired = getPatient(mergedId).toBuilder();
+      if (retired.getCurrent().hasDeceasedAt()) {
+        if (DeathReports.hasEqualDeaths(retired.getCurrent(), member.build())) {
+          known.getCurrentBuilder().setDeceasedAt(member.getDeceasedAt());
+        }
+        retired.setDeathChangedAt(snapshot.asOf()).getCurrentBuilder().clearDeceasedAt();
+        putPatient(retired.build());
+      }
+    }
   }
 
   private static String describeContradiction(

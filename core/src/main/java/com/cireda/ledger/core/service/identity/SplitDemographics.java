@@ -10,14 +10,15 @@ import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ final class SplitDemographics {
   private final Snapshot snapshot;
   private final IdentityChange change;
   private final Member from;
-  private final Contributors moved;
-  private final Contributors kept;
+  private final List<SourcePatient> moved;
+  private final List<SourcePatient> kept;
   private final List<Placement> placements;
 
   /** The merged-away member whose demographics the target starts from. */
@@ -47,11 +48,16 @@ final class SplitDemographics {
     this.change = change;
     this.placements = placements;
     from = snapshot.getMember(change.getFromMemberId());
-    moved = new Contributors(snapshot, change.getIdentifiersList(), listMergedMembers(from, true));
-    kept = new Contributors(snapshot, keptIdentifiers, List.of());
+    moved =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(change.getIdentifiersList());
+    kept = snapshot.catalog().getDirectory().getSourcePatients().listStored(keptIdentifiers);
     Member target = snapshot.findMember(change.getIntoMemberId());
     origin = target == null ? findOrigin() : target.getMergedInto().isEmpty() ? null : target;
-    keptDemographics = moved.revertWrites(from, kept);
+    keptDemographics = computeKept(keptIdentifiers);
     targetDemographics = computeTarget(target);
   }
 
@@ -66,7 +72,7 @@ final class SplitDemographics {
   /** Lists every moved patient, and the kept ones that change, as they will be. */
   List<SourcePatient> listPatients() {
     var patients = new ArrayList<SourcePatient>();
-    for (SourcePatient patient : moved.getPatients()) {
+    for (SourcePatient patient : moved) {
       SourcePatient.Builder updated = removeAccepted(patient, keptDemographics, targetDemographics);
       if (isRecentReport(patient)
           && patient.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED) {
@@ -78,7 +84,7 @@ final class SplitDemographics {
               && !DemographicMatch.of(patient.getCurrent(), targetDemographics).isContradiction();
       patients.add((isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build());
     }
-    for (SourcePatient patient : kept.getPatients()) {
+    for (SourcePatient patient : kept) {
       SourcePatient updated = removeAccepted(patient, targetDemographics, keptDemographics).build();
       if (!updated.equals(patient)) {
         patients.add(updated);
@@ -113,41 +119,57 @@ final class SplitDemographics {
                   : from.getDemographics().toBuilder().clearDeceasedAt();
       applyCorrections(target);
     }
-    Demographics shared = from.getDemographics();
+    boolean hadDeath =
+        from.getDemographics().hasDeceasedAt()
+            || (origin != null && origin.getDemographics().hasDeceasedAt());
     DeathReports.applyEarliest(
         target,
-        moved.getPatients().stream()
-            .filter(patient ->
-                isRecentReport(patient)
-                    || (DeathReports.isStanding(patient) && shared.hasDeceasedAt()))
+        moved.stream()
+            .filter(patient -> isRecentReport(patient) || (hadDeath && isValidReport(patient)))
             .map(patient -> patient.toBuilder().clearDeathStatus()));
-    if (!target.hasDeceasedAt() && !Contributors.hasEqualDeaths(shared, keptDemographics)) {
-      target.setDeceasedAt(shared.getDeceasedAt());
+    if (hadDeath && !target.hasDeceasedAt()) {
+      streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
     }
     return target.build();
   }
 
-  /** Removes what the members that it leaves behind gave it, and a death that has changed since. */
+  private Demographics computeKept(List<Identifier> identifiers) {
+    Demographics shared = from.getDemographics();
+    Demographics.Builder remaining =
+        new FieldHistory(snapshot, from, Set.copyOf(identifiers)).revertWrites();
+    LongPredicate isSharedDeath = time -> time == shared.getDeceasedAt();
+    if (shared.hasDeceasedAt()
+        && getHistory(from).findStewardDeath().isEmpty()
+        && streamStewardDeaths(false).noneMatch(isSharedDeath)
+        && (streamStewardDeaths(true).anyMatch(isSharedDeath)
+            || moved.stream()
+                .anyMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared)))) {
+      remaining.clearDeceasedAt();
+      streamStewardDeaths(false).min().ifPresent(remaining::setDeceasedAt);
+      DeathReports.applyEarliest(remaining, kept.stream().filter(this::isValidReport));
+    }
+    return remaining.build();
+  }
+
+  /** Removes what other people's identifiers gave it, and a death that rests on reports. */
   private Demographics.Builder restoreOrigin(Member merged) {
-    List<Member> leftMembers = listMergedMembers(merged, false);
-    List<Identifier> leftIdentifiers =
-        leftMembers.stream()
-            .flatMap(member -> getHistory(member).findOwnIdentifiers().stream())
-            .toList();
-    Demographics.Builder restored =
-        new Contributors(snapshot, leftIdentifiers, leftMembers)
-            .revertWrites(merged, moved).toBuilder();
-    boolean hasChangedDeath =
-        moved.getPatients().stream()
-            .anyMatch(patient ->
-                isRecentReport(patient)
-                    && patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT);
-    return hasChangedDeath ? restored.clearDeceasedAt() : restored;
+    var retained = new HashSet<>(change.getIdentifiersList());
+    retained.addAll(getHistory(merged).findOwnIdentifiers());
+    Demographics.Builder restored = new FieldHistory(snapshot, merged, retained).revertWrites();
+    return getHistory(merged).findStewardDeath().isPresent()
+        ? restored
+        : restored.clearDeceasedAt();
+  }
+
+  private boolean isValidReport(SourcePatient patient) {
+    return DeathReports.isStanding(patient)
+        && (DeathReports.hasEqualDeaths(patient.getCurrent(), from.getDemographics())
+            || !DeathReports.mayBeOverruled(patient, getHistory(from)));
   }
 
   private void applyCorrections(Demographics.Builder target) {
     List<Demographics> corrections =
-        moved.getPatients().stream()
+        moved.stream()
             .flatMap(patient ->
                 patient.getCorrectionsList().stream()
                     .filter(correction -> correction.getSystemTime() >= findJoinTime(patient)))
@@ -156,6 +178,9 @@ final class SplitDemographics {
             .toList();
     for (DemographicField field : DemographicField.values()) {
       if (!field.hasEqualValues(from.getDemographics(), keptDemographics)
+          && moved.stream()
+              .anyMatch(
+                  patient -> field.hasEqualValues(patient.getCurrent(), from.getDemographics()))
           && (field.isStated(keptDemographics) || !field.isStated(target))) {
         field.setValue(target, field.getValue(from.getDemographics()));
       }
@@ -172,7 +197,7 @@ final class SplitDemographics {
 
   private long findJoinTime(SourcePatient patient) {
     return origin == null
-        ? getHistory(from).findLinkTime(List.of(patient.getIdentifier()))
+        ? getHistory(from).findJoinTime(patient.getIdentifier())
         : getHistory(origin).findMergeTime();
   }
 
@@ -193,17 +218,12 @@ final class SplitDemographics {
         .orElse(null);
   }
 
-  /** Lists the members merged into {@code root} that do, or do not, end on the target's side. */
-  private List<Member> listMergedMembers(Member root, boolean followsTarget) {
-    Set<String> followerIds =
-        placements.stream()
-            .filter(placement -> placement.survivorId().equals(change.getIntoMemberId()))
-            .map(placement -> placement.member().getMemberId())
-            .collect(Collectors.toSet());
-    return Streams.stream(snapshot.catalog().getDirectory().iterateMergeTree(root, snapshot.asOf()))
-        .skip(1)
-        .filter(member -> followerIds.contains(member.getMemberId()) == followsTarget)
-        .toList();
+  /** Streams those of the merged members that end on the target's side, or on the other. */
+  private LongStream streamStewardDeaths(boolean followsTarget) {
+    String survivorId = followsTarget ? change.getIntoMemberId() : from.getMemberId();
+    return placements.stream()
+        .filter(placement -> placement.survivorId().equals(survivorId))
+        .flatMapToLong(placement -> getHistory(placement.member()).findStewardDeath().stream());
   }
 
   private MemberHistory getHistory(Member member) {

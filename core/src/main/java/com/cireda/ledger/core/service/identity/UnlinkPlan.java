@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +23,18 @@ record UnlinkPlan(Snapshot snapshot, Member member, Identifier first, Identifier
           "the patients were not joined by a link from this source, and an unlink does not undo a merge");
     }
     Member receiver = snapshot.rewindTo(link.getSystemTime() - 1).getMember(link.getIntoMemberId());
-    return planSplit(link.getFromMemberId(), link.getIdentifiersList())
-        .or(() -> planSplit(receiver.getMemberId(), receiver.getIdentifiersList()))
+    return planSplit(link, link.getFromMemberId(), link.getIdentifiersList())
+        .or(() -> planSplit(link, receiver.getMemberId(), receiver.getIdentifiersList()))
         .orElseThrow(() -> createRefusal("other links or merges still join the patients"));
   }
 
   /** Restores one side of the link, with the patients that were linked through it since. */
-  private Optional<IdentityChange.Builder> planSplit(String sideId, List<Identifier> side) {
+  private Optional<IdentityChange.Builder> planSplit(
+      IdentityChange undone, String sideId, List<Identifier> side) {
     var moved = new ArrayList<Identifier>();
     var kept = new ArrayList<>(member.getIdentifiersList());
-    side.stream().filter(kept::remove).forEach(moved::add);
+    moved.addAll(listCompanions(side.contains(first) ? first : second, side, undone));
+    kept.removeAll(moved);
     for (int index = 0; index < moved.size(); index++) {
       Identifier identifier = moved.get(index);
       for (Identifier other : List.copyOf(kept)) {
@@ -40,7 +43,9 @@ record UnlinkPlan(Snapshot snapshot, Member member, Identifier first, Identifier
           if (link == null || !link.getIdentifiersList().contains(other)) {
             return Optional.empty();
           }
-          link.getIdentifiersList().stream().filter(kept::remove).forEach(moved::add);
+          listCompanions(other, link.getIdentifiersList(), link).stream()
+              .filter(kept::remove)
+              .forEach(moved::add);
         }
       }
     }
@@ -64,33 +69,52 @@ record UnlinkPlan(Snapshot snapshot, Member member, Identifier first, Identifier
             .toList();
     Identifier unlinked = moved.contains(first) ? first : second;
     return mergedIds.contains(sideId)
+            && !Collections.disjoint(
+                new MemberHistory(snapshot, sideId).findOwnIdentifiers(), moved)
         ? Optional.of(sideId)
         : mergedIds.stream()
             .filter(id -> new MemberHistory(snapshot, id).findOwnIdentifiers().contains(unlinked))
             .findFirst();
   }
 
+  /** Another source's link that found the patients joined already does not hold them together. */
   private boolean isStillJoined(Identifier identifier, Identifier other) {
-    return identifier.getSourceId().equals(other.getSourceId())
-        && !List.of(first, second).containsAll(List.of(identifier, other))
-        && PatientPairs.isJoined(getPair(identifier, other));
+    if (!identifier.getSourceId().equals(other.getSourceId())
+        || List.of(first, second).containsAll(List.of(identifier, other))) {
+      return false;
+    }
+    PatientPair pair = getPair(identifier, other);
+    return PatientPairs.isJoined(pair)
+        && (identifier.getSourceId().equals(first.getSourceId())
+            || pair.hasMergedAt()
+            || findJoiningLink(identifier, other) != null);
   }
 
   /** Returns the pair's link, unless the two have been apart since it. */
   private @Nullable IdentityChange findJoiningLink(Identifier identifier, Identifier other) {
     IdentityChange link =
         new PatientPairs(snapshot, identifier.getSourceId()).findLink(getPair(identifier, other));
+    return link != null && hasSameHolderSince(identifier, other, link) ? link : null;
+  }
+
+  /** Lists those of {@code side} that have never left {@code identifier} since {@code link}. */
+  private List<Identifier> listCompanions(
+      Identifier identifier, List<Identifier> side, IdentityChange link) {
+    return side.stream().filter(other -> hasSameHolderSince(identifier, other, link)).toList();
+  }
+
+  private boolean hasSameHolderSince(Identifier identifier, Identifier other, IdentityChange link) {
     Snapshot past = snapshot;
-    while (link != null && past.asOf() >= link.getSystemTime()) {
+    while (past.asOf() >= link.getSystemTime()) {
       String holder = past.getHolder(identifier.getSourceId(), identifier.getPatientId());
       if (!holder.equals(past.getHolder(other.getSourceId(), other.getPatientId()))) {
-        return null;
+        return false;
       }
       past =
           past.rewindTo(
               new MemberHistory(past, holder).findLinkTime(List.of(identifier, other)) - 1);
     }
-    return link;
+    return true;
   }
 
   private PatientPair getPair(Identifier identifier, Identifier other) {

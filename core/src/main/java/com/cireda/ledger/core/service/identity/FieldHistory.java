@@ -1,0 +1,75 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.patient.DemographicField;
+import com.cireda.ledger.core.service.Snapshot;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the name, birth date and sex that {@code member} has with only {@code retained} left. */
+record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) {
+  Demographics.Builder revertWrites() {
+    Demographics.Builder reverted = member.getDemographics().toBuilder();
+    for (DemographicField field : DemographicField.values()) {
+      field.setValue(reverted, findRetainedValue(field));
+    }
+    return reverted;
+  }
+
+  private String findRetainedValue(DemographicField field) {
+    Iterator<MemberVersion> versions =
+        new MemberHistory(snapshot, member.getMemberId()).streamVersions().iterator();
+    MemberVersion version = versions.next();
+    while (versions.hasNext()) {
+      MemberVersion previous = versions.next();
+      if (isRetainedWrite(field, version, previous.member())) {
+        break;
+      }
+      version = previous;
+    }
+    return field.getValue(version.member().getDemographics());
+  }
+
+  private boolean isRetainedWrite(DemographicField field, MemberVersion version, Member previous) {
+    Demographics written = version.member().getDemographics();
+    // A split that took identifiers away only restored an earlier value.
+    if (field.hasEqualValues(written, previous.getDemographics())
+        || version.member().getIdentifiersCount() < previous.getIdentifiersCount()) {
+      return false;
+    }
+    return listPatients(version.member().getIdentifiersList()).stream()
+            .noneMatch(patient ->
+                !retained.contains(patient.getIdentifier())
+                    && isAuthor(patient, field, version, previous.getDemographics()))
+        || listPatients(List.copyOf(retained)).stream()
+            .anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), written));
+  }
+
+  private boolean isAuthor(
+      SourcePatient patient, DemographicField field, MemberVersion version, Demographics replaced) {
+    Demographics written = version.member().getDemographics();
+    // Filling in a blank is no correction, and releases before 0.3.0 recorded none. Their author
+    // has
+    // accepted the replaced value, because it spoke while the member had it.
+    boolean isUnrecorded =
+        !field.isStated(replaced)
+            || version.systemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    return (isUnrecorded
+            && field.hasEqualValues(patient.getCurrent(), written)
+            && patient.getAcceptedList().stream()
+                .anyMatch(accepted -> field.hasEqualValues(accepted, replaced)))
+        || patient.getCorrectionsList().stream()
+            .anyMatch(correction ->
+                correction.getSystemTime() < version.systemTime()
+                    && field.hasEqualValues(correction.getValues(), written));
+  }
+
+  private List<SourcePatient> listPatients(List<Identifier> identifiers) {
+    return snapshot.catalog().getDirectory().getSourcePatients().listStored(identifiers);
+  }
+}
