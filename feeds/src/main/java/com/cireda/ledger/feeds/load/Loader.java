@@ -152,7 +152,8 @@ final class Loader {
                     event.patientId(),
                     event.otherPatientId(),
                     Instant.ofEpochSecond(event.eventSecond()),
-                    options.enroll());
+                    options.enroll(),
+                    LoadItem.computeDigest(item.record().content().get()));
         counts.identityChangeCount += changed ? 1 : 0;
       } catch (ApiException e) {
         if (!SourceSession.isRefusal(e)) {
