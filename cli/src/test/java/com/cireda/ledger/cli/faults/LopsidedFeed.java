@@ -115,21 +115,30 @@ final class LopsidedFeed {
     return client.readList(formatPath(patientId, resource), field);
   }
 
-  /** Enrols a member with a metformin warning, and returns a tablet that holds its package. */
-  Tablet createTablet(String patientId) {
+  ObjectNode createEgfr(String patientId, int revision) {
+    return createWeight(patientId, patientId + "-egfr", revision, "")
+        .put("type", "lab")
+        .put("code", "33914-3")
+        .put("value", 24)
+        .put("unit", "mL/min/{1.73_m2}");
+  }
+
+  /** Enrols a member with a metformin warning. */
+  void enrollRenalMember(String patientId) {
     enrollMember(patientId, "First");
     List<ObjectNode> rows =
         List.of(
-            createWeight(patientId, patientId + "-egfr", 1, "")
-                .put("type", "lab")
-                .put("code", "33914-3")
-                .put("value", 24)
-                .put("unit", "mL/min/{1.73_m2}"),
+            createEgfr(patientId, 1),
             createWeight(patientId, patientId + "-order", 1, "")
                 .put("type", "medicationOrder")
                 .put("system", "http://www.nlm.nih.gov/research/umls/rxnorm")
                 .put("code", Facts.METFORMIN));
     sendRows(rows.size(), rows::get).requireBody();
+  }
+
+  /** Enrols such a member, and returns a tablet that holds its package. */
+  Tablet createTablet(String patientId) {
+    enrollRenalMember(patientId);
     String memberId = formatMemberId(patientId);
     var tablet = new Tablet(Device.registerWithAccess(client, memberId, memberId));
     tablet.downloadPackage();

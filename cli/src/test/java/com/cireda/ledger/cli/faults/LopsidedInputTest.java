@@ -12,11 +12,15 @@ import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.measure.TaskGroup;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -29,12 +33,11 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Legal input of extreme shapes on three nodes with 1 GiB heaps, while another tablet syncs. */
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)
-@EnabledIfSystemProperty(named = "lopsided.seed", matches = "\\d+")
+@Tag("slow")
 class LopsidedInputTest {
   private static final long SEED = Long.getLong("lopsided.seed", 1);
   private static final int RANDOM_STEP_COUNT = 150;
@@ -307,6 +310,26 @@ class LopsidedInputTest {
     }
   }
 
+  @Test
+  void pairsOfLimitsThenRestart() throws Exception {
+    var random = new Random(SEED);
+    var loads = new ArrayList<>(LimitLoads.createLoads(client, random));
+    Collections.shuffle(loads, random);
+    for (List<Runnable> pair : Lists.partition(loads, 2)) {
+      try (var running = new TaskGroup()) {
+        pair.forEach(load -> running.startTask(load::run));
+        running.awaitAll();
+      }
+    }
+    assertThat(listExitedNodes()).isEmpty();
+    for (ProcessHandle node : processes.findProcesses().values()) {
+      node.destroyForcibly();
+      node.onExit().join();
+    }
+    processes.startNodes(List.of("--timeout=300"));
+    assertThat(feed.createTablet("a").uploadActions(1, "")).isEqualTo("applied");
+  }
+
   private void sendRandomRows(
       Random random, int rowCount, String display, IntFunction<String> getPatient) {
     String prefix = "r" + random.nextInt(20) + "/";
@@ -345,9 +368,7 @@ class LopsidedInputTest {
     return (int) Math.round(Math.pow(maximum, Math.clamp(random.nextDouble(-1, 2), 0, 1)));
   }
 
-  private static List<ClusterFile.Node> listExitedNodes() {
-    return client.getNodes().stream()
-        .filter(node -> ProcessHandle.of(node.pid()).isEmpty())
-        .toList();
+  private static Set<String> listExitedNodes() throws IOException {
+    return Sets.difference(Set.copyOf(processes.listNodeIds()), processes.findProcesses().keySet());
   }
 }

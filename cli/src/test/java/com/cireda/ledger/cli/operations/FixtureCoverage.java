@@ -93,7 +93,7 @@ final class FixtureCoverage {
 
   /** Only a chart of at least 75,000 facts or 24 MiB has rows in these tables. */
   private static final Set<String> FULL_CHART_TABLES =
-      Set.of("NEARLY_FULL_CHARTS", "QUARANTINED_FACTS");
+      Set.of("NEARLY_FULL_CHARTS", "QUARANTINED_FACTS", "QUARANTINED_FACT_DIGESTS");
 
   /** A fixture's cluster is never restored from a backup. */
   private static final Set<String> RESTORE_ONLY_NAMES =
@@ -200,7 +200,8 @@ final class FixtureCoverage {
           List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
-      case CHART_FINGERPRINTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS -> List.of();
+      case CHART_FINGERPRINTS, QUARANTINED_FACT_DIGESTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS ->
+          List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
       case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);
       case PATIENT_REPLIES -> parseMessage(PatientReply.parser(), value);

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.Credential;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The history of one device's credential, oldest first. */
 public record Assignments(List<Assignment> history) {
@@ -20,5 +21,20 @@ public record Assignments(List<Assignment> history) {
       }
     }
     return "";
+  }
+
+  /**
+   * Returns when a reassignment replaced the token of {@code generation}, unless a revocation ended
+   * it.
+   */
+  public OptionalLong findReassignmentTime(int generation) {
+    List<Assignment> since =
+        history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
+    return since.stream().anyMatch(item -> item.credential().getRevoked())
+        ? OptionalLong.empty()
+        : since.stream()
+            .filter(item -> item.credential().getGeneration() > generation)
+            .mapToLong(Assignment::systemTime)
+            .findFirst();
   }
 }

@@ -217,7 +217,13 @@ final class ChartStore {
     } else if (isMoved) {
       refused = chartWriter.appendMoved(holder, context.systemTime(), suffix, context.writer());
     } else {
-      refused = chartWriter.appendArrivals(holder, context.systemTime(), suffix, context.writer());
+      refused =
+          chartWriter.appendArrivals(
+              holder,
+              context.systemTime(),
+              suffix,
+              context.environment().engineVersion(),
+              context.writer());
     }
     // Every rule reads the marker that replaces refused facts.
     appendListener.accept(

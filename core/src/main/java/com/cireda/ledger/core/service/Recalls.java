@@ -29,6 +29,7 @@ final class Recalls {
       Snapshot snapshot,
       String deviceId,
       Assignments assignments,
+      boolean recallsAll,
       List<HeldPackage> held,
       Map<String, FlatEvent> events) {
     this.snapshot = snapshot;
@@ -40,7 +41,7 @@ final class Recalls {
       FlatEvent event = events.get(item.memberId());
       boolean hasFirstIdentity =
           event != null && event.state() != null && event.state().getIdentityVersion() == 1;
-      if (!recipientId.isEmpty() && !recipientId.equals(clinicianId)) {
+      if (recallsAll || (!recipientId.isEmpty() && !recipientId.equals(clinicianId))) {
         reassigned.add(new Recall(item, Recall.Reason.DEVICE_REASSIGNED));
       } else if (!hasFirstIdentity && hasIdentityChanged(snapshot, item.memberId(), issuedAt)) {
         candidates.add(item);

@@ -32,6 +32,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,24 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
       throw new LedgerException(Code.UNAUTHENTICATED, "the token is revoked or unknown");
     }
     return credential;
+  }
+
+  /**
+   * Returns when a reassignment replaced a device's token, which can then only upload its unsent
+   * actions.
+   */
+  public OptionalLong findReassignmentTime(Principal principal) {
+    if (principal.kind() != Credential.Kind.DEVICE) {
+      return OptionalLong.empty();
+    }
+    return getAssignments(principal.id()).findReassignmentTime(principal.generation());
+  }
+
+  /** As {@link #authenticatePrincipal}, but also accepts a token that a reassignment replaced. */
+  public Credential authenticateUploader(Principal principal) {
+    return findReassignmentTime(principal).isPresent()
+        ? getAssignments(principal.id()).getCurrent()
+        : authenticatePrincipal(principal);
   }
 
   public List<List<Row>> readRows(List<? extends Read> reads) {

@@ -41,6 +41,7 @@ final class SyncAssembly {
   private final String deviceId;
   private final Assignments assignments;
   private final String clinicianId;
+  private final boolean isUploadOnly;
   private final List<Action> actions;
 
   /** Null for an action that is not notable. Most are not, and a compact reply omits them. */
@@ -68,6 +69,7 @@ final class SyncAssembly {
     this.snapshot = snapshot;
     SyncService.Request request = plan.getRequest();
     deviceId = plan.getDeviceId();
+    isUploadOnly = plan.isUploadOnly();
     visitsOmittedFrom = plan.getVisitsOmittedFrom();
     assignments = snapshot.getAssignments(deviceId);
     clinicianId = assignments.getClinicianId(snapshot.asOf());
@@ -101,7 +103,7 @@ final class SyncAssembly {
         }
       }
     }
-    recalls = new Recalls(snapshot, deviceId, assignments, request.held(), events);
+    recalls = new Recalls(snapshot, deviceId, assignments, isUploadOnly, request.held(), events);
     acknowledgedThrough =
         plan.hasNewActions() ? request.actions().getLast().getSequence() : findCursor(pushedRows);
   }
@@ -223,6 +225,6 @@ final class SyncAssembly {
 
   /** A clinician learns nothing about the patients of the device's earlier clinicians. */
   private boolean isOwn(ActionView action) {
-    return action.withClinician(assignments).clinicianId().equals(clinicianId);
+    return !isUploadOnly && action.withClinician(assignments).clinicianId().equals(clinicianId);
   }
 }

@@ -1,8 +1,10 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class SyncPlan {
   private final Principal device;
   private final SyncService.Request request;
   private boolean proposed;
+  private boolean isUploadOnly;
   private List<ActionView> savedResults = List.of();
   private List<PlannedMember> members = List.of();
   private int partitionCount;
@@ -64,6 +67,7 @@ final class SyncPlan {
    * entry are the saved actions read.
    */
   Proposal createProposal(Snapshot snapshot) {
+    String clinicianId = authenticateDevice(snapshot).getClinicianId();
     if (proposed && !request.actions().isEmpty()) {
       savedResults = new SavedActions(snapshot, device.id()).matchResent(request.actions());
     }
@@ -89,7 +93,7 @@ final class SyncPlan {
 
     var slices = new SyncSlices(snapshot.catalog(), device.id());
     members = new ArrayList<>();
-    listCaseload(snapshot, proposal)
+    listCaseload(snapshot, clinicianId, proposal)
         .forEach((memberId, visits) -> {
           List<Action> filed =
               Objects.requireNonNullElse(actionsByMember.remove(memberId), List.of());
@@ -100,6 +104,32 @@ final class SyncPlan {
     slices.finishSlices(record.build(), proposal);
     partitionCount = proposal.countSlices();
     return proposal;
+  }
+
+  /**
+   * A token that a reassignment replaced is accepted only with the actions or packages of its time.
+   */
+  Credential authenticateDevice(Snapshot snapshot) {
+    OptionalLong reassignedAt = snapshot.findReassignmentTime(device);
+    isUploadOnly = reassignedAt.isPresent();
+    if (!isUploadOnly) {
+      return snapshot.authenticatePrincipal(device);
+    }
+    if ((request.actions().isEmpty() && request.held().isEmpty())
+        || request.actions().stream()
+            .mapToLong(action -> PackageIds.parseSystemTime(action.getPackageId()))
+            .anyMatch(
+                issuedAt -> issuedAt >= reassignedAt.getAsLong() && issuedAt <= snapshot.asOf())) {
+      throw new LedgerException(
+          LedgerException.Code.UNAUTHENTICATED,
+          "the device was reassigned, and needs the token of that registration");
+    }
+    return snapshot.authenticateUploader(device);
+  }
+
+  /** Whether a reassignment has replaced the request's token. */
+  boolean isUploadOnly() {
+    return isUploadOnly;
   }
 
   String getDeviceId() {
@@ -132,11 +162,12 @@ final class SyncPlan {
     return partitionCount;
   }
 
-  private Map<String, List<Visit>> listCaseload(Snapshot snapshot, Proposal proposal) {
-    if (!request.includePackages()) {
+  private Map<String, List<Visit>> listCaseload(
+      Snapshot snapshot, String clinicianId, Proposal proposal) {
+    if (!request.includePackages() || isUploadOnly) {
       return Map.of();
     }
-    String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
+
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
     var window = snapshot.catalog().getSchedule().readSyncWindow(clinicianId, snapshot.asOf());
     visitsOmittedFrom = window.omittedFrom();

@@ -69,56 +69,56 @@ public final class SyncService {
       Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
     var plan = new SyncPlan(device, request);
     Executor workers = cluster.createRequestExecutor();
-    return commitPlan(device, plan, workers)
+    return commitPlan(plan, workers)
         .thenComposeAsync(
             commit -> assembleReply(plan, commit, rendered, eventLoop, workers), eventLoop);
   }
 
-  private CompletableFuture<SyncCommit> commitPlan(
-      Principal device, SyncPlan plan, Executor workers) {
+  /** The plan authenticates its device itself. */
+  private CompletableFuture<SyncCommit> commitPlan(SyncPlan plan, Executor workers) {
     Proposal proposal;
     try {
       proposal =
           plan.findSequenceBreak() == 0
-              ? transactions.planLocally(device, plan::createProposal)
+              ? transactions.planLocally(Principal.ROOT, plan::createProposal)
               : null;
     } catch (LedgerException _) {
       // The local catalog may be outdated, so the refusal needs confirmation.
       proposal = null;
     }
     if (proposal == null) {
-      return replanAfter(0, device, plan, workers);
+      return replanAfter(0, plan, workers);
     }
     return cluster
         .submitSync(proposal)
         .thenCompose(result ->
             result.commit().admitted()
                 ? CompletableFuture.completedFuture(result)
-                : replanAfter(result.commit().position().index(), device, plan, workers));
+                : replanAfter(result.commit().position().index(), plan, workers));
   }
 
-  private CompletableFuture<SyncCommit> replanAfter(
-      long index, Principal device, SyncPlan plan, Executor workers) {
+  private CompletableFuture<SyncCommit> replanAfter(long index, SyncPlan plan, Executor workers) {
     return CompletableFuture.supplyAsync(
         () -> {
-          checkSequences(device, plan);
+          checkSequences(plan);
           cluster.awaitCatalog(index);
-          Position position = transactions.commitPlan(device, plan::createProposal);
+          Position position = transactions.commitPlan(Principal.ROOT, plan::createProposal);
           return new SyncCommit(new Cluster.Commit(position, true), Map.of());
         },
         workers);
   }
 
-  private void checkSequences(Principal device, SyncPlan plan) {
+  private void checkSequences(SyncPlan plan) {
     int index = plan.findSequenceBreak();
     if (index > 0) {
       long previous = plan.getRequest().actions().get(index - 1).getSequence();
       long sequence = plan.getRequest().actions().get(index).getSequence();
-      Snapshot latest = transactions.beginRead(device, OptionalLong.empty());
+      Snapshot latest = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      plan.authenticateDevice(latest);
       throw new LedgerException(
           sequence > previous ? Code.SEQUENCE_GAP : Code.SEQUENCE_REUSED,
           "sequence " + sequence + " follows " + previous + " in the request",
-          new SavedActions(latest, device.id()).readCursor());
+          new SavedActions(latest, plan.getDeviceId()).readCursor());
     }
   }
 

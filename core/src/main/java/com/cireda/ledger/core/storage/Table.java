@@ -40,6 +40,8 @@ public enum Table {
   NEARLY_FULL_CHARTS(18),
   /** Source, system time, holder and number to a {@code Fact} that exceeded a chart limit. */
   QUARANTINED_FACTS(19),
+  /** Holder and the digest of an arrival in {@code QUARANTINED_FACTS} to an empty value. */
+  QUARANTINED_FACT_DIGESTS(27),
   /** Member, action and each system time at which it was undermined, to the id of its review. */
   ACTION_REVIEWS(24),
   /** Source, system time and message id to {@code ArchivedMessage}. */

@@ -10,9 +10,11 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,10 +47,16 @@ public final class ChartWriter {
    * facts that were quarantined instead.
    */
   public List<Fact> appendArrivals(
-      String holder, long systemTime, byte[] suffix, KeyValueWriter writer) {
+      String holder, long systemTime, byte[] suffix, int engineVersion, KeyValueWriter writer) {
     if (Keys.isSampled(holder.hashCode(), systemTime, suffix.length, SAMPLE_PERIOD_BYTES)
         || nearlyFullHolders.contains(holder)) {
-      return appendChecked(holder, systemTime, suffix, true, writer);
+      List<Fact> refused = appendChecked(holder, suffix, true, writer);
+      quarantineFacts(
+          holder,
+          systemTime,
+          engineVersion >= 3 ? removeRedeliveries(holder, refused, writer) : refused,
+          writer);
+      return refused;
     }
     writer.append(Table.CHARTS, Keys.encode(holder), suffix);
     return List.of();
@@ -57,11 +65,13 @@ public final class ChartWriter {
   /** As {@link #appendArrivals}, for a block that a change of links moves here. */
   public List<Fact> appendMoved(
       String holder, long systemTime, byte[] suffix, KeyValueWriter writer) {
-    return appendChecked(holder, systemTime, suffix, false, writer);
+    List<Fact> refused = appendChecked(holder, suffix, false, writer);
+    quarantineFacts(holder, systemTime, refused, writer);
+    return refused;
   }
 
   private List<Fact> appendChecked(
-      String holder, long systemTime, byte[] suffix, boolean isArrival, KeyValueWriter writer) {
+      String holder, byte[] suffix, boolean isArrival, KeyValueWriter writer) {
     byte[] key = Keys.encode(holder);
     byte[] tail = ChartHandle.readTail(reader, key);
     if (tail.length + suffix.length < COMPACTED_TAIL_BYTES
@@ -81,12 +91,33 @@ public final class ChartWriter {
     compactor.addStoredBlocks(tail, refused::add);
     compactor.addBlock(StoredChart.listBlocks(suffix).getFirst(), isArrival, refused::add);
     writeSegments(holder, compactor, writer);
+    return refused;
+  }
+
+  private List<Fact> removeRedeliveries(String holder, List<Fact> refused, KeyValueWriter writer) {
+    var digests = new HashSet<String>();
+    var added = new ArrayList<Fact>();
+    for (Fact fact : refused) {
+      String digest =
+          Hashing.sha256()
+              .hashBytes(fact.toBuilder().clearSystemTime().build().toByteArray())
+              .toString();
+      byte[] key = Keys.encode(holder, digest);
+      if (digests.add(digest) && reader.get(Table.QUARANTINED_FACT_DIGESTS, key) == null) {
+        writer.put(Table.QUARANTINED_FACT_DIGESTS, key, new byte[0]);
+        added.add(fact);
+      }
+    }
+    return added;
+  }
+
+  private static void quarantineFacts(
+      String holder, long systemTime, List<Fact> refused, KeyValueWriter writer) {
     for (int number = 0; number < refused.size(); number++) {
       Fact fact = refused.get(number);
       byte[] prefix = RefusedFacts.encodeKeyPrefix(fact.getSourceId(), systemTime, holder);
       writer.put(Table.QUARANTINED_FACTS, Keys.append(prefix, number), fact.toByteArray());
     }
-    return refused;
   }
 
   private void writeSegments(String holder, ChartCompactor compactor, KeyValueWriter writer) {

@@ -175,7 +175,9 @@ class ChartStorageTest {
   /** A new writer for each block stands for a restart. */
   private List<Fact> appendBlock(ChartBlock.Builder block) {
     byte[] suffix = recordBlock(block);
-    List<Fact> refused = new ChartWriter(store).appendArrivals(HOLDER, systemTime, suffix, store);
+    List<Fact> refused =
+        new ChartWriter(store)
+            .appendArrivals(HOLDER, systemTime, suffix, Environment.ENGINE_VERSION, store);
     store.commit();
     return refused;
   }

@@ -8,6 +8,8 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.partition.MovedFactsRead;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.StoredChart;
@@ -29,7 +31,7 @@ class MovedFactsReadTest {
     }
     var store = new InMemoryStore();
     new ChartWriter(store)
-        .appendArrivals("m", 1, Chart.newBuilder().addBlocks(block).build().toByteArray(), store);
+        .appendMoved("m", 1, Chart.newBuilder().addBlocks(block).build().toByteArray(), store);
     store.commit();
     var source =
         MemberUpdate.Import.newBuilder()
@@ -70,5 +72,30 @@ class MovedFactsReadTest {
         .flatMap(ChartBlock::getFactsList)
         .map(Fact::getCode)
         .containsExactly(expectedCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 3", "3, 1"})
+  void redeliveredRowPastTheLimitIsQuarantinedOnce(int engineVersion, int expectedCount) {
+    var store = new InMemoryStore();
+    for (long systemTime = 1; systemTime <= 4; systemTime++) {
+      var fact =
+          Fact.newBuilder()
+              .setSourceId("lab")
+              .setPatientId("p")
+              .setRecordId("r")
+              .setDisplay("x".repeat(systemTime == 1 ? ChartLimits.MAX_IDENTIFIER_BYTES : 1));
+      var block = ChartBlock.newBuilder().setSystemTime(systemTime).addFacts(fact);
+      new ChartWriter(store)
+          .appendArrivals(
+              "m",
+              systemTime,
+              Chart.newBuilder().addBlocks(block).build().toByteArray(),
+              engineVersion,
+              store);
+      store.commit();
+    }
+    assertThat(store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false))
+        .hasSize(expectedCount);
   }
 }

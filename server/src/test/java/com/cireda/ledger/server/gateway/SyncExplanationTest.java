@@ -99,8 +99,15 @@ class SyncExplanationTest {
     assertThat(describeChanges(reply.json().at("/notices/0"))).containsExactly("removed 24>");
     assertThat(requestNotices(tablet, reply.getText("/systemTime")).json().get("notices"))
         .isEmpty();
-    node.putDevice(tablet.deviceId, "successor");
-    assertThat(requestNotices(tablet, decidedAt).json().get("notices")).isEmpty();
+    String token = node.putDevice(tablet.deviceId, "successor");
+    assertThat(
+            node.post(
+                    "/v1/devices/" + tablet.deviceId + "/sync",
+                    token,
+                    "{'noticesAfter': '%s'}".formatted(decidedAt))
+                .json()
+                .get("notices"))
+        .isEmpty();
   }
 
   @Test
@@ -118,6 +125,38 @@ class SyncExplanationTest {
     assertThat(reply.listTexts("/recalls", "reason")).containsExactly("deviceReassigned");
     assertThat(node.get("/v1/members/handover/actions", ADMIN).listTexts("/actions", "clinicianId"))
         .containsExactly("handover");
+  }
+
+  @Test
+  void earlierTokenOfAReassignedDeviceOnlyUploadsItsOwnActions() {
+    var patient = new TestPatient(node, "earlier-holder");
+    var tablet = new TestTablet(node, patient);
+    JsonNode payload = tablet.downloadPayload();
+    var next = new TestPatient(node, "later-holder");
+    String path = "/v1/devices/" + tablet.deviceId;
+    JsonNode nextPayload =
+        TestNode.parseJson(
+            node.post(path + "/sync", node.putDevice(tablet.deviceId, next.memberId), "{}")
+                .getText("/packages/0/payload"));
+
+    Response reply = tablet.sendAcceptance(1, payload);
+    assertThat(reply.getText("/results/0/outcome")).isEqualTo("applied");
+    assertThat(reply.json().required("packages")).isEmpty();
+    for (String body :
+        List.of("{}", "{'actions': [%s]}".formatted(next.formatAcceptance(2, nextPayload)))) {
+      node.tryPost(path + "/sync", tablet.token, body).assertProblem(401, "unauthenticated");
+    }
+    node.tryPost(path + "/access", tablet.token, "{'memberId': 'later-holder', 'reason': 'x'}")
+        .assertProblem(401, "unauthenticated");
+
+    node.post(
+        "/v1/credentials/revocations",
+        ADMIN,
+        "{'kind': 'device', 'id': '%s'}".formatted(tablet.deviceId));
+    node.putDevice(tablet.deviceId, next.memberId);
+    node.tryPost(
+            path + "/sync", tablet.token, formatHeld(payload, patient.formatAcceptance(2, payload)))
+        .assertProblem(401, "unauthenticated");
   }
 
   @Test

@@ -39,7 +39,7 @@ public final class AccessService {
     // An operator needs the status, and to vouch for a disk, while the catalog is not open.
     return principal.equals(Principal.ROOT)
         ? Principal.ROOT_CREDENTIAL
-        : transactions.runConfirmedCheck(snapshot -> snapshot.authenticatePrincipal(principal));
+        : transactions.runConfirmedCheck(snapshot -> snapshot.authenticateUploader(principal));
   }
 
   /** Checks the token against every acknowledged revocation, for a request that uses no service. */
@@ -59,7 +59,8 @@ public final class AccessService {
         snapshot.catalog().getCredentials().get(principal.kind(), principal.id(), snapshot.asOf());
     return credential != null
         && principal.generation() <= credential.getGeneration()
-        && !principal.matchesCredential(credential);
+        && !principal.matchesCredential(credential)
+        && snapshot.findReassignmentTime(principal).isEmpty();
   }
 
   public Registration putSource(Principal admin, Source source) {
@@ -107,6 +108,7 @@ public final class AccessService {
     return new AsOf<>(snapshot.asOf(), Principal.of(credential));
   }
 
+  /** After a change of clinician, the previous token can only upload its unsent actions. */
   public Registration putDevice(Principal admin, String deviceId, String clinicianId) {
     var credential = Credential.newBuilder().setKind(Credential.Kind.DEVICE).setId(deviceId);
     return registerCredential(
@@ -196,7 +198,9 @@ public final class AccessService {
               credential.setGeneration(1);
               if (existing != null) {
                 boolean renews =
-                    existing.getRevoked() || existing.getRole() != credential.getRole();
+                    existing.getRevoked()
+                        || existing.getRole() != credential.getRole()
+                        || !existing.getClinicianId().equals(credential.getClinicianId());
                 credential.setGeneration(existing.getGeneration() + (renews ? 1 : 0));
                 if (!existing.equals(credential.build())) {
                   proposal.markChanged(Registers.EPOCH);
