@@ -200,7 +200,11 @@ final class FixtureCoverage {
           List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
-      case CHART_FINGERPRINTS, QUARANTINED_FACT_DIGESTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS ->
+      case CHART_FINGERPRINTS,
+          ACTION_REVIEWS,
+          QUARANTINED_FACT_DIGESTS,
+          NEARLY_FULL_CHARTS,
+          ARCHIVED_MESSAGE_IDS ->
           List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
       case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);

@@ -15,6 +15,7 @@ import com.cireda.ledger.server.cluster.CheckpointFetcher;
 import com.cireda.ledger.server.cluster.CheckpointServer;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.DigestAudit;
+import com.cireda.ledger.server.cluster.ImportFetcher;
 import com.cireda.ledger.server.cluster.LogTruncation;
 import com.cireda.ledger.server.cluster.LogWriter;
 import com.cireda.ledger.server.cluster.Membership;
@@ -119,7 +120,7 @@ final class NodeServices implements NodeRuntime {
             applyThreads,
             backgroundThreads,
             new SyncRowPublisher(nodeId, syncRows, replicas, transport),
-            router::readRows);
+            new ImportFetcher(router::readRows, router::readLargeRows));
     var fetcher = new CheckpointFetcher(config, log, replicas, transport, reports, budget);
     supervisor =
         resources.add(new ReplicaSupervisor(nodeId, log, replicas, context, directory, fetcher));
