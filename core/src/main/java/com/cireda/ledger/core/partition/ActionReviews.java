@@ -1,21 +1,28 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
+import com.cireda.ledger.core.model.ReviewItemsOrBuilder;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 
 /** Gives an undermined action at most one open review under a member. */
 public final class ActionReviews {
+  private static final int MAX_UNINDEXED_ROW_COUNT = 16;
+
   private ActionReviews() {}
 
   /** Returns the prefix of the action's keys in {@link Table#ACTION_REVIEWS}. */
@@ -31,6 +38,8 @@ public final class ActionReviews {
       KeyValueReader reader,
       KeyValueWriter writer) {
     var addedActions = new HashSet<ByteString>();
+    Supplier<Map<ByteString, ReviewItem>> unindexed =
+        Suppliers.memoize(() -> readUnindexedReviews(row, items, reader));
     for (ReviewItem item : items) {
       if (!isUndermined(item)) {
         row.addItems(item);
@@ -38,15 +47,29 @@ public final class ActionReviews {
       }
       byte[] prefix = encodePrefix(row.getMemberId(), item);
       if (addedActions.add(ByteString.copyFrom(prefix))) {
-        String reviewId = findOpenReviewId(prefix, reader);
-        if (reviewId == null) {
-          reviewId = ReviewView.formatId(row, row.getItemsCount());
+        ReviewItem last =
+            Messages.parseFirst(
+                ReviewItem.parser(),
+                reader.scan(
+                    Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true));
+        last = last != null ? last : unindexed.get().get(ByteString.copyFrom(prefix));
+        var reference = ReviewItem.newBuilder().setCause(item.getCause());
+        if (last == null
+            || reader.get(Table.REVIEW_RESOLUTIONS, Keys.encode(last.getReviewId())) != null) {
+          reference.setReviewId(ReviewView.formatId(row, row.getItemsCount()));
           row.addItems(item);
         } else {
-          row.addUpdates(item.toBuilder().setReviewId(reviewId));
+          // The changed facts show a retraction, but only the cause shows a split.
+          reference
+              .setReviewId(last.getReviewId())
+              .setCause(
+                  last.getCause() == ReviewItem.Cause.SPLIT ? last.getCause() : item.getCause());
+          row.addUpdates(item.toBuilder().setReviewId(last.getReviewId()));
         }
         writer.put(
-            Table.ACTION_REVIEWS, Keys.append(prefix, row.getSystemTime()), Keys.encode(reviewId));
+            Table.ACTION_REVIEWS,
+            Keys.append(prefix, row.getSystemTime()),
+            reference.build().toByteArray());
       }
     }
   }
@@ -56,11 +79,40 @@ public final class ActionReviews {
         || item.getCause() == ReviewItem.Cause.RETRACTION;
   }
 
-  private static @Nullable String findOpenReviewId(byte[] prefix, KeyValueReader reader) {
-    List<Row> last =
-        reader.scan(Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true);
-    return last.isEmpty() || reader.get(Table.REVIEW_RESOLUTIONS, last.getFirst().value()) != null
-        ? null
-        : Keys.decodeId(last.getFirst().value());
+  /**
+   * Finds by action the latest reviews that engine version 2 raised, through the member's past
+   * states.
+   */
+  private static Map<ByteString, ReviewItem> readUnindexedReviews(
+      ReviewItemsOrBuilder row, Collection<ReviewItem> items, KeyValueReader reader) {
+    String memberId = row.getMemberId();
+    long firstActionTime = items.stream().mapToLong(ReviewItem::getActionTime).min().orElseThrow();
+    var references = new HashMap<ByteString, ReviewItem>();
+    long time = row.getSystemTime();
+    for (int rowCount = 0; rowCount < MAX_UNINDEXED_ROW_COUNT; rowCount++) {
+      MemberEvent event =
+          FlatEvent.parseFirst(
+              reader.scan(
+                  Table.EVENTS, Keys.encode(memberId), Keys.encode(memberId, time), 1, true));
+      time = event == null ? 0 : event.getState().getUnderminedAt();
+      if (time <= firstActionTime) {
+        break;
+      }
+      ReviewItems earlier =
+          Messages.parse(
+              ReviewItems.parser(),
+              Objects.requireNonNull(
+                  reader.get(Table.REVIEWS, Keys.append(Keys.encode(time), memberId))));
+      for (int index = 0; index < earlier.getItemsCount(); index++) {
+        ReviewItem item = earlier.getItems(index);
+        references.putIfAbsent(
+            ByteString.copyFrom(encodePrefix(memberId, item)),
+            ReviewItem.newBuilder()
+                .setCause(item.getCause())
+                .setReviewId(ReviewView.formatId(earlier, index))
+                .build());
+      }
+    }
+    return references;
   }
 }

@@ -43,7 +43,9 @@ record IndexedFact(
 
   /** The start of a year or month is already one of its two bounds. */
   boolean hasDateOnlyStart() {
-    return !fact.getValidFromDate().isEmpty() && !DateBound.isImprecise(fact.getValidFromDate());
+    return start == fact.getValidFrom()
+        && !fact.getValidFromDate().isEmpty()
+        && !DateBound.isImprecise(fact.getValidFromDate());
   }
 
   boolean hasImpreciseDate() {

@@ -67,17 +67,23 @@ final class TimeFilters {
       return reference.addDependencyOn(reference);
     }
     long time = reference.facts().getLast().start();
+    FactList preceding = list.filterByStart(time - window, time);
     if (list.context().getEngineVersion() < 3) {
-      return list.filterByStart(time - window, time).addDependencyOn(reference);
+      return preceding.addDependencyOn(reference);
     }
     var latestByPrecision = new HashMap<Boolean, IndexedFact>();
     selectLatest(reference)
         .facts()
         .forEach(fact -> latestByPrecision.put(fact.hasDateOnlyStart(), fact));
-    return list.filterByStart(time - window - 2 * DAY_MICROS, time + DAY_MICROS)
-        .filter(fact ->
-            latestByPrecision.values().stream()
-                .anyMatch(latest -> mayPrecede(fact, latest, window)))
+    FactList possible =
+        list.filterByStart(time - window - 2 * DAY_MICROS, time + DAY_MICROS)
+            .filter(fact ->
+                latestByPrecision.values().stream()
+                    .anyMatch(latest -> mayPrecede(fact, latest, window)));
+    return preceding
+        .withCandidates(possible.candidates())
+        .addCandidates(
+            possible.except(preceding).facts().stream().map(IndexedFact::toCandidate).toList())
         .addDependencyOn(reference);
   }
 
@@ -86,9 +92,18 @@ final class TimeFilters {
         && getLastStart(earlier, later) >= later.start() - window;
   }
 
-  /** Beside a time, a date may mean any instant of its day. Two dates compare by their starts. */
+  /**
+   * Beside a time, a date may mean any instant of its day. Equal dates are simultaneous, whatever
+   * their time zones.
+   */
   private static long getLastStart(IndexedFact fact, IndexedFact other) {
-    return other.hasDateOnlyStart() ? fact.start() : fact.getLastInstantOfStart();
+    if (!other.hasDateOnlyStart()) {
+      return fact.getLastInstantOfStart();
+    }
+    return fact.hasDateOnlyStart()
+            && fact.fact().getValidFromDate().equals(other.fact().getValidFromDate())
+        ? other.start()
+        : fact.start();
   }
 
   static FactList selectSince(FactList list, FactList reference) {

@@ -127,12 +127,14 @@ final class ValueSetParser {
     }
     Stream<String> ingredientNames =
         ingredients.stream().map(codeNames.ingredientNames()::get).filter(Objects::nonNull);
+    // Words such as "screening" qualify a diagnosis, but do not make a result another test.
+    List<YamlNode> common =
+        node.findField("units").isPresent() ? List.of() : commonExcludedKeywords;
     var filter =
         new ValueSet.DisplayFilter(
             Keywords.of(Stream.concat(parseKeywords(keywords), ingredientNames)),
             Keywords.of(parseKeywords(required)),
-            Keywords.of(
-                Stream.concat(parseKeywords(excluded), parseKeywords(commonExcludedKeywords))));
+            Keywords.of(Stream.concat(parseKeywords(excluded), parseKeywords(common))));
     keywordCount +=
         Stream.of(filter.keywords(), filter.required(), filter.excluded())
             .mapToInt(list -> list.phrases().size())

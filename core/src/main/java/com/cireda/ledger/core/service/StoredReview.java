@@ -111,9 +111,13 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
       for (Row update :
           ActionReviews.isUndermined(review.getItem()) ? answers.next() : List.<Row>of()) {
         byte[] key = update.key();
-        view =
-            view.withUpdateTime(
-                Keys.decodeNumber(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length)));
+        ReviewItem reference = Messages.parse(ReviewItem.parser(), update.value());
+        if (reference.getReviewId().equals(view.reviewId())) {
+          view =
+              view.withUpdate(
+                  reference.getCause(),
+                  Keys.decodeNumber(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length)));
+        }
       }
       views.add(view);
     }

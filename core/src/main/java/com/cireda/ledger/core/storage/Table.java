@@ -42,7 +42,10 @@ public enum Table {
   QUARANTINED_FACTS(19),
   /** Holder and the digest of an arrival in {@code QUARANTINED_FACTS} to an empty value. */
   QUARANTINED_FACT_DIGESTS(27),
-  /** Member, action and each system time at which it was undermined, to the id of its review. */
+  /**
+   * Member, action and each system time at which it was undermined, to a {@code ReviewItem} with
+   * the id and cause of its review.
+   */
   ACTION_REVIEWS(24),
   /** Source, system time and message id to {@code ArchivedMessage}. */
   ARCHIVED_MESSAGES(28),

@@ -64,7 +64,7 @@ public record ReviewView(
         reviewId, cause, systemTime, updatedAt, replacement, omittedCount, resolution);
   }
 
-  public ReviewView withUpdateTime(long time) {
-    return new ReviewView(reviewId, cause, systemTime, time, action, omittedCount, resolution);
+  public ReviewView withUpdate(ReviewItem.Cause newCause, long time) {
+    return new ReviewView(reviewId, newCause, systemTime, time, action, omittedCount, resolution);
   }
 }

@@ -77,6 +77,24 @@ class BundleUpgradeTest {
         .isEqualTo(new CodeReport(List.of(), true));
   }
 
+  @Test
+  void reviewThatWasOpenAtTheUpgradeIsUpdated() throws IOException {
+    var scenario = new ScenarioLedger(2, readRules("0.2.0"));
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
+    scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=25 revision=2");
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    upgradeCluster(scenario);
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=26 revision=3");
+    scenario.syncDevice("tablet", List.of(), 0);
+
+    assertThat(scenario.listOpenReviews())
+        .map(item -> item.explanation().changes().getFirst().after().getValue())
+        .containsExactly(26.0);
+  }
+
   static void upgradeCluster(ScenarioLedger scenario) {
     scenario.cluster.getLog().raiseEngineVersion(Environment.ENGINE_VERSION);
     scenario.ledger.getRules().upgradeUneditedRules();

@@ -73,6 +73,21 @@ class EvaluationScenarioTest {
   }
 
   @Test
+  void resultsOfOneDateAreSimultaneousInAnyTimeZone() {
+    scenario.ingestFacts("m", "d order rx:314076 90; k lab loinc:2823-3 @2027-01-05 value=6.8");
+    Fact.Builder normal =
+        FactNotation.parseFact("n lab loinc:2823-3 @2027-01-05 value=4.5 source=lab").toBuilder()
+            .setPatientId("m")
+            .clearSystemTime();
+    scenario.ingestBatch(
+        "lab",
+        List.of(normal.setValidFrom(normal.getValidFrom() + FactNotation.DAY / 4).build()),
+        OptionalLong.empty());
+
+    assertThat(scenario.formatStanding("m", "hyperkalemia-raas")).isEqualTo("1 critical +k +d -n");
+  }
+
+  @Test
   void variantThatNoRuleReadsContradicts() {
     scenario.ingestFacts("m", LOW_EGFR + "; d fill rx:860975 5");
     assertThat(scenario.formatStanding("m", "metformin-renal")).isEqualTo("1 critical +e +d");

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.CodeMap;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.SyncReply;
@@ -78,6 +79,25 @@ class ReviewScenarioTest {
     var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
 
     assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  @Test
+  void openReviewShowsALaterSplit() {
+    acceptAlerts();
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("m")
+            .setIntoMemberId("other");
+    split.addIdentifiersBuilder().setSourceId("home").setPatientId("m");
+    scenario.ledger.getIdentity().commitChange(ROOT, split.build());
+    var _ = sendAndReadNotices("m", EGFR + "value=27 revision=3");
+
+    assertThat(scenario.listOpenReviews())
+        .map(item -> item.review().cause())
+        .containsExactly(ReviewItem.Cause.SPLIT);
   }
 
   @Test

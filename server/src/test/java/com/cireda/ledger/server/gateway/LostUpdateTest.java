@@ -232,6 +232,8 @@ class LostUpdateTest {
 
   /** The metric shows only what is indexed, so waiting for it also covers the indexed count. */
   private void assertOpenCountMatchesList() {
+    assertThat(node.get("/v1/reviews/count", ADMIN).json().get("openCount").asInt())
+        .isEqualTo(node.get("/v1/reviews", ADMIN).json().get("items").size());
     new Polling(Duration.ofMillis(100), Duration.ofMinutes(1))
         .waitUntil(
             "the counts of open reviews agree",

@@ -154,7 +154,14 @@ public record Fact(
 
   /** Beside a time, a date may mean any instant of its day. */
   long getLastStartBeside(Fact other) {
-    return hasDayPrecision() && !other.hasDayPrecision() ? validFromEnd - 1 : validFrom;
+    if (!hasDayPrecision()) {
+      return validFrom;
+    }
+    if (!other.hasDayPrecision()) {
+      return validFromEnd - 1;
+    }
+    // The workloads' time zones are less than half a day apart.
+    return Math.abs(validFrom - other.validFrom) < Micros.DAY / 2 ? other.validFrom : validFrom;
   }
 
   private boolean hasDayPrecision() {

@@ -164,7 +164,7 @@ final class SafetyRules {
         !recent.unknownTests().isEmpty()
             || (highest.isEmpty()
                 ? !latest.isEmpty()
-                : mayHideGain(terms, latest, earlier, highest.getFirst()));
+                : mayHideGain(terms, latest, highest.getFirst()));
     Truth gain =
         (earlier.isEmpty() ? terms.containsAny(earlier) : Truth.of(!baselines.isEmpty()))
             .or(terms.markUnknown(mayHaveGained));
@@ -239,25 +239,31 @@ final class SafetyRules {
                     terms.getFacts(entry.getValue()), entry.getKey() == ValueSet.OPIOID));
   }
 
-  /** Whether a weight that is inexact or unknown could be the highest, or a baseline. */
-  private static boolean mayHideGain(
-      Terms terms, List<Fact> latest, List<Fact> earlier, Fact highest) {
+  /**
+   * Whether a weight that is inexact, unknown or without a time could be the highest, or a
+   * baseline.
+   */
+  private static boolean mayHideGain(Terms terms, List<Fact> latest, Fact highest) {
     double peak = Quantity.convertUnit(highest, ValueSet.WEIGHT);
     BiPredicate<Fact, DoublePredicate> mayMeet =
         (fact, threshold) ->
             Quantity.compareToThreshold(fact, ValueSet.WEIGHT, threshold) != Truth.FALSE;
     List<Fact> baselines =
         new ArrayList<>(
-            Terms.selectPrecedingLatest(
+            Terms.selectPossiblyPreceding(
                 terms.selectUnknownTests(ValueSet.WEIGHT), latest, 180 * HOUR));
-    baselines.addAll(filterFacts(earlier, fact -> !isExact(fact)));
+    baselines.addAll(
+        Terms.selectPossiblyPreceding(terms.selectResults(ValueSet.WEIGHT), latest, 180 * HOUR));
     return latest.stream()
             .anyMatch(fact -> !isExact(fact) && mayMeet.test(fact, value -> value >= peak))
         || baselines.stream()
             .anyMatch(fact ->
                 mayMeet.test(
                     fact,
-                    value -> Quantity.roundValue(peak - value) >= getGainLimit(fact, latest)));
+                    value ->
+                        Quantity.roundValue(peak - value)
+                            >= getGainLimit(
+                                Terms.selectPossiblyPreceding(List.of(fact), latest, 36 * HOUR))));
   }
 
   private static boolean isExact(Fact weight) {
@@ -270,10 +276,10 @@ final class SafetyRules {
         Quantity.roundValue(
             Quantity.convertUnit(later, ValueSet.WEIGHT)
                 - Quantity.convertUnit(earlier, ValueSet.WEIGHT));
-    return pounds >= getGainLimit(earlier, latest);
+    return pounds >= getGainLimit(Terms.selectPrecedingLatest(List.of(earlier), latest, 36 * HOUR));
   }
 
-  private static int getGainLimit(Fact earlier, List<Fact> latest) {
-    return Terms.selectPrecedingLatest(List.of(earlier), latest, 36 * HOUR).isEmpty() ? 5 : 3;
+  private static int getGainLimit(List<Fact> baselineWithinADay) {
+    return baselineWithinADay.isEmpty() ? 5 : 3;
   }
 }

@@ -331,6 +331,13 @@ final class Terms {
   }
 
   static List<Fact> selectPrecedingLatest(List<Fact> facts, List<Fact> latest, long duration) {
+    long time = latest.stream().mapToLong(Fact::validFrom).max().orElse(Micros.MIN);
+    return filterFacts(
+        facts, fact -> fact.validFrom() < time && fact.validFrom() >= time - duration);
+  }
+
+  /** As {@link #selectPrecedingLatest}, for any instant that a date can mean. */
+  static List<Fact> selectPossiblyPreceding(List<Fact> facts, List<Fact> latest, long duration) {
     return latest.stream()
         .flatMap(reference -> selectPreceding(facts, reference, duration).stream())
         .distinct()
