@@ -1,0 +1,12 @@
+# K67: Two editors with one token undid each other's rule
+
+**Who found it.** A model tester, from the project's own records of 0.2.0.
+
+**How it showed.** The second activation removed the first one's rule.
+
+**Cause.** An actor could undo any of its own changes without `replaces`.
+
+**Fix.** It may do so only if no other rule changes. Always requiring `replaces` was rejected, because programs remove their own
+rule that way. An outdated bundle whose only edit is outside the rules, such as a comment, still passes for such a removal.
+
+**Test.** `EvaluationScenarioTest#outdatedBundleOfTheSameActorIsRefused`.
