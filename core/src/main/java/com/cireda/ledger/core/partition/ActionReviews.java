@@ -1,17 +1,19 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewItemsOrBuilder;
+import com.cireda.ledger.core.rules.UnknownRecordTable;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -56,7 +58,7 @@ public final class ActionReviews {
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
         if (last == null
             || reader.get(Table.REVIEW_RESOLUTIONS, Keys.encode(last.getReviewId())) != null) {
-          reference.setReviewId(ReviewView.formatId(row, row.getItemsCount()));
+          reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
           row.addItems(item);
         } else {
           // The changed facts show a retraction, but only the cause shows a split.
@@ -109,10 +111,29 @@ public final class ActionReviews {
             ByteString.copyFrom(encodePrefix(memberId, item)),
             ReviewItem.newBuilder()
                 .setCause(item.getCause())
-                .setReviewId(ReviewView.formatId(earlier, index))
+                .setReviewId(ActionReviews.formatReviewId(earlier, index))
                 .build());
       }
     }
     return references;
+  }
+
+  /** Joins the system time in hex, the index within the row, and the member id in base64url. */
+  public static String formatReviewId(ReviewItemsOrBuilder row, int index) {
+    byte[] memberId = row.getMemberIdBytes().toByteArray();
+    return Long.toHexString(row.getSystemTime())
+        + '.'
+        + index
+        + '.'
+        + Base64.getUrlEncoder().withoutPadding().encodeToString(memberId);
+  }
+
+  /** Cuts the texts of {@code action}, and drops the fields that the API does not define. */
+  public static Action abridgeText(Action action) {
+    return action.toBuilder()
+        .setNote(UnknownRecordTable.truncateText(action.getNote()))
+        .setOverrideReason(UnknownRecordTable.truncateText(action.getOverrideReason()))
+        .clearExtraFields()
+        .build();
   }
 }

@@ -13,7 +13,6 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
-import com.cireda.ledger.core.view.ActionView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -136,7 +135,7 @@ final class AppliedActions {
         AppliedAction.Builder abridged = action.toBuilder();
         abridged
             .getActionBuilder()
-            .setAction(ActionView.abridgeText(action.getAction().getAction()));
+            .setAction(ActionReviews.abridgeText(action.getAction().getAction()));
         action = abridged.build();
       }
       byteCount += action.getSerializedSize();

@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.UnknownRecords.Item.Reason;
 import com.cireda.ledger.core.terminology.Code;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -132,8 +131,10 @@ final class Selectors {
 
   private static boolean mayBeTransdermal(IndexedFact drug, ValueSet valueSet) {
     List<Integer> ingredients = drug.classification().ingredients();
-    return !Collections.disjoint(
-        TRANSDERMAL_INGREDIENTS, ingredients.isEmpty() ? valueSet.ingredients() : ingredients);
+    return valueSet.ingredients().stream()
+        .anyMatch(rxcui ->
+            TRANSDERMAL_INGREDIENTS.contains(rxcui)
+                && (ingredients.contains(rxcui) || drug.hasUnknownCode()));
   }
 
   /** Sources also give the route "topical" to a transdermal patch, which is systemic. */
@@ -146,8 +147,12 @@ final class Selectors {
       return false;
     }
 
+    // The sets of format 1 list products, and do not tell whether one may be a patch.
+    boolean hasUnknownForm =
+        drug.hasUnknownCode() && !codes.context().getFormat().usesTerminology();
     return codes.context().getEngineVersion() < 3
-        || (!classification.systemicFormSets().get(codes.valueSet().index())
+        || (!hasUnknownForm
+            && !classification.systemicFormSets().get(codes.valueSet().index())
             && !mayBeTransdermal(drug, codes.valueSet()));
   }
 

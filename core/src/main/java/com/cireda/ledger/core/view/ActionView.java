@@ -7,9 +7,9 @@ import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.partition.ActionBatches;
+import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.partition.VersionId;
-import com.cireda.ledger.core.rules.UnknownRecordTable;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -75,15 +75,11 @@ public record ActionView(
 
   public ActionView withAbridgedText() {
     return new ActionView(
-        eventMemberId, deviceId, clinicianId, systemTime, abridgeText(action), verdict);
-  }
-
-  /** Cuts the texts of {@code action}, and drops the fields that the API does not define. */
-  public static Action abridgeText(Action action) {
-    return action.toBuilder()
-        .setNote(UnknownRecordTable.truncateText(action.getNote()))
-        .setOverrideReason(UnknownRecordTable.truncateText(action.getOverrideReason()))
-        .clearExtraFields()
-        .build();
+        eventMemberId,
+        deviceId,
+        clinicianId,
+        systemTime,
+        ActionReviews.abridgeText(action),
+        verdict);
   }
 }

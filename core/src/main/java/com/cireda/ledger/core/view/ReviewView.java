@@ -2,9 +2,8 @@ package com.cireda.ledger.core.view;
 
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
-import com.cireda.ledger.core.model.ReviewItemsOrBuilder;
 import com.cireda.ledger.core.model.ReviewResolution;
-import java.util.Base64;
+import com.cireda.ledger.core.partition.ActionReviews;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,16 +48,6 @@ public record ReviewView(
         resolution);
   }
 
-  /** Joins the system time in hex, the index within the row, and the member id in base64url. */
-  public static String formatId(ReviewItemsOrBuilder row, int index) {
-    byte[] memberId = row.getMemberIdBytes().toByteArray();
-    return Long.toHexString(row.getSystemTime())
-        + '.'
-        + index
-        + '.'
-        + Base64.getUrlEncoder().withoutPadding().encodeToString(memberId);
-  }
-
   public ReviewView withAction(ActionView replacement) {
     return new ReviewView(
         reviewId, cause, systemTime, updatedAt, replacement, omittedCount, resolution);
@@ -66,5 +55,9 @@ public record ReviewView(
 
   public ReviewView withUpdate(ReviewItem.Cause newCause, long time) {
     return new ReviewView(reviewId, newCause, systemTime, time, action, omittedCount, resolution);
+  }
+
+  public static String formatId(ReviewItems row, int index) {
+    return ActionReviews.formatReviewId(row, index);
   }
 }

@@ -4,7 +4,7 @@
 format: 2
 orderExpiryDays: 3650
 unrelated: nonDrugAllergy
-excludedKeywords: [family history, FH, no history, no known, screening, risk, fear]
+excludedKeywords: [family history, family hx, FH, FHx, no history, no known, screening, risk, fear]
 
 systems:
   RxNorm: http://www.nlm.nih.gov/research/umls/rxnorm
@@ -251,7 +251,7 @@ valueSets:
     minValue: 1
     maxValue: 15
     keywords: [potassium]
-    excludedKeywords: [urine, stool, fluid, dialysate, sweat, saliva, red blood, RBC, erythrocyte*,
+    excludedKeywords: [urine, ur, stool, fluid, dialysate, sweat, saliva, red blood, RBC, erythrocyte*,
       intake, hydroxide]
   inr:
     title: INR
@@ -315,7 +315,7 @@ valueSets:
     maxValue: 1500
     keywords: [weight]
     excludedKeywords: [ideal, target, goal, dry, usual, birth, fetal, pregnancy, dosing,
-      calculation, gain, loss, change, percentile, for length, specimen, stone, fat, lean, muscle,
+      calculation, gain, loss, difference, change, percentile, for length, specimen, stone, fat, lean, muscle,
       bone, water, strength]
   advancedKidneyDisease:
     title: Advanced kidney disease

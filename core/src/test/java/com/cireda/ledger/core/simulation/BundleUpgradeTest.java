@@ -60,6 +60,16 @@ class BundleUpgradeTest {
   }
 
   @Test
+  void patchThatFormatOneDoesNotListIsFlagged() throws IOException {
+    var scenario = new ScenarioLedger(Environment.ENGINE_VERSION, readRules("0.1.0"));
+    scenario.ingestFacts("m", "o fill rx:245134 1 qualifier=topical; b fill rx:197591 1");
+    scenario.enrollMember("m");
+
+    assertThat(scenario.readAdvice("m").cannotAssess())
+        .anyMatch(item -> item.ruleId().equals("opioid-benzodiazepine"));
+  }
+
+  @Test
   void codeReportOfAnEarlierSourceIsIncomplete() throws IOException {
     var scenario = new ScenarioLedger(1, readRules("0.1.0"));
     scenario.ingestFacts("m", "d fill local:1 5");
