@@ -36,7 +36,7 @@ final class PlausibleDates {
 
   private PlausibleDates() {}
 
-  static void checkDates(Observation fact) {
+  static void checkDates(Observation fact, Instant present) {
     String type = fact.type();
     String start = fact.validFrom();
     if (type == null
@@ -59,7 +59,7 @@ final class PlausibleDates {
     Times.requireNotAfter(
         type.equals("encounter") && fact.validTo() != null ? fact.validTo() : start,
         "the " + type + " time",
-        Instant.now().plus(leadDays, ChronoUnit.DAYS),
+        present.plus(leadDays, ChronoUnit.DAYS),
         leadDays == 0 ? "the present" : "the next " + leadDays + " days");
   }
 }

@@ -18,12 +18,6 @@ public final class Times {
 
   private Times() {}
 
-  /** Returns {@code time}, which orders versions: from the future, it would outrank corrections. */
-  public static String requirePast(String time, String field) {
-    requireNotAfter(time, field, Instant.now(), "the present");
-    return time;
-  }
-
   /** Refuses a {@code time} that is more than a day after {@code limit}. */
   public static void requireNotAfter(String time, String field, Instant limit, String limitName) {
     if (isFarAfter(time, limit)) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class Translation {
   private final Map<PatientStatement.PatientNumber, String> patientIds;
   private final boolean isFormerReading;
   private boolean hasFormerReading;
+  private Instant present = Instant.now();
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
   private @Nullable String subjectId;
@@ -79,6 +81,21 @@ public final class Translation {
     }
   }
 
+  /** Sets the cluster's time, which may differ from this process's. */
+  public void setPresent(Instant present) {
+    this.present = present;
+  }
+
+  public Instant getPresent() {
+    return present;
+  }
+
+  /** Returns {@code time}, which orders versions: from the future, it would outrank corrections. */
+  public String requirePast(String time, String field) {
+    Times.requireNotAfter(time, field, present, "the present");
+    return time;
+  }
+
   public String resolvePatientId(PatientStatement.PatientNumber number) {
     return patientIds.getOrDefault(number, number.patientId());
   }
@@ -117,7 +134,7 @@ public final class Translation {
   }
 
   public void addObservation(Observation observation) {
-    PlausibleDates.checkDates(observation);
+    PlausibleDates.checkDates(observation, present);
     observations.add(observation);
     if (observation.value() instanceof String && observation.unit() != null) {
       addInstruction(

@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Times;
+import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.csv.Mapping.RowAction;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -88,7 +89,8 @@ final class RowOrder {
                 .anyMatch(column -> column.actionsByValue().containsValue(RowAction.ADJUSTMENT));
   }
 
-  Version readVersion(List<String> row, String patientId, String recordId) {
+  Version readVersion(
+      List<String> row, String patientId, String recordId, Translation translation) {
     RowAction action = readAction(row);
     if (revision.index() >= 0) {
       try {
@@ -111,7 +113,8 @@ final class RowOrder {
         revisionOffset
             + (time == null
                 ? 0
-                : dates.toRevisionSecond(Times.requirePast(time, revisedAt.name())) * RANK_COUNT);
+                : dates.toRevisionSecond(translation.requirePast(time, revisedAt.name()))
+                    * RANK_COUNT);
     Observation.Tie tie = null;
     if (!actionColumns.isEmpty()) {
       tie =

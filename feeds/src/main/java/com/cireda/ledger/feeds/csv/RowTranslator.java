@@ -107,7 +107,7 @@ final class RowTranslator {
    * blank. So the result does not depend on whether the original arrives before or after it.
    */
   private void translateFacts(List<String> row, String patientKey, Translation translation) {
-    RowOrder.Version version = order.readVersion(row, patientKey, readRecordId(row));
+    RowOrder.Version version = order.readVersion(row, patientKey, readRecordId(row), translation);
     RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;
     boolean continuation = multiLine && version.equals(previousVersion);

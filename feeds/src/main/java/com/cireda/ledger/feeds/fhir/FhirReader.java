@@ -116,9 +116,10 @@ public final class FhirReader implements FeedReader {
       try {
         references.resolveReferences(resource, entry, bundleIds);
       } catch (InvalidRecordException e) {
-        return createResourceRecord(line, resource, server).withRefusal(e.getMessage());
+        return createResourceRecord(line, resource, server, isPosted(entry))
+            .withRefusal(e.getMessage());
       }
-      return createResourceRecord(line, resource, server);
+      return createResourceRecord(line, resource, server, isPosted(entry));
     }
     references.addDeletion(entry);
     ObjectNode bundle = MAPPER.createObjectNode().put("resourceType", "Bundle");
@@ -127,11 +128,21 @@ public final class FhirReader implements FeedReader {
         line,
         bundle.toString(),
         translation ->
-            translator.translateDeletion(
-                entry.path("request"), addNamespace(translation, server, "strict")));
+            translator.translateDeletion(entry, addNamespace(translation, server, "strict")));
   }
 
-  private FeedRecord createResourceRecord(long line, ObjectNode resource, String server) {
+  /** A server ignores the id of a posted resource, but one that is its entry's UUID is unique. */
+  private static boolean isPosted(JsonNode entry) {
+    return entry.path("request").path("method").asText().equals("POST")
+        && !entry.has("response")
+        && !entry
+            .path("fullUrl")
+            .asText()
+            .equals("urn:uuid:" + entry.path("resource").path("id").asText());
+  }
+
+  private FeedRecord createResourceRecord(
+      long line, ObjectNode resource, String server, boolean isPosted) {
     var outline = ResourceTranslator.Outline.of(resource);
     String json = resource.toString();
     boolean isPatient = outline.type().equals("Patient");
@@ -142,7 +153,7 @@ public final class FhirReader implements FeedReader {
         translation -> {
           try {
             translator.translateResource(
-                outline, json, addNamespace(translation, server, "implied"));
+                outline, json, isPosted, addNamespace(translation, server, "implied"));
           } catch (InvalidRecordException e) {
             if (isPatient && translation.getInstructions().isEmpty()) {
               addDemographics((ObjectNode) References.parseJson(json), translation);
@@ -160,7 +171,7 @@ public final class FhirReader implements FeedReader {
         "resourceType", "id", "meta", "modifierExtension", "name", "birthDate", "gender");
     if (patient.size() < fieldCount) {
       for (Instruction instruction :
-          createResourceRecord(1, patient, "").translate().getInstructions()) {
+          createResourceRecord(1, patient, "", false).translate().getInstructions()) {
         if (instruction instanceof Instruction.Patient(var stated)) {
           translation.addInstruction(
               new Instruction.Patient(

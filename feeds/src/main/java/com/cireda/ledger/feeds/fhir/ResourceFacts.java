@@ -98,9 +98,9 @@ final class ResourceFacts {
     return findVersionTime(resource.getMeta().getLastUpdatedElement(), "meta.lastUpdated");
   }
 
-  private static @Nullable String findVersionTime(BaseDateTimeType time, String field) {
+  private @Nullable String findVersionTime(BaseDateTimeType time, String field) {
     return time.hasValue()
-        ? Times.requirePast(time.getValue().toInstant().toString(), field)
+        ? translation.requirePast(time.getValue().toInstant().toString(), field)
         : null;
   }
 

@@ -6,10 +6,10 @@ import ca.uhn.fhir.parser.DataFormatException;
 import ca.uhn.fhir.parser.StrictErrorHandler;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.InvalidRecordException;
-import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -116,7 +116,7 @@ final class ResourceTranslator {
     this.claimsSource = claimsSource;
   }
 
-  void translateResource(Outline outline, String json, Translation translation) {
+  void translateResource(Outline outline, String json, boolean isPosted, Translation translation) {
     String type = outline.type();
     translation.setPartTypes(outline.factTypes());
     if (outline.patientId() != null) {
@@ -132,7 +132,7 @@ final class ResourceTranslator {
       if (TRANSLATORS.containsKey(type)) {
         TRANSLATORS
             .get(type)
-            .translate(json, new ResourceFacts.Origin(exportedAt, false), translation);
+            .translate(json, new ResourceFacts.Origin(exportedAt, isPosted), translation);
       } else if (type.equals("Bundle")) {
         // A bundle gets here without entries; parsing tells an empty one from a malformed one.
         CONTEXT.newJsonParser().parseResource(json);
@@ -149,7 +149,8 @@ final class ResourceTranslator {
     }
   }
 
-  void translateDeletion(JsonNode request, Translation translation) {
+  void translateDeletion(JsonNode entry, Translation translation) {
+    JsonNode request = entry.path("request");
     var id = new IdType(request.path("url").asText());
     if (!request.path("method").asText().equals("DELETE")
         || !id.hasResourceType()
@@ -169,11 +170,21 @@ final class ResourceTranslator {
               + id
               + " names no patient; replay it as the resource with status entered-in-error");
     }
+    Instant deletedAt = readDeletionTime(entry.path("response").path("lastModified"));
     String recordId = type + "/" + id.getIdPart();
-    translation.addObservation(startDeletion(recordId, exportedAt, translation).build());
+    translation.addObservation(startDeletion(recordId, deletedAt, translation).build());
     if (type.equals("Observation")) {
       translation.addObservation(
-          startDeletion(recordId + "#", exportedAt, translation).prefix().build());
+          startDeletion(recordId + "#", deletedAt, translation).prefix().build());
+    }
+  }
+
+  private @Nullable Instant readDeletionTime(JsonNode lastModified) {
+    try {
+      return lastModified.isMissingNode() ? exportedAt : Instant.parse(lastModified.asText());
+    } catch (DateTimeParseException e) {
+      throw new InvalidRecordException(
+          "response.lastModified " + lastModified + " is not a time with a UTC offset");
     }
   }
 
@@ -183,7 +194,7 @@ final class ResourceTranslator {
     String time =
         deletedAt == null
             ? null
-            : Times.requirePast(deletedAt.toString(), "the time of the deletion");
+            : translation.requirePast(deletedAt.toString(), "the time of the deletion");
     return Observation.builder(
             DELETED_PATIENT_ID,
             recordId,

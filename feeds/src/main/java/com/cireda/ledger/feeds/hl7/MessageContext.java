@@ -101,12 +101,12 @@ final class MessageContext {
         .findTime(2)
         .filter(time ->
             sentAt.isEmpty() || !Times.isFarAfter(time, Times.toEndInstant(sentAt.get(), zone)))
-        .map(time -> Times.requirePast(time, "EVN-2"))
+        .map(time -> translation.requirePast(time, "EVN-2"))
         .or(() -> sentAt);
   }
 
   Optional<String> findSentTime() {
-    return getSegment("MSH").findTime(7).map(time -> Times.requirePast(time, "MSH-7"));
+    return getSegment("MSH").findTime(7).map(time -> translation.requirePast(time, "MSH-7"));
   }
 
   /** Returns the time of something that has happened when the message is sent. */
@@ -118,7 +118,7 @@ final class MessageContext {
           findSentTime()
               .ifPresent(sentAt ->
                   Times.requireNotAfter(time, name, Times.toEndInstant(sentAt, zone), "MSH-7"));
-          return Times.requirePast(time, name);
+          return translation.requirePast(time, name);
         });
   }
 
@@ -132,7 +132,8 @@ final class MessageContext {
     long second = revision % TIER / 4;
     String sentAt = findSentTime().orElse(null);
     ZoneOffsetTransition overlap =
-        zone == null || second > Instant.now().getEpochSecond() + TimeUnit.DAYS.toSeconds(1)
+        zone == null
+                || second > translation.getPresent().getEpochSecond() + TimeUnit.DAYS.toSeconds(1)
             ? null
             : zone.getRules()
                 .getTransition(LocalDateTime.ofInstant(Instant.ofEpochSecond(second), zone));

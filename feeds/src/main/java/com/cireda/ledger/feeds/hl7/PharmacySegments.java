@@ -6,7 +6,6 @@ import com.cireda.ledger.feeds.Course;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
-import com.cireda.ledger.feeds.Times;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +45,7 @@ final class PharmacySegments {
     String effectiveAt =
         order
             .findTime(15)
-            .or(() -> order.findTime(9).map(time -> Times.requirePast(time, "ORC-9")))
+            .or(() -> order.findTime(9).map(time -> context.translation.requirePast(time, "ORC-9")))
             .orElse(revisedAt);
     boolean ended = control == OrderControl.STOPPED || control == OrderControl.COMPLETED;
     boolean hasDrug = encoded.segment() != null || requested.segment() != null;

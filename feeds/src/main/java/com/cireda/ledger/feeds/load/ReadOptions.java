@@ -40,6 +40,12 @@ public record ReadOptions(
 
   FeedReader createReader(
       InputFile file, SourceSession session, References references, boolean mayBeTruncated) {
+    return new ClockedReader(
+        createFormatReader(file, session, references, mayBeTruncated), session.clock());
+  }
+
+  private FeedReader createFormatReader(
+      InputFile file, SourceSession session, References references, boolean mayBeTruncated) {
     BulkManifest manifest = file.manifest();
     return switch (file.format()) {
       case FHIR ->

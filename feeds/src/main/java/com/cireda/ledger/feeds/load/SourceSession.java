@@ -10,6 +10,8 @@ import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Comparator;
@@ -28,7 +30,8 @@ public record SourceSession(
     AdminClient api,
     FeedClient feed,
     PatientClient patients,
-    PatientClient privilegedPatients) {
+    PatientClient privilegedPatients,
+    Clock clock) {
   /**
    * An admin's or steward's {@code userToken}, if there is one, does what the source may not do
    * itself.
@@ -47,7 +50,18 @@ public record SourceSession(
         api,
         new FeedClient(transport, sourceId, token),
         new PatientClient(transport, sourceId, token),
-        new PatientClient(transport, sourceId, privilegedToken));
+        new PatientClient(transport, sourceId, privilegedToken),
+        readClock(api, sourceId));
+  }
+
+  /** The cluster's time is that of its latest entry, so it counts only where it is ahead. */
+  private static Clock readClock(AdminClient api, String sourceId) {
+    Duration lead =
+        Duration.between(
+            Instant.now(),
+            Instant.parse(
+                api.get(Request.formatPath("/v1/sources/%s", sourceId)).required("asOf").asText()));
+    return Clock.offset(Clock.systemUTC(), lead.isNegative() ? Duration.ZERO : lead);
   }
 
   public @Nullable ZoneId getZone() {
@@ -68,7 +82,8 @@ public record SourceSession(
         api,
         feed,
         patients,
-        privilegedPatients);
+        privilegedPatients,
+        clock);
   }
 
   /**
