@@ -2046,6 +2046,7 @@ components:
         actor: {type: string}
         operation: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}
+        memberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of an answer that names several. With the memberId filter, only that member is given, as memberId."}
         detail: {type: string}
     AuditPage:
       type: object

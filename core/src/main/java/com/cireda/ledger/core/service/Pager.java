@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Pages through a key range that is spread over partitions, in key order. A row may hold several
@@ -60,9 +61,14 @@ public record Pager(
         .readPage(request, rows -> Streams.stream(FlatEvent.parseRows(rows)).map(expand).toList());
   }
 
-  /** Narrows the scan to the partition of {@code id}. */
-  public Pager restrictTo(String id) {
-    return new Pager(snapshot, List.of(snapshot.catalog().getPartition(id)), table, from, to);
+  /** Narrows the scan to the partitions of {@code ids}. */
+  public Pager restrictTo(String... ids) {
+    return new Pager(
+        snapshot,
+        Stream.of(ids).map(snapshot.catalog()::getPartition).distinct().toList(),
+        table,
+        from,
+        to);
   }
 
   /** {@code expand} turns a batch of rows into the items of each. */

@@ -59,6 +59,12 @@ public final class ReviewService {
       var explainer = new Explainer(snapshot, Long.MAX_VALUE);
       List<QueueItem> items = explainItems(snapshot, explainer, stored.items());
       if (explainer.getAbbreviatedCount() == 0) {
+        if (memberId.isEmpty()) {
+          transactions.auditMembers(
+              user,
+              "listReviews",
+              stored.items().stream().map(review -> review.row().getMemberId()));
+        }
         return new Page<>(stored.asOf(), items, stored.nextCursor());
       }
       // A shorter page explains each of its items in full.

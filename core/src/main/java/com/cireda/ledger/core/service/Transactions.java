@@ -6,12 +6,15 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.storage.Keys;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,20 +147,50 @@ public final class Transactions {
   /** As {@link #beginRead}, for patient data: the audit record is the read's barrier. */
   public Snapshot beginAuditedRead(
       Principal principal, OptionalLong asOf, String operation, String memberId, String detail) {
-    Position position;
+    return moveTo(
+        awaitSnapshot(
+            commitAudit(
+                principal,
+                snapshot ->
+                    addAudit(new Proposal(), snapshot, principal, operation, memberId, detail))),
+        asOf);
+  }
+
+  /**
+   * Adds a read to the trails of the members among {@code holders}, which only its answer names.
+   */
+  public void auditMembers(Principal principal, String operation, Stream<String> holders) {
+    List<String> memberIds =
+        holders.filter(id -> !id.isEmpty() && Keys.isMember(id)).distinct().toList();
+    if (memberIds.isEmpty()) {
+      return;
+    }
+    String onlyId = memberIds.size() == 1 ? memberIds.getFirst() : "";
+    var _ =
+        commitAudit(
+            principal,
+            snapshot -> {
+              Proposal proposal =
+                  addAudit(new Proposal(), snapshot, principal, operation, onlyId, "");
+              if (onlyId.isEmpty()) {
+                proposal
+                    .editSlice(snapshot.catalog().getPartition(""))
+                    .getAuditBuilder()
+                    .addAllMemberIds(memberIds);
+              }
+              return proposal;
+            });
+  }
+
+  private Position commitAudit(Principal principal, Function<Snapshot, Proposal> planner) {
     try {
-      position =
-          commitPlan(
-              principal,
-              snapshot ->
-                  addAudit(new Proposal(), snapshot, principal, operation, memberId, detail));
+      return commitPlan(principal, planner);
     } catch (LedgerException e) {
       // A read applies nothing, whatever became of its audit record.
       throw e.getCode() == Code.OUTCOME_UNKNOWN
           ? new LedgerException(Code.UNAVAILABLE, "the read's audit record was not confirmed")
           : e;
     }
-    return moveTo(awaitSnapshot(position), asOf);
   }
 
   /** Opens an audited read of a member, which must be enrolled at {@code asOf}. */

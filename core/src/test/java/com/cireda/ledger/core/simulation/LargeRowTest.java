@@ -4,13 +4,16 @@ import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.ExtraField;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.partition.InheritanceRead;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.PageRequest;
@@ -19,6 +22,7 @@ import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
@@ -28,6 +32,7 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
@@ -36,6 +41,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,9 +54,9 @@ class LargeRowTest {
   private static final String MEGABYTE = "x".repeat(1 << 20);
 
   private final Random random = new Random(0);
-  private final Cluster gateway =
-      new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME)
-          .connectGateway(_ -> {});
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(random, new Scheduler(random), new Coverage(), START_TIME);
+  private final Cluster gateway = cluster.connectGateway(_ -> {});
   private final Cluster measured =
       Reflection.newProxy(
           Cluster.class,
@@ -188,12 +194,48 @@ class LargeRowTest {
     assertThat(reviewCount).isEqualTo(MEMBER_COUNT);
   }
 
+  /** Apply runs the same scan for a retraction, while the partition's other members wait. */
+  @Test
+  @KnownIssue("K49")
+  void findingAMembersActionsReadsLittleMoreThanItSelects() {
+    for (int sequence = 1; sequence <= 32; sequence++) {
+      syncDevice(List.of(createLargeAction(sequence, packages.getFirst())), List.of());
+    }
+    var source =
+        MemberUpdate.Import.newBuilder()
+            .setHolder("m0")
+            .setMerge(true)
+            .addIdentifiers(Identifier.newBuilder().setSourceId("clinic").setPatientId("m0"));
+    var read =
+        new InheritanceRead(
+            gateway.getCatalog().getPartition("m0"),
+            source.build(),
+            "m1",
+            Long.MAX_VALUE,
+            Environment.ENGINE_VERSION);
+    long maxScannedBytes = 0;
+    for (SimulatedNode node : cluster.getNodes()) {
+      var scannedBytes = new AtomicLong();
+      read.execute(
+          Reflection.newProxy(
+              KeyValueReader.class,
+              (_, method, arguments) -> {
+                Object result =
+                    method.invoke(node.getReplica(read.partition()).getStore(), arguments);
+                scannedBytes.addAndGet(result instanceof List<?> rows ? countBytes(rows) : 0);
+                return result;
+              }));
+      maxScannedBytes = Math.max(maxScannedBytes, scannedBytes.get());
+    }
+    assertThat(maxScannedBytes).isLessThan(16 << 20);
+  }
+
+  private static long countBytes(List<?> rows) {
+    return rows.stream().mapToLong(row -> ((Row) row).value().length).sum();
+  }
+
   private void recordAnswers(List<?> answers) {
-    long byteCount =
-        answers.stream()
-            .flatMap(rows -> ((List<?>) rows).stream())
-            .mapToLong(row -> ((Row) row).value().length)
-            .sum();
+    long byteCount = answers.stream().mapToLong(rows -> countBytes((List<?>) rows)).sum();
     maxReadBytes = Math.max(maxReadBytes, byteCount);
   }
 

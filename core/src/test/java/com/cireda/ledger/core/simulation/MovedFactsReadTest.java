@@ -9,11 +9,14 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.partition.MovedFactsRead;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.StoredChart;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -97,5 +100,33 @@ class MovedFactsReadTest {
     }
     assertThat(store.scan(Table.QUARANTINED_FACTS, Keys.FIRST, Keys.LAST, 10, false))
         .hasSize(expectedCount);
+  }
+
+  @Test
+  @KnownIssue("K43")
+  void replayOfEngineVersionOneLoadsNoMoreThanAFullChart() {
+    var store = new InMemoryStore();
+    var block = ChartBlock.newBuilder().setSystemTime(1);
+    String display = "x".repeat(16 << 10);
+    IntStream.range(0, 4096)
+        .forEach(index ->
+            block
+                .addFactsBuilder()
+                .setSourceId("lab")
+                .setPatientId("p")
+                .setRecordId("r" + index)
+                .setDisplay(display));
+    store.append(
+        Table.LEGACY_CHARTS,
+        Keys.encode("m"),
+        Chart.newBuilder().addBlocks(block).build().toByteArray());
+    store.commit();
+    var source =
+        MemberUpdate.Import.newBuilder()
+            .setHolder("m")
+            .addIdentifiers(Identifier.newBuilder().setSourceId("lab").setPatientId("p"));
+
+    assertThat(Row.countValueBytes(new MovedFactsRead(0, source.build(), 2, 1).execute(store)))
+        .isLessThan(ChartLimits.MAX_BYTES + (1 << 20));
   }
 }

@@ -94,6 +94,56 @@ class AccessRecordTest {
     assertThat(node.post("/v1/devices/x/sync", token, "{}").json().get("packages")).hasSize(1);
   }
 
+  @Test
+  void readsThatNameNoMemberAreInTheTrailsOfTheMembersThatTheyShow() {
+    var patient = new TestPatient(node, "shown");
+    var tablet = new TestTablet(node, patient);
+    JsonNode payload = tablet.downloadPayload();
+    patient.reportEgfr(2, 40);
+    tablet.sendAcceptance(1, payload);
+    enrollMembers(List.of("shown-twice"));
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'shown', 'fromMemberId': 'shown-twice', 'intoMemberId': 'shown', 'reason': 'Same person'}");
+    String steward = node.putUser("shown", "steward");
+
+    node.get("/v1/sources/shown-lab/patients/shown/merged-ids", steward);
+    node.get("/v1/sources/shown-lab/patients/shown/facts", steward);
+    node.get("/v1/identity/changes/shown/trace", steward);
+    node.get("/v1/members?prefix=shown", steward);
+    node.post(
+        "/v1/identity/lookups",
+        steward,
+        "{'identifiers': [{'sourceId': 'shown-lab', 'patientId': 'shown'}]}");
+    for (String path = "/v1/reviews"; path != null; ) {
+      path = node.get(path, steward).json().path("next").textValue();
+    }
+
+    assertThat(node.get("/v1/audit?memberId=shown&limit=10000", ADMIN).json().required("records"))
+        .filteredOn(record -> record.path("actor").asText().equals("user:shown"))
+        .map(record -> record.path("operation").asText())
+        .containsExactly(
+            "readMergedIds",
+            "readPatientFacts",
+            "trace",
+            "listMembers",
+            "lookUpIdentifiers",
+            "listReviews");
+  }
+
+  @Test
+  void resentKeyRotationRepeatsItsAnswer() {
+    String body =
+        "{\"generation\": " + node.get("/.well-known/jwks.json", null).getText("/generation") + "}";
+    assertThat(
+            node.postWithKey("/v1/admin/signing-keys", ADMIN, body, "rotation")
+                .getText("/systemTime"))
+        .isEqualTo(
+            node.postWithKey("/v1/admin/signing-keys", ADMIN, body, "rotation")
+                .getText("/systemTime"));
+  }
+
   private Response requestAccess(String deviceId, String token, String memberId) {
     return node.tryPost(
         "/v1/devices/" + deviceId + "/access",

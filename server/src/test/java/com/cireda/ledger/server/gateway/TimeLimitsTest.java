@@ -58,4 +58,11 @@ class TimeLimitsTest {
     assertThat(node.get("/v1/sources?asOf=" + time.replace("Z", offset), ADMIN).getText("/asOf"))
         .isEqualTo(time);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"validAt=TIME", "asOf=TIME&asOf=TIME"})
+  void timeThatARouteWouldIgnoreIsRefused(String query) {
+    node.send("GET", "/v1/sources?" + query.replace("TIME", node.getSystemTime()), ADMIN, null)
+        .assertProblem(400, "invalidRequest");
+  }
 }

@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Merges, splits and their traces. */
 public final class IdentityService {
@@ -61,6 +63,8 @@ public final class IdentityService {
     if (change == null) {
       throw new LedgerException(Code.NOT_FOUND, "changeId '" + changeId + "' is unknown");
     }
+    transactions.auditMembers(
+        user, "trace", Stream.of(change.getFromMemberId(), change.getIntoMemberId()));
     return new Tracer(snapshot, change, page).computeTrace();
   }
 
@@ -94,7 +98,11 @@ public final class IdentityService {
   /** Returns a link per identifier, with an empty member id where it is unlinked. */
   public AsOf<List<Link>> lookUpLinks(
       Principal user, List<Identifier> identifiers, OptionalLong asOf) {
-    Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "lookUpIdentifiers", "", "");
+    String detail =
+        identifiers.stream()
+            .map(IdentityPlan::describeIdentifier)
+            .collect(Collectors.joining(", "));
+    Snapshot snapshot = transactions.beginAuditedRead(user, asOf, "lookUpIdentifiers", "", detail);
     var links = new ArrayList<Link>(identifiers.size());
     for (Identifier identifier : identifiers) {
       String memberId =
@@ -102,6 +110,7 @@ public final class IdentityService {
       var link = Link.newBuilder().setIdentifier(identifier);
       links.add(link.setMemberId(Objects.requireNonNullElse(memberId, "")).build());
     }
+    transactions.auditMembers(user, "lookUpIdentifiers", links.stream().map(Link::getMemberId));
     return new AsOf<>(snapshot.asOf(), links);
   }
 

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A source's statements about its own patients, and the patients that need a steward. */
@@ -167,6 +168,8 @@ public final class PatientService {
   public AsOf<List<String>> listMergedIds(
       Principal principal, String sourceId, String patientId, @Nullable Deletion deletion) {
     Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
+    transactions.auditMembers(
+        principal, "readMergedIds", Stream.of(snapshot.getHolder(sourceId, patientId)));
     long savedAt = snapshot.asOf();
     long eventSecond = Long.MAX_VALUE;
     if (deletion != null) {
@@ -205,6 +208,12 @@ public final class PatientService {
                 snapshot.asOf(),
                 page.limit(),
                 holders -> listMembers(snapshot, holders).size() > 1);
+    transactions.auditMembers(
+        user,
+        "listDuplicates",
+        shared.stream()
+            .flatMap(holders -> listMembers(snapshot, holders).stream())
+            .map(Member::getMemberId));
     return new Page<>(
         snapshot.asOf(),
         shared.stream()
@@ -234,6 +243,8 @@ public final class PatientService {
     if (member != null) {
       members.put("", member);
     }
+    transactions.auditMembers(
+        principal, "resolvePatient", members.values().stream().map(Member::getMemberId));
     return members;
   }
 

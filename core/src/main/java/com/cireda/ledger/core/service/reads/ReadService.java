@@ -41,6 +41,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** As-of reads. Each read of patient data is audited. */
 public final class ReadService {
@@ -96,6 +97,7 @@ public final class ReadService {
             .catalog()
             .getDirectory()
             .listMembers(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    transactions.auditMembers(user, "listMembers", members.stream().map(Member::getMemberId));
     return Page.ofIds(snapshot.asOf(), members, page.limit(), Member::getMemberId);
   }
 
@@ -118,9 +120,11 @@ public final class ReadService {
     Snapshot snapshot =
         transactions.beginAuditedRead(
             user, page.asOf(), "readPatientFacts", "", IdentityPlan.describeIdentifier(identifier));
+    String holder = snapshot.getHolder(identifier.getSourceId(), identifier.getPatientId());
+    transactions.auditMembers(user, "readPatientFacts", Stream.of(holder));
     return selectFacts(
         snapshot,
-        snapshot.getHolder(identifier.getSourceId(), identifier.getPatientId()),
+        holder,
         filter,
         key ->
             key.sourceId().equals(identifier.getSourceId())
@@ -158,16 +162,24 @@ public final class ReadService {
   public Page<AuditRecord> listAudit(Principal user, String memberId, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
     Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
-    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
+    // Only engine version 3 writes records of several members, to the partition of the empty id.
+    String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
+    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId))
         .readPage(
             page,
             rows ->
                 Messages.parseAll(AuditRecord.parser(), rows).stream()
-                    .map(audit ->
-                        memberId.isEmpty() || audit.getMemberId().equals(memberId)
-                            ? List.of(audit)
-                            : List.<AuditRecord>of())
+                    .map(audit -> selectForMember(audit, memberId))
                     .toList());
+  }
+
+  private static List<AuditRecord> selectForMember(AuditRecord audit, String memberId) {
+    if (memberId.isEmpty() || audit.getMemberId().equals(memberId)) {
+      return List.of(audit);
+    }
+    return audit.getMemberIdsList().contains(memberId)
+        ? List.of(audit.toBuilder().clearMemberIds().setMemberId(memberId).build())
+        : List.of();
   }
 
   private static Page<FactView> selectFacts(

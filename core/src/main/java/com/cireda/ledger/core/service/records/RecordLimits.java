@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 final class RecordLimits {
   static final int MAX_PATIENT_COUNT = 16;
   static final int MAX_REPORT_COUNT = 100;
+
+  /** Far below the limit of a log entry, which must hold the directory entry and a batch. */
+  private static final int MAX_REPORT_BYTES = 8 << 20;
+
   static final int MAX_INSTANCE_COUNT = 4000;
 
   /** Of the rows that one batch stores or withdraws, with those that the directory derives. */
@@ -33,9 +37,14 @@ final class RecordLimits {
     }
     List<Fact> reports = entry.getReissues().getReportsList();
     return fact.getReissueRevision() != 0
-            && reports.size() >= MAX_REPORT_COUNT
+            && (reports.size() >= MAX_REPORT_COUNT
+                || entry.getReissues().getSerializedSize() >= MAX_REPORT_BYTES)
             && reports.stream().noneMatch(report -> Reissues.isSameReport(report, fact))
-        ? "has " + MAX_REPORT_COUNT + " distinct reports with a reissueRevision"
+        ? "has "
+            + MAX_REPORT_COUNT
+            + " distinct reports with a reissueRevision, or "
+            + MAX_REPORT_BYTES
+            + " bytes of them"
         : null;
   }
 

@@ -135,6 +135,9 @@ public final class AccessRoutes {
           json.put("actor", audit.getActor());
           json.put("operation", audit.getOperation());
           json.putIfNotEmpty("memberId", audit.getMemberId());
+          if (audit.getMemberIdsCount() > 0) {
+            json.putStrings("memberIds", audit.getMemberIdsList());
+          }
           json.putIfNotEmpty("detail", audit.getDetail());
         });
   }

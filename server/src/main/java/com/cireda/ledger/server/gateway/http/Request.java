@@ -38,6 +38,8 @@ public final class Request {
           "status",
           "validAt");
 
+  private static final List<String> FACT_QUERY_NAMES = List.of("history", "validAt");
+
   private final String path;
   private final Map<String, String> pathParameters;
   private final Map<String, List<String>> query;
@@ -56,7 +58,18 @@ public final class Request {
 
   /** A misspelled {@code asOf} must not be answered as of now. */
   void checkQueryNames() {
-    for (String name : query.keySet()) {
+    for (var parameter : query.entrySet()) {
+      String name = parameter.getKey();
+      if (parameter.getValue().size() > 1) {
+        throw Problem.INVALID_REQUEST
+            .toException(name + " must not be repeated")
+            .withProperty("field", name);
+      }
+      if (FACT_QUERY_NAMES.contains(name) && !path.endsWith("/facts")) {
+        throw Problem.INVALID_REQUEST
+            .toException(name + " applies only to lists of facts")
+            .withProperty("field", name);
+      }
       if (!QUERY_NAMES.contains(name)) {
         throw Problem.INVALID_REQUEST
             .toException("The query has an unknown parameter; the known ones are " + QUERY_NAMES)
