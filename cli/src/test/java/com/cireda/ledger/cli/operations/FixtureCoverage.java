@@ -26,6 +26,7 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.model.ReviewResolution;
@@ -200,11 +201,7 @@ final class FixtureCoverage {
           List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
-      case CHART_FINGERPRINTS,
-          ACTION_REVIEWS,
-          QUARANTINED_FACT_DIGESTS,
-          NEARLY_FULL_CHARTS,
-          ARCHIVED_MESSAGE_IDS ->
+      case CHART_FINGERPRINTS, QUARANTINED_FACT_DIGESTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS ->
           List.of();
       case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
       case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);
@@ -218,6 +215,7 @@ final class FixtureCoverage {
       case EVALUATIONS -> parseMessage(Evaluation.parser(), value);
       case DEVICE_SYNCS -> parseMessage(DeviceSync.parser(), value);
       case REVIEWS -> parseMessage(ReviewItems.parser(), value);
+      case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
       case NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case REVIEW_PROGRESS -> parseMessage(ReviewProgress.parser(), value);

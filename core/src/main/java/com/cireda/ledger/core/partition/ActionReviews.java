@@ -15,6 +15,7 @@ import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -42,7 +43,11 @@ public final class ActionReviews {
     var addedActions = new HashSet<ByteString>();
     Supplier<Map<ByteString, ReviewItem>> unindexed =
         Suppliers.memoize(() -> readUnindexedReviews(row, items, reader));
-    for (ReviewItem item : items) {
+    // Of two causes in one entry, the split counts.
+    for (ReviewItem item :
+        items.stream()
+            .sorted(Comparator.comparing(other -> other.getCause() == ReviewItem.Cause.RETRACTION))
+            .toList()) {
       if (!isUndermined(item)) {
         row.addItems(item);
         continue;

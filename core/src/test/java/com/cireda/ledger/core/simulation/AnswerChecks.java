@@ -243,14 +243,12 @@ record AnswerChecks(Coverage coverage) {
     assertThat(listReviewed(reviews, ReviewItem.Cause.CONFLICT))
         .containsExactlyInAnyOrderElementsOf(
             listActions(model, saved -> CONFLICTS.contains(saved.reason())));
-    List<Tuple> splitActions =
-        model.actionsUnderminedBySplit.stream().map(AnswerChecks::convertAction).toList();
-    assertThat(splitActions).containsAll(listReviewed(reviews, ReviewItem.Cause.SPLIT));
-    assertThat(reviews)
-        .filteredOn(review -> review.action().eventMemberId().equals(review.action().getMemberId()))
-        .map(review -> convertAction(review.action()))
-        .as("reviews after splits")
-        .containsAll(splitActions);
+    assertThat(listReviewed(reviews, ReviewItem.Cause.SPLIT))
+        .containsExactlyInAnyOrderElementsOf(
+            model.actionsUnderminedBySplit.stream()
+                .map(AnswerChecks::convertAction)
+                .distinct()
+                .toList());
     assertThat(reviews)
         .map(review -> tuple(review.action().eventMemberId(), convertAction(review.action())))
         .as("open reviews by member")
