@@ -6,7 +6,8 @@
 
 **Cause.** An actor could undo any of its own changes without `replaces`.
 
-**Fix.** It may do so only if no other rule changes. Always requiring `replaces` was rejected, because programs remove their own
-rule that way. An outdated bundle whose only edit is outside the rules, such as a comment, still passes for such a removal.
+**Fix.** It may do so only if no other rule changes
+and, in a removal, no line is added. Always requiring `replaces` was rejected, because programs remove their own
+rule that way. 
 
 **Test.** `EvaluationScenarioTest#outdatedBundleOfTheSameActorIsRefused`.

@@ -9,4 +9,5 @@
 **Fix.** A package that differs keeps its key. The table does not say which packages a uniform product had, so a product code that
 is reused whole still changes, and a package corrected to match its product keeps its old content until `--replace`.
 
-**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`.
+**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`. Expected to fail:
+`retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`.

@@ -181,6 +181,9 @@ class EvaluationScenarioTest {
     rules.activateBundle(ROOT, base + rule.replace("RULE", "first"));
     assertThatThrownBy(() -> rules.activateBundle(ROOT, base + rule.replace("RULE", "second")))
         .hasMessageContaining("removes the rule first");
+    assertThatThrownBy(
+            () -> rules.activateBundle(ROOT, base.replace("716186003,", "716186003, 710809001,")))
+        .hasMessageContaining("removes the rule first");
     rules.activateBundle(ROOT, base);
     assertThat(rules.getActive(ROOT, OptionalLong.empty()).value().text()).isEqualTo(base);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.DrugTable.Composition;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -98,6 +99,19 @@ class RxNormImporterTest {
     assertThat(merged.findComposition(retired))
         .isNotNull()
         .isEqualTo(earlier.findComposition(retired));
+  }
+
+  @Test
+  @KnownIssue("OA1")
+  void retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused() throws IOException {
+    Terminology earlier = Terminology.decode(importFiles());
+    files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|01111222299|||\n");
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    var retired = new Code(Code.NDC, "01111222201");
+    assertThat(merged.findComposition(retired)).isEqualTo(earlier.findComposition(retired));
   }
 
   @Test

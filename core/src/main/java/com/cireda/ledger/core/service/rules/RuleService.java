@@ -34,6 +34,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Validates, previews and activates rule bundles. */
 public final class RuleService {
@@ -193,8 +194,16 @@ public final class RuleService {
     Map<String, Long> changeTimes =
         environments.findMembershipChangeTimes(
             Sets.symmetricDifference(activeIds, proposedIds), snapshot.asOf());
+    // A mere removal adds no line, not even to a value set that no rule's version covers.
+    boolean addsLines =
+        activeIds.containsAll(proposedIds)
+            && !getActiveText(snapshot)
+                .lines()
+                .collect(Collectors.toSet())
+                .containsAll(text.lines().filter(line -> !line.isBlank()).toList());
     boolean hasOtherEdit =
-        Set.copyOf(changeTimes.values()).size() > 1
+        addsLines
+            || Set.copyOf(changeTimes.values()).size() > 1
             || proposedRules.stream()
                 .anyMatch(rule ->
                     !changeTimes.containsKey(rule.id())
