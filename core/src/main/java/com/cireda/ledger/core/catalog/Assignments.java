@@ -30,7 +30,9 @@ public record Assignments(List<Assignment> history) {
   public OptionalLong findReassignmentTime(int generation) {
     List<Assignment> since =
         history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
-    return since.stream().anyMatch(item -> item.credential().getRevoked())
+    return since.isEmpty()
+            || since.getFirst().credential().getGeneration() != generation
+            || since.stream().anyMatch(item -> item.credential().getRevoked())
         ? OptionalLong.empty()
         : since.stream()
             .filter(item -> item.credential().getGeneration() > generation)

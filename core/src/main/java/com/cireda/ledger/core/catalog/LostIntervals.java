@@ -36,6 +36,15 @@ public final class LostIntervals {
     return null;
   }
 
+  /** Returns the time of the last restore up to {@code asOf}, or zero. */
+  public long findLastRestoreTime(long asOf) {
+    return intervals.stream()
+        .mapToLong(Interval::restoreTime)
+        .filter(time -> time <= asOf)
+        .max()
+        .orElse(0);
+  }
+
   /** Every node of a restored cluster logs the backup's time, and the first entry counts. */
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     long backupTime = change.getRestoredBackupTime();

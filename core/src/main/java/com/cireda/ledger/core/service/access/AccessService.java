@@ -15,15 +15,20 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Sources, devices, users and signing keys. */
 public final class AccessService {
   /** The gateway derives the token from {@code principal}, so registering again repeats it. */
   public record Registration(long systemTime, Principal principal) {}
+
+  private static final Instant GENERATION_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
+  private static final int MAX_FIRST_GENERATION = 2_000_000_000;
 
   private final Transactions transactions;
 
@@ -195,13 +200,17 @@ public final class AccessService {
                       .catalog()
                       .getCredentials()
                       .get(credential.getKind(), credential.getId(), snapshot.asOf());
-              credential.setGeneration(1);
+              int minGeneration = computeMinGeneration(snapshot);
+              credential.setGeneration(minGeneration);
               if (existing != null) {
                 boolean renews =
                     existing.getRevoked()
                         || existing.getRole() != credential.getRole()
                         || !existing.getClinicianId().equals(credential.getClinicianId());
-                credential.setGeneration(existing.getGeneration() + (renews ? 1 : 0));
+                credential.setGeneration(
+                    renews
+                        ? Math.max(minGeneration, existing.getGeneration() + 1)
+                        : existing.getGeneration());
                 if (!existing.equals(credential.build())) {
                   proposal.markChanged(Registers.EPOCH);
                 }
@@ -219,6 +228,18 @@ public final class AccessService {
               return proposal;
             });
     return readRegistration(credential.getKind(), credential.getId(), position);
+  }
+
+  /**
+   * A restore loses the generations that were issued after its backup, so later ones start above
+   * them.
+   */
+  private static int computeMinGeneration(Snapshot snapshot) {
+    long restoreTime = snapshot.catalog().getLostIntervals().findLastRestoreTime(snapshot.asOf());
+    return Math.clamp(
+        TimeUnit.MICROSECONDS.toSeconds(restoreTime) - GENERATION_EPOCH.getEpochSecond(),
+        1,
+        MAX_FIRST_GENERATION);
   }
 
   private static String describeCredential(Credential credential) {

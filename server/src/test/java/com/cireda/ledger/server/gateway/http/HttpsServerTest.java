@@ -50,6 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -125,6 +127,7 @@ class HttpsServerTest {
                         },
                         executor)),
             Route.get("/until-cancelled", Access.ADMIN, _ -> waitForCancellation()),
+            Route.get("/medium", Access.ADMIN, _ -> Reply.ofBytes("text/plain", new byte[3 << 19])),
             Route.get("/large", Access.ADMIN, _ -> Reply.ofBytes("text/plain", new byte[64 << 20])),
             Route.post("/writes/{outcome}", Access.ADMIN, HttpsServerTest::writeAndLoseCatalog),
             Route.get(
@@ -471,6 +474,17 @@ class HttpsServerTest {
             .sendBytes(("0\r\n" + "a:\r\n".repeat(fields.length + 1) + "\r\n").getBytes(UTF_8));
     assertThat(connection.readResponse().parseJson().get("detail").asText())
         .contains("header fields");
+  }
+
+  /** A download shows progress only when the kernel takes more of it. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void kernelTakesLittleOfAnUnreadReply() throws IOException {
+    RawConnection unread = openConnection().sendHead("GET /medium", AUTHORIZATION);
+    unread.awaitFirstByte();
+    waitUntilStalledTransferIsAborted();
+    assertThat(post(createBody(20)).readResponse().status()).isEqualTo(200);
+    assertThat(unread.readResponse().body().length).isLessThan(1 << 20);
   }
 
   private static void waitUntilStalledTransferIsAborted() {

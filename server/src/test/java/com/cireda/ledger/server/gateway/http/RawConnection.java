@@ -49,6 +49,12 @@ final class RawConnection implements AutoCloseable {
     return this;
   }
 
+  void awaitFirstByte() throws IOException {
+    input.mark(1);
+    var _ = input.read();
+    input.reset();
+  }
+
   Response readResponse() throws IOException {
     int status = Integer.parseInt(readLine().split(" ", 3)[1]);
     Map<String, String> headers = new HashMap<>();
