@@ -108,7 +108,20 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ObservationBatch"}}}
       responses:
-        "200": {$ref: "#/components/responses/Commit"}
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [systemTime]
+                properties:
+                  systemTime: {$ref: "#/components/schemas/SystemTime"}
+                  quarantineCauses:
+                    description: Why rows of this batch could not be filed or ordered, and have an open quarantine item. A resend may omit them.
+                    type: array
+                    maxItems: 100
+                    items: {type: string}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine:
     parameters:
@@ -1492,7 +1505,8 @@ components:
           type: string
           description: >-
             A proper prefix of recordId. A prefix retraction of exactly this prefix also retracts the record if the two name
-            different patients. Not returned by reads. Ignored for claims sources.
+            different patients. For a claims source it instead names the claim among all patients, so that a higher revision moves it.
+            Not returned by reads.
         namespace:
           description: >-
             The issuer of the number in recordId. The first namespace of an id (or groupPrefix) keeps it; another's record is stored
@@ -1507,9 +1521,48 @@ components:
             The revisions from `from` to below `to`, which the source cannot order. If the record's highest is another of them,
             this row is stored above it: always (arrival), or once the record has been both active and retracted (newContent). A row
             that repeats a stored one and would retract or restore the record is quarantined. A prefix retraction follows the row before it.
+            With `prefix`, the row keeps its revision, and is quarantined if it follows a prefix retraction with the same tie.
           type: object
           required: [to]
-          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}}
+          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}, prefix: {type: string}}
+        instance:
+          description: >-
+            Tells apart the records to which one issuer gives the same recordId. The first keeps it; another is stored as `ID~DIGEST`.
+            A provisional or original row with another patient, id, label or time (by more than 14 hours, unless recurring) is another
+            record. An update changes the patient's record, and a correction may also change its patient. A change that fits several
+            records is quarantined. Not returned by reads. Ignored for claims sources, like order and inherits.
+          type: object
+          properties:
+            role: {enum: [provisional, original, update, correction], default: original}
+            id: {type: string, description: "A second identifier, unique in the source. An update that gives it another recordId retracts the earlier one."}
+            label: {type: string}
+            time: {$ref: "#/components/schemas/TimeOrDate"}
+            recurring: {type: boolean}
+            baseId: {type: string, description: "A prefix of recordId that is followed only by the row's position in its message."}
+            count: {type: integer, minimum: 1, description: How many rows of the message have this baseId and time.}
+        order:
+          description: >-
+            Orders this row and the record's latest version where their revisions do not. The later one is stored above the other; new
+            content that cannot be ordered is quarantined. Not returned by reads.
+          type: object
+          properties:
+            counter: {type: integer, description: "Rises with each version, and decides unless both are dated."}
+            dated: {type: boolean}
+            from: {type: integer, description: "For revisions from this to below `to`, currentAt or sentAt decides."}
+            to: {type: integer}
+            currentAt: {$ref: "#/components/schemas/TimeOrDate", description: When this was the source's latest version.}
+            sentAt: {$ref: "#/components/schemas/TimeOrDate", description: When it was sent or resent.}
+        inherits:
+          description: >-
+            What a change takes from the version before it. With start, that version's validFrom if it is earlier. With content, which
+            requires status retracted and validTo, everything: the record ends then instead of being withdrawn. Not returned by reads.
+          enum: [start, content]
+        earlierReading:
+          description: >-
+            Marks a row that an earlier release may have read differently. It replaces the variant of its revision with the same code and
+            value that was stored before the upgrade. The properties are what release 0.1.0 derived, where they differ. Not returned by reads.
+          type: object
+          properties: {recordId: {type: string}, revision: {type: integer}}
         patient:
           description: >-
             The person whom the sender means. If this contradicts the patient's member, the row becomes a quarantine item of format
