@@ -57,6 +57,10 @@ test("a reused sequence drops a placeholder, and renumbers from a decision on", 
   resolveReuse(outbox, 5);
   assert.deepEqual(listSequences(), [2, 3]);
   resolveReuse(outbox, 5);
+  assert.deepEqual(listSequences(), [3, 4]);
+  for (let count = 0; count < 3; count++) {
+    resolveReuse(outbox, 5);
+  }
   assert.deepEqual(listSequences(), [6, 7]);
 });
 
@@ -173,4 +177,20 @@ test("a refused token is not retried", async (context) => {
     await setImmediate();
   }
   assert.equal(sync.mock.callCount(), 1);
+});
+
+test("a package that was stale at its download still ages", () => {
+  const payload = {
+    stale: true,
+    staleAt: "2027-01-01T00:00:00Z",
+    expiresAt: "2027-01-09T00:00:00Z",
+  };
+  const explainAt = (ageMs: number) =>
+    explainAging(payload, payload, {
+      ageMs,
+      systemTimeMs: Date.parse("2027-01-05T00:00:00Z") + ageMs,
+      wasSetBack: false,
+    });
+  assert.equal(explainAt(0), null);
+  assert.match(explainAt(72 * HOUR_MS) ?? "", /Every other feed/);
 });

@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import { Badge, Notice, Panel, Time } from "../shared/components";
-import { formatCount, formatDemographics, formatLabel } from "../shared/format";
+import { formatCount, formatDemographics, formatLabel, formatWithdrawal } from "../shared/format";
 import { appendQuery, encodePath } from "../shared/http";
 import { Evidence } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
@@ -8,6 +8,7 @@ import { AdviceView } from "./AdviceView";
 import { PackageList } from "./PackagePage";
 import { loadJoined, PagedQuery, Query } from "./queries";
 import { formatRoute } from "./routes";
+import { callApi } from "./session";
 import { TimeControls } from "./TimeControls";
 import { Timeline } from "./Timeline";
 import { ActionTable, MemberLink } from "./tables";
@@ -22,11 +23,14 @@ function VersionItem({ version }: { version: Schemas["Version"] }) {
     <details class="version">
       <summary>
         Version {version.version}{" "}
-        <Badge tone={version.severity}>{formatLabel(version.severity)}</Badge>{" "}
+        <Badge tone={version.severity}>{formatLabel(version.severity)}</Badge> issued{" "}
         <Time value={version.systemTime} /> {version.withdrawnAt && <Badge>Withdrawn</Badge>}
       </summary>
       <div class="stack">
         <p>{version.summary}</p>
+        {version.withdrawnAt && (
+          <p>{formatWithdrawal(version.withdrawnAt, version.withdrawalCauses)}</p>
+        )}
         <small>
           Caused by {version.causes.map(formatLabel).join(", ").toLowerCase()} · rule version{" "}
           {version.ruleVersion} · identity version {version.identityVersion} ·{" "}
@@ -145,10 +149,45 @@ function MemberHeader({ member, isPast }: { member: Schemas["MemberReply"]; isPa
   );
 }
 
+/** Returns the members that had, at `asOf`, the patient ids that `memberPath` has now. */
+async function loadEarlierMemberIds(memberPath: string, asOf: string): Promise<string[]> {
+  const { identifiers } = await callApi<Schemas["MemberReply"]>(memberPath);
+  const { links } = await callApi<Schemas["LinkList"]>(
+    appendQuery("/v1/identity/lookups", { asOf }),
+    { identifiers },
+  );
+  return [...new Set(links.flatMap((link) => link.memberId ?? []))];
+}
+
+function EarlierMembers({ memberId, asOf }: Snapshot) {
+  return (
+    <Query<string[]>
+      key={asOf}
+      path={encodePath`/v1/members/${memberId}`}
+      load={(path) => loadEarlierMemberIds(path, asOf)}
+    >
+      {(ids) =>
+        ids
+          .filter((id) => id !== memberId)
+          .map((id) => (
+            <Notice key={id} tone="warning">
+              <p>
+                At that time, some of these patient ids belonged to{" "}
+                <a href={formatRoute("members", id, { asOf })}>member {id}</a>, which has their
+                packages and actions.
+              </p>
+            </Notice>
+          ))
+      }
+    </Query>
+  );
+}
+
 export function MemberPage({ memberId, asOf, validAt }: Snapshot & { validAt: string }) {
   return (
     <>
       <TimeControls memberId={memberId} asOf={asOf} validAt={validAt} />
+      {asOf && <EarlierMembers memberId={memberId} asOf={asOf} />}
       <Query<Schemas["MemberReply"]>
         path={appendQuery(encodePath`/v1/members/${memberId}`, { asOf })}
       >

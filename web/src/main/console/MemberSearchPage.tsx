@@ -43,7 +43,10 @@ export function MemberSearchPage({ prefix }: { prefix: string }) {
     <>
       <h1>Members</h1>
       <div class="panel columns">
-        <Form onSubmit={({ getText }) => navigateTo("members", "", { prefix: getText("prefix") })}>
+        <Form
+          key={prefix}
+          onSubmit={({ getText }) => navigateTo("members", "", { prefix: getText("prefix") })}
+        >
           <Field label="Member id starts with" name="prefix" defaultValue={prefix} />
           <button type="submit" class="primary">
             Search

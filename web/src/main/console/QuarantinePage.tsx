@@ -1,4 +1,4 @@
-import { Panel } from "../shared/components";
+import { Badge, Panel } from "../shared/components";
 import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { IdFilter } from "./IdFilter";
@@ -13,6 +13,12 @@ function SourceQuarantine({ sourceId }: { sourceId: string }) {
       <>
         {item.quarantineId}
         <small>{item.file && `${item.file}, line ${item.line}`}</small>
+      </>
+    ),
+    Effect: ({ patientIds, holdsWatermark }: Schemas["QuarantineItem"]) => (
+      <>
+        {(holdsWatermark || !patientIds) && <Badge tone="warning">Holds the watermark</Badge>}
+        {patientIds && <p>Flags patient {patientIds.join(", ")} until it is resolved</p>}
       </>
     ),
     "Cause and content": (item: Schemas["QuarantineItem"]) => (

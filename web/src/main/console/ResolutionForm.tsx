@@ -13,6 +13,7 @@ export function ResolutionForm(props: { path: string; field: string; label: stri
         ? new Error(`Your ${props.field} was not saved: ${error.message}`)
         : error;
     });
+    sessionStorage.removeItem(props.path);
     setResolved(true);
   }
 
@@ -21,9 +22,19 @@ export function ResolutionForm(props: { path: string; field: string; label: stri
       <Badge tone="success">Resolved</Badge>
     </span>
   ) : (
-    <div class="resolution">
+    <div
+      class="resolution"
+      onInput={({ target }) =>
+        sessionStorage.setItem(props.path, (target as HTMLInputElement).value)
+      }
+    >
       <Form onSubmit={resolveItem}>
-        <Field label={props.label} name={props.field} required />
+        <Field
+          label={props.label}
+          name={props.field}
+          defaultValue={sessionStorage.getItem(props.path) ?? ""}
+          required
+        />
         <button type="submit">Resolve</button>
       </Form>
     </div>

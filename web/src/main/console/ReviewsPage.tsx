@@ -6,6 +6,7 @@ import type { Schemas } from "../shared/schemas";
 import { PagedQuery, Query } from "./queries";
 import { ResolutionForm } from "./ResolutionForm";
 import { navigateTo } from "./routes";
+import { callApi } from "./session";
 import { ActionSummary, FindingText, MemberLink, Table } from "./tables";
 
 type Review = Schemas["ReviewPage"]["items"][number];
@@ -35,12 +36,41 @@ function ReviewSubject({ review }: { review: Review }) {
   );
 }
 
+/** The decided version may be milder than the one that now stands. */
+function StandingAdvice({ review }: { review: Schemas["ActionReview"] }) {
+  const ruleId = review.action.recommendationId?.split(":").at(-1);
+  return (
+    <Query<Schemas["AdviceReply"]>
+      path={encodePath`/v1/members/${review.memberId}`}
+      load={loadSurvivorAdvice}
+    >
+      {({ recommendations }) =>
+        recommendations
+          .filter((item) => item.ruleId === ruleId)
+          .map((item) => (
+            <p key={item.version}>
+              Now standing and {item.disposition}: <FindingText finding={item} />
+            </p>
+          ))
+      }
+    </Query>
+  );
+}
+
+async function loadSurvivorAdvice(memberPath: string): Promise<Schemas["AdviceReply"]> {
+  const { mergedInto } = await callApi<Schemas["MemberReply"]>(memberPath);
+  return mergedInto
+    ? loadSurvivorAdvice(encodePath`/v1/members/${mergedInto}`)
+    : callApi(`${memberPath}/recommendations`);
+}
+
 function ReviewCause({ review }: { review: Review }) {
   return review.cause === "unusualAccess" ? (
     <p>The tablet opened {review.access.accessCount} members without a visit in 24 hours.</p>
   ) : (
     <>
       {review.cause === "conflict" ? <VerdictText verdict={review.action} /> : CAUSES[review.cause]}
+      {review.cause !== "restore" && <StandingAdvice review={review} />}
       <FactChanges {...review} />
       {review.omittedCount && (
         <p>So were {formatCount(review.omittedCount, "earlier decision")}, which are not listed.</p>
@@ -92,6 +122,7 @@ export function ReviewsPage({ memberId, status }: { memberId: string; status: st
       </Query>
       <div class="panel">
         <Form
+          key={status}
           onSubmit={({ getText }) =>
             navigateTo("reviews", getText("memberId"), { status: getText("status") })
           }

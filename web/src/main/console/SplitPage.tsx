@@ -5,8 +5,10 @@ import { encodePath } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { loadJoined, Query } from "./queries";
 import { navigateTo } from "./routes";
-import { sendWrite, UnknownOutcomeError } from "./session";
+import { callApi, sendWrite, UnknownOutcomeError } from "./session";
 import { TraceView } from "./TraceView";
+
+const PREVIEW_PATH = "/v1/identity/splits/preview";
 
 function createRequest(member: Schemas["Member"], values: FormValues): Schemas["SplitRequest"] {
   const { getText, getAll } = values;
@@ -45,10 +47,20 @@ function SplitConfirmation({ request, trace: { target, targetExists } }: Preview
 
   async function performSplit() {
     const { name, birthDate, sex } = target;
+    if (
+      !targetExists &&
+      !mayBeApplied &&
+      (await callApi<Preview["trace"]>(PREVIEW_PATH, request)).targetExists
+    ) {
+      throw new Error(`Member ${target.memberId} was enrolled after the preview. Preview again.`);
+    }
     setMayBeApplied(true);
     try {
       // With the previewed demographics, the split fails if the target is now another person.
-      await sendWrite("/v1/identity/splits", { ...request, member: { name, birthDate, sex } });
+      await sendWrite(
+        "/v1/identity/splits",
+        targetExists ? { ...request, member: { name, birthDate, sex } } : request,
+      );
     } catch (error) {
       setMayBeApplied(mayBeApplied || error instanceof UnknownOutcomeError);
       throw error;
@@ -62,7 +74,8 @@ function SplitConfirmation({ request, trace: { target, targetExists } }: Preview
         {!mayBeApplied && "Nothing has changed yet. "}The split moves the facts below to the{" "}
         {targetExists ? "existing" : "new"} member <strong>{target.name}</strong> (
         {formatDemographics(target)} · {target.memberId}), re-evaluates both members and recalls
-        their packages. History is kept.
+        their packages. History is kept. A visit moves only if it was scheduled for a merged member
+        whose identifiers move; reschedule any other.
       </p>
       <Form onSubmit={performSplit}>
         <button type="submit" class="primary">
@@ -78,7 +91,7 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
 
   async function previewSplit(values: FormValues) {
     const request = createRequest(member, values);
-    setPreview({ request, trace: await loadJoined("/v1/identity/splits/preview", request) });
+    setPreview({ request, trace: await loadJoined(PREVIEW_PATH, request) });
   }
 
   return (
@@ -102,7 +115,9 @@ function SplitForm({ member }: { member: Schemas["Member"] }) {
             <Field label="Reason" name="reason" required />
           </div>
           <details>
-            <summary>Demographics of a new target (default: a copy of this member's)</summary>
+            <summary>
+              Demographics of a new target (default: as before their merge, else this member's)
+            </summary>
             <div class="columns">
               <Field label="Name" name="name" />
               <Field label="Birth date" name="birthDate" type="date" />

@@ -54,8 +54,16 @@ export function TraceView({ trace }: { trace: Schemas["Trace"] }) {
         />
       </Panel>
       <Panel title="Packages">
+        {trace.uncorrectedDevices.length > 0 && (
+          <p>
+            Not yet corrected: {trace.uncorrectedDevices.join(", ")}. A tablet whose token is
+            revoked cannot sync; sign it in again or erase it.
+          </p>
+        )}
         <Table
-          rows={trace.packages}
+          rows={trace.packages.toSorted(
+            (a, b) => Number(!!a.confirmedAt) - Number(!!b.confirmedAt),
+          )}
           columns={{
             Tablet: (item) => item.deviceId,
             Member: (item) => item.memberId,

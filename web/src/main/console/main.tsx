@@ -15,7 +15,7 @@ import { ReviewsPage } from "./ReviewsPage";
 import { RulesPage } from "./RulesPage";
 import { formatRoute, parseRoute, type Route } from "./routes";
 import { SplitPage } from "./SplitPage";
-import { clearSession, getToken, saveToken } from "./session";
+import { clearSession, getToken, saveToken, TOKEN_REFUSED_EVENT } from "./session";
 import { formatZonedTime } from "./times";
 import "./console.css";
 
@@ -129,4 +129,5 @@ function renderApp(): void {
 
 setInstantFormat(formatZonedTime);
 addEventListener("hashchange", renderApp);
+addEventListener(TOKEN_REFUSED_EVENT, renderApp);
 renderApp();

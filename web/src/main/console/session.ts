@@ -16,8 +16,18 @@ export function clearSession(): void {
   sessionStorage.clear();
 }
 
+/** The event that asks for the sign-in form. */
+export const TOKEN_REFUSED_EVENT = "tokenrefused";
+
 export function callApi<Reply>(path: string, body?: object | string): Promise<Reply> {
-  return sendRequest(path, getToken(), body);
+  const token = getToken();
+  return sendRequest<Reply>(path, token, body).catch((error) => {
+    if (error instanceof ApiError && error.status === 401 && token === getToken()) {
+      sessionStorage.removeItem(TOKEN_KEY);
+      dispatchEvent(new Event(TOKEN_REFUSED_EVENT));
+    }
+    throw error;
+  });
 }
 
 /** A write that may or may not have been applied. */

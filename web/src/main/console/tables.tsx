@@ -17,7 +17,10 @@ interface TableProps<Row> {
 }
 
 export function Table<Row>({ rows, columns, getKey, emptyText = "None." }: TableProps<Row>) {
-  const [shownCount, setShownCount] = useState(ROW_COUNT_STEP);
+  const [stepCount, setStepCount] = useState(1);
+  const [firstRowCount] = useState(rows.length);
+  // Rows that the user loaded later need no second request to be shown.
+  const shownCount = rows.length > firstRowCount ? rows.length : stepCount * ROW_COUNT_STEP;
   if (rows.length === 0) {
     return <p class="muted">{emptyText}</p>;
   }
@@ -44,7 +47,7 @@ export function Table<Row>({ rows, columns, getKey, emptyText = "None." }: Table
         </tbody>
       </table>
       {rows.length > shownCount && (
-        <button type="button" onClick={() => setShownCount(shownCount + ROW_COUNT_STEP)}>
+        <button type="button" onClick={() => setStepCount(stepCount + 1)}>
           Show more ({shownCount} of {rows.length} shown)
         </button>
       )}

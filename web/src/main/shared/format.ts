@@ -52,7 +52,10 @@ export function formatTime(time: string): string {
 }
 
 export function formatDemographics(member: Schemas["Demographics"]): string {
-  const death = member.deceasedAt ? ` · Deceased ${formatTime(member.deceasedAt)}` : "";
+  // A death that was stated as a date is stored as midnight UTC.
+  const death = member.deceasedAt
+    ? ` · Deceased ${formatTime(member.deceasedAt.replace("T00:00:00Z", ""))}`
+    : "";
   return `Born ${member.birthDate || "on an unknown date"} · ${formatLabel(member.sex)}${death}`;
 }
 
@@ -90,6 +93,11 @@ export function formatDecision(decision: Schemas["Decision"]): string {
   return `${DISPOSITIONS[decision.kind]} on ${decision.deviceId}, ${formatTime(decision.occurredAt ?? decision.systemTime)}${until}`;
 }
 
+export function formatWithdrawal(withdrawnAt: string, withdrawalCauses: string[] = []): string {
+  const causes = withdrawalCauses.map(formatLabel).join(", ").toLowerCase();
+  return `It ended ${formatTime(withdrawnAt)}${causes && `, caused by ${causes}`}.`;
+}
+
 /** Says why an action was not applied and what replaced the version that it cited. */
 export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict"]): string {
   switch (reason) {
@@ -98,7 +106,7 @@ export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict
     case "identityChanged":
       return "The member was merged or split after the download, so the evidence may belong to another person.";
     case "withdrawn":
-      return "The recommendation was withdrawn after the download.";
+      return `The recommendation was withdrawn after the download.${replacement?.withdrawnAt ? ` ${formatWithdrawal(replacement.withdrawnAt, replacement.withdrawalCauses)}` : ""}`;
     case "superseded":
       return `Version ${replacement?.version} replaced this recommendation${
         replacement?.summary ? ` (${replacement.severity}): ${replacement.summary}` : "."
@@ -106,7 +114,7 @@ export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict
     case "alreadyDecided":
       return `It was already ${replacement?.decision ? formatDecision(replacement.decision) : "decided on another device"}.`;
     case "unknownPackage":
-      return "The cluster has no record of this package for this device.";
+      return "The cluster has no record of this package for this device. If a restore from a backup lost it, the decision is in review.";
     case "unknownRecommendation":
       return "The package does not contain this version of the recommendation.";
     case "invalid":

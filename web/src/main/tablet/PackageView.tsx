@@ -2,7 +2,7 @@ import { ActionNotes, Badge, Notice, Time, VerdictText } from "../shared/compone
 import { DISPOSITIONS, formatDemographics, formatLabel } from "../shared/format";
 import { FreshnessNotice, RecommendationCard, sortBySeverity } from "../shared/recommendations";
 import type { Schemas } from "../shared/schemas";
-import { type ClockReading, estimateSystemTime, explainAging } from "./clock";
+import { type ClockReading, type ClockReference, estimateSystemTime, explainAging } from "./clock";
 import { type Decision, DecisionForm, type Draft } from "./DecisionForm";
 import { listCurrentItems } from "./dispositions";
 import { appendEntry, type Outbox, type OutboxEntry } from "./outbox";
@@ -13,6 +13,7 @@ interface Props {
   payload: MemberPackage;
   outbox: Outbox;
   clock: ClockReading;
+  lastDownload: ClockReference;
   drafts: Draft[];
   onDraftChange(recommendationId: string, draft?: Draft): void;
   onQueued(): void;
@@ -39,7 +40,15 @@ function LaterDecision({ entry: { action, result } }: { entry: OutboxEntry }) {
   );
 }
 
-export function PackageView({ payload, outbox, clock, drafts, onDraftChange, onQueued }: Props) {
+export function PackageView({
+  payload,
+  outbox,
+  clock,
+  lastDownload,
+  drafts,
+  onDraftChange,
+  onQueued,
+}: Props) {
   const { memberId, packageId, member } = payload;
   const memberName = member.name || memberId;
   const aging = explainAging(payload, payload, clock);
@@ -47,7 +56,12 @@ export function PackageView({ payload, outbox, clock, drafts, onDraftChange, onQ
 
   async function queueDecision(recommendation: Schemas["Recommendation"], decision: Decision) {
     await updateState((state) => {
-      if (state.deviceId !== payload.deviceId || !state.lastDownload) {
+      if (
+        !state.token ||
+        state.deviceId !== payload.deviceId ||
+        (state.clinicianId && payload.clinicianId && state.clinicianId !== payload.clinicianId) ||
+        !state.lastDownload
+      ) {
         throw new Error(`This tablet is no longer signed in as ${payload.deviceId}`);
       }
       const action = {
@@ -75,7 +89,11 @@ export function PackageView({ payload, outbox, clock, drafts, onDraftChange, onQ
         </small>
       </header>
       <FreshnessNotice advice={payload} />
-      {aging && <Notice tone="warning">{aging} Sync before relying on it.</Notice>}
+      {aging && (
+        <Notice tone="warning">
+          {aging} Cannot assess any rule: no alert does not mean no risk. Sync before relying on it.
+        </Notice>
+      )}
       {payload.recommendations.length === 0 && (
         <p class="panel">This package has no recommendations.</p>
       )}
@@ -94,7 +112,7 @@ export function PackageView({ payload, outbox, clock, drafts, onDraftChange, onQ
                 memberName={memberName}
                 recommendation={recommendation}
                 draft={drafts.find(({ seen }) => seen.recommendationId === recommendationId)}
-                nowMs={clock.systemTimeMs}
+                nowMs={estimateSystemTime(lastDownload, Date.now())}
                 onChange={(draft) => onDraftChange(recommendationId, draft)}
                 onDecide={(decision) => queueDecision(recommendation, decision)}
               />

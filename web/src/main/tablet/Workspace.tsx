@@ -52,7 +52,7 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
   const pendingCount = listPending(state.outbox).length;
   const invalidCount = state.packages.length - packages.length;
   const needsToken = isTokenRefused(syncStatus.failure);
-  const notices = listUnreadNotices(state);
+  const notices = listUnreadNotices(state, requestSync);
   const heldIds = packages.flatMap(({ recommendations }) =>
     recommendations.map((item) => item.recommendationId),
   );
@@ -61,6 +61,11 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
 
   // Pinning the selection keeps a sync from switching the screen to another member.
   useEffect(() => setChoice((current) => (current === undefined ? selected : current)), [selected]);
+
+  function selectVisit(visit: ListedVisit | null) {
+    setChoice(visit);
+    main.current?.scrollIntoView();
+  }
 
   function replaceDraft(recommendationId: string, draft?: Draft) {
     setDrafts((current) =>
@@ -114,7 +119,7 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
               selected={selected}
               outbox={state.outbox}
               clock={clock}
-              onSelect={setChoice}
+              onSelect={selectVisit}
             />
           )}
           {packages.length === 0 && <p class="muted">No visits are downloaded.</p>}
@@ -123,11 +128,12 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
             type="button"
             class="visit"
             aria-current={!selected}
-            onClick={() => setChoice(null)}
+            onClick={() => selectVisit(null)}
           >
             Recent decisions
           </button>
           <Form
+            key={pendingCount === 0}
             onSubmit={() =>
               confirm("Erase this tablet's packages and token?") && signOut(needsToken)
             }
@@ -176,8 +182,9 @@ export function Workspace({ state, packages, syncStatus, warnings, requestSync, 
               onDiscard={() => replaceDraft(draft.seen.recommendationId)}
             />
           ))}
-          {selected && clock ? (
+          {selected && clock && state.lastDownload ? (
             <PackageView
+              lastDownload={state.lastDownload}
               payload={selected.payload}
               outbox={state.outbox}
               clock={clock}

@@ -1,6 +1,8 @@
 import type { Schemas } from "../shared/schemas";
 
 const CLOCK_TOLERANCE_MS = 60_000;
+/** Three missed syncs. */
+const UNKNOWN_LAG_MS = 15 * 60_000;
 const STORAGE_KEY = "cireda-tablet-age";
 
 /** The cluster's time at the last download, and the device's clock just before that request. */
@@ -53,7 +55,14 @@ export function explainAging(
   if (clock.wasSetBack) {
     return "This tablet's clock was set back, so the age of this package is unknown.";
   }
-  if (!item.stale && clock.systemTimeMs > Date.parse(item.staleAt)) {
+  const staleAtMs = Date.parse(item.staleAt);
+  if (item.stale && staleAtMs <= clock.systemTimeMs - clock.ageMs) {
+    // staleAt is that of a feed that was behind at the download, and says nothing of the others.
+    return clock.ageMs > UNKNOWN_LAG_MS
+      ? "Every other feed may also have fallen behind since the download."
+      : null;
+  }
+  if (clock.systemTimeMs > staleAtMs) {
     return "This package's data is older than its feeds allow; newer results may exist.";
   }
   return null;

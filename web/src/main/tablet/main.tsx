@@ -3,6 +3,7 @@ import { Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
 import { takeSignInFragment } from "../shared/http";
 import { verifyEntry, verifyManifest } from "./bundles";
+import { listPending } from "./outbox";
 import { type MemberPackage, verifyPackage } from "./packages";
 import type { Credentials } from "./protocol";
 import { SignInForm } from "./SignInForm";
@@ -25,6 +26,7 @@ const scheduler = new SyncScheduler(syncTablet, (status) => {
 });
 
 function SignInPage({ state }: { state?: TabletState | null }) {
+  const pendingCount = state ? listPending(state.outbox).length : 0;
   return (
     <main class="sign-in stack">
       {[...warnings].map((warning) => (
@@ -33,10 +35,16 @@ function SignInPage({ state }: { state?: TabletState | null }) {
         </Notice>
       ))}
       <Panel title="Cireda Ledger tablet">
-        {state && (
+        {state?.wasReassigned && (
+          <Notice tone="warning">
+            This tablet was signed out, because {state.deviceId} now belongs to another clinician.
+            Its decisions were sent; any that could not be applied are saved for review.
+          </Notice>
+        )}
+        {state && pendingCount > 0 && (
           <Notice tone="info">
             Kept until {state.deviceId} signs in again:{" "}
-            {formatCount(state.outbox.entries.length, "unsent decision")}.
+            {formatCount(pendingCount, "unsent decision")}.
           </Notice>
         )}
         <SignInForm deviceId={state?.deviceId} onSignIn={signInAndSync} />
@@ -130,7 +138,13 @@ addEventListener("unhandledrejection", (event) =>
 );
 addEventListener("hashchange", signInFromFragment);
 addEventListener("online", () => scheduler.requestSync());
-subscribeToState(loadView);
+subscribeToState((wasCleared) => {
+  if (wasCleared && view?.state) {
+    const lostText = formatCount(listPending(view.state.outbox).length, "unsent decision");
+    showWarning(`The browser's data was cleared, with ${lostText}. Sign in and repeat any.`);
+  }
+  void loadView();
+});
 void registerServiceWorker();
 void loadView();
 void signInFromFragment().finally(() => scheduler.requestSync());

@@ -8,8 +8,10 @@ export interface OutboxEntry {
   result?: Schemas["Result"];
   /** Whether the clinician has confirmed reading a conflict or a rejection. */
   isRead?: boolean;
-  /** An earlier clinician's action, kept only to be sent. */
+  /** An action from before a sign-out or a reassignment, kept only to be sent. */
   isHidden?: boolean;
+  /** Whether a hidden action is the current clinician's. */
+  getsNotices?: boolean;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */
@@ -18,7 +20,7 @@ export interface Outbox {
   entries: OutboxEntry[];
 }
 
-const RETENTION_MS = 30 * 86_400_000;
+export const RETENTION_MS = 30 * 86_400_000;
 
 export function listPending(outbox: Outbox): OutboxEntry[] {
   return outbox.entries.filter((entry) => !entry.result);
@@ -33,9 +35,13 @@ export function appendEntry(
   outbox.entries.push({ ...entry, action: { ...entry.action, sequence: outbox.lastSequence } });
 }
 
-/** Erases who and what the actions were about. They may still have to be sent, or resent. */
-export function hideEntries(outbox: Outbox): void {
-  outbox.entries = outbox.entries.map(({ action, result }) => ({
+export function isUnreadVerdict({ result, isRead, isHidden }: OutboxEntry): boolean {
+  return !!result && result.outcome !== "applied" && !isRead && !isHidden;
+}
+
+/** Erases who and what the action was about. It may still have to be sent, or resent. */
+export function hideEntry({ action, result }: OutboxEntry): OutboxEntry {
+  return {
     action,
     result: result && {
       sequence: result.sequence,
@@ -45,7 +51,16 @@ export function hideEntries(outbox: Outbox): void {
     memberName: "",
     summary: "",
     isHidden: true,
-  }));
+  };
+}
+
+/** Retention follows system time, so that a wrong device clock cannot discard actions. */
+export function removeExpired(outbox: Outbox, systemTime: string): void {
+  const horizon = Date.parse(systemTime) - RETENTION_MS;
+  outbox.entries = outbox.entries.filter(
+    (entry) =>
+      !entry.result || isUnreadVerdict(entry) || Date.parse(entry.result.systemTime) >= horizon,
+  );
 }
 
 export function recordResults(
@@ -56,11 +71,7 @@ export function recordResults(
   for (const entry of listPending(outbox)) {
     entry.result = results.get(entry.action.sequence);
   }
-  // Retention follows system time, so that a wrong device clock cannot discard actions.
-  const horizon = Date.parse(reply.systemTime) - RETENTION_MS;
-  outbox.entries = outbox.entries.filter(
-    ({ result }) => !result || Date.parse(result.systemTime) >= horizon,
-  );
+  removeExpired(outbox, reply.systemTime);
   if (listPending(outbox).length === 0) {
     // A reinstalled device continues after the cluster's cursor.
     outbox.lastSequence = Math.max(outbox.lastSequence, reply.acknowledgedThrough);
@@ -87,8 +98,8 @@ export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void 
 
 /**
  * Handles the cluster's holding other content under the first pending sequence. A placeholder is
- * then no longer needed. For a decision it proves that no pending action is saved, because every
- * request starts at the first, so they all move after `acknowledgedThrough`.
+ * then no longer needed. A decision moves on by one, with those behind it: an earlier
+ * renumbering may have saved it under any number through `acknowledgedThrough`.
  */
 export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void {
   const pending = listPending(outbox);
@@ -98,7 +109,7 @@ export function resolveReuse(outbox: Outbox, acknowledgedThrough: number): void 
     return;
   }
   outbox.entries = outbox.entries.filter((entry) => entry.result);
-  outbox.lastSequence = acknowledgedThrough;
+  outbox.lastSequence = Math.min(first?.action.sequence ?? Infinity, acknowledgedThrough);
   for (const entry of pending.filter((entry) => !isPlaceholder(entry))) {
     appendEntry(outbox, entry);
   }

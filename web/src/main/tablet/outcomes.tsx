@@ -1,8 +1,10 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useState } from "preact/hooks";
-import { ActionNotes, Badge, Notice, Panel, Time, VerdictText } from "../shared/components";
+import { ActionNotes, Badge, Form, Notice, Panel, Time, VerdictText } from "../shared/components";
 import { FactChanges } from "../shared/FactChanges";
 import { explainVerdict, formatLabel } from "../shared/format";
+import { encodePath, sendRequest } from "../shared/http";
+import { countChanges } from "./recalls";
 import { type StoredNotice, type TabletState, updateState } from "./storage";
 
 const MAX_SHOWN_ENTRY_COUNT = 200;
@@ -10,10 +12,53 @@ const MAX_SHOWN_ENTRY_COUNT = 200;
 /** Longer than a double tap, whose second half would land on the notice that has moved up. */
 const SETTLE_DELAY_MS = 800;
 
-const UNDERMINED_CAUSES = {
-  split: "Evidence that it relied on belongs to another person.",
-  retraction: "Evidence that it relied on was corrected or withdrawn.",
-};
+function hasMovedEvidence(notice: StoredNotice): boolean {
+  return notice.cause === "split" && (countChanges(notice) > 0 || !!notice.changesUnknown);
+}
+
+function explainNotice(notice: StoredNotice): string {
+  if (notice.cause !== "split") {
+    return "Evidence that it relied on was corrected or withdrawn.";
+  }
+  return hasMovedEvidence(notice)
+    ? "Evidence that it relied on belongs to another person."
+    : "The member's identity was corrected; the evidence did not change.";
+}
+
+/** A summary can quote the other person's results. */
+function eraseSummaries(
+  { outbox }: TabletState,
+  recommendationId?: string,
+  version?: number,
+): void {
+  for (const entry of outbox.entries) {
+    if (
+      entry.action.recommendationId === recommendationId &&
+      entry.action.recommendationVersion === version
+    ) {
+      entry.summary = "Advice from before an identity correction.";
+    }
+  }
+}
+
+/** Brings back a member whose visit has left the schedule. The access is audited. */
+function ReplacementRequest(props: { state: TabletState; memberId?: string; onGranted(): void }) {
+  const { state, memberId } = props;
+  async function requestAccess() {
+    await sendRequest(encodePath`/v1/devices/${state.deviceId}/access`, state.token, {
+      memberId,
+      reason: "A recommendation was replaced after the visit",
+    });
+    props.onGranted();
+  }
+  return state.packages.some((held) => held.memberId === memberId) ? null : (
+    <Form onSubmit={requestAccess}>
+      <button type="submit" class="primary">
+        Download the new version
+      </button>
+    </Form>
+  );
+}
 
 export interface UnreadNotice {
   key: string;
@@ -51,48 +96,69 @@ function listUndermined({ notices }: TabletState): UnreadNotice[] {
       content: (
         <>
           <p>
-            You chose to {notice.kind} “{notice.summary}” {UNDERMINED_CAUSES[notice.cause]}
+            You chose to {notice.kind} “{notice.summary}” {explainNotice(notice)}
           </p>
           <FactChanges {...notice} />
         </>
       ),
       markRead(state) {
-        for (const stored of state.notices) {
-          stored.isRead ||= getKey(stored) === getKey(notice);
+        for (const stored of state.notices.filter((other) => getKey(other) === getKey(notice))) {
+          Object.assign(stored, { isRead: true, summary: "" });
+        }
+        if (hasMovedEvidence(notice)) {
+          eraseSummaries(state, notice.recommendationId, notice.recommendationVersion);
         }
       },
     }));
 }
 
-function listUnapplied({ outbox }: TabletState): UnreadNotice[] {
-  return outbox.entries.flatMap(({ action, result, memberName, summary, isRead, isHidden }) =>
-    !result || result.outcome === "applied" || isRead || isHidden
-      ? []
-      : {
-          key: `verdict ${action.sequence}`,
-          tone: "warning",
-          title: `${formatLabel(result.outcome)}: your decision for ${memberName} was not applied`,
-          content: (
-            <>
+function listUnapplied(current: TabletState, requestSync: () => void): UnreadNotice[] {
+  return current.outbox.entries.flatMap(
+    ({ action, result, memberName, summary, isRead, isHidden }) =>
+      !result || result.outcome === "applied" || isRead || isHidden
+        ? []
+        : {
+            key: `verdict ${action.sequence}`,
+            tone: "warning",
+            title: action.kind
+              ? `${formatLabel(result.outcome)}: your decision for ${memberName} was not applied`
+              : "An earlier decision was lost",
+            content: !action.kind ? (
               <p>
-                You chose to {action.kind ?? "decide"} “{summary}” {explainVerdict(result)}{" "}
-                {result.outcome === "conflict" && "Your decision is saved for review."}
+                The cluster was restored from a backup, and this tablet no longer has decision{" "}
+                {action.sequence}.
               </p>
-              <FactChanges {...result} />
-            </>
-          ),
-          markRead(state) {
-            for (const entry of state.outbox.entries) {
-              entry.isRead ||= entry.action.sequence === action.sequence;
-            }
+            ) : (
+              <>
+                <p>
+                  You chose to {action.kind} “{summary}” {explainVerdict(result)}{" "}
+                  {result.outcome === "conflict" && "Your decision is saved for review."}
+                </p>
+                <FactChanges {...result} />
+                {result.reason === "superseded" && (
+                  <ReplacementRequest
+                    state={current}
+                    memberId={action.memberId}
+                    onGranted={requestSync}
+                  />
+                )}
+              </>
+            ),
+            markRead(state) {
+              for (const entry of state.outbox.entries) {
+                entry.isRead ||= entry.action.sequence === action.sequence;
+              }
+              if (result.reason === "identityChanged") {
+                eraseSummaries(state, action.recommendationId, action.recommendationVersion);
+              }
+            },
           },
-        },
   );
 }
 
 /** Returns what is shown until the clinician confirms reading it. */
-export function listUnreadNotices(state: TabletState): UnreadNotice[] {
-  return [...listRecalls(state), ...listUndermined(state), ...listUnapplied(state)];
+export function listUnreadNotices(state: TabletState, requestSync: () => void): UnreadNotice[] {
+  return [...listRecalls(state), ...listUndermined(state), ...listUnapplied(state, requestSync)];
 }
 
 export function UnreadNotices({ notices }: { notices: UnreadNotice[] }) {
@@ -148,7 +214,7 @@ export function DecisionHistory({ state }: { state: TabletState }) {
                 {result && !notice && <VerdictText verdict={result} />}
                 {result && notice && (
                   <>
-                    <Badge tone="critical">Needs a recheck</Badge> {UNDERMINED_CAUSES[notice.cause]}
+                    <Badge tone="critical">Needs a recheck</Badge> {explainNotice(notice)}
                     <FactChanges {...notice} />
                   </>
                 )}

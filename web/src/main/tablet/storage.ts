@@ -2,7 +2,7 @@ import { openDB } from "idb";
 import type { Schemas } from "../shared/schemas";
 import type { BundleEntry, BundleHeader } from "./bundles";
 import type { ClockReference } from "./clock";
-import { listPending, type Outbox } from "./outbox";
+import { hideEntry, isUnreadVerdict, listPending, type Outbox } from "./outbox";
 import type { Credentials } from "./protocol";
 
 /** A package in signed form, which is verified again whenever it is loaded for display. */
@@ -18,7 +18,7 @@ export type StoredNotice = Schemas["Notice"] & { isRead?: boolean };
 
 export interface TabletState {
   deviceId: string;
-  /** Empty after a sign-out that had to keep unsent decisions. */
+  /** Empty after a sign-out, which keeps the decisions. */
   token: string;
   clinicianId?: string;
   worksOffline: boolean;
@@ -34,15 +34,30 @@ export interface TabletState {
   /** Present if the last download left out the visits from this time on. */
   visitsOmittedFrom?: string;
   lastDownload: ClockReference | null;
+  /** Whether a sync signed the tablet out, because the device has another clinician. */
+  wasReassigned?: boolean;
+  /** The signed-out states of other device ids, which a restore may still need. */
+  earlierDevices?: TabletState[];
 }
 
 const NAME = "cireda-tablet";
 const STORE = "state";
 const KEY = "tablet";
 
-const database = openDB<{ [STORE]: { key: string; value: TabletState | null } }>(NAME, 1, {
-  upgrade: (created) => void created.createObjectStore(STORE),
-});
+function openDatabase() {
+  return openDB<{ [STORE]: { key: string; value: TabletState | null } }>(NAME, 1, {
+    upgrade: (created) => void created.createObjectStore(STORE),
+    terminated: reopenDatabase,
+  });
+}
+
+/** The browser closes the database when the site's data is cleared. */
+function reopenDatabase(): void {
+  database = openDatabase();
+  changePublisher.postMessage(true);
+}
+
+let database = openDatabase();
 const changePublisher = new BroadcastChannel(NAME);
 
 function createState(): Omit<TabletState, keyof Credentials> {
@@ -68,9 +83,9 @@ export async function loadState(): Promise<TabletState | null> {
 }
 
 /** Calls `listener` after each change by any tab, this one included. Returns the unsubscriber. */
-export function subscribeToState(listener: () => void): () => void {
+export function subscribeToState(listener: (wasCleared: boolean) => void): () => void {
   const channel = new BroadcastChannel(NAME);
-  channel.onmessage = listener;
+  channel.onmessage = ({ data }) => listener(data === true);
   return () => channel.close();
 }
 
@@ -103,14 +118,56 @@ function checkNothingPending(state: TabletState | null): void {
   }
 }
 
-/** A new token for the same device keeps its outbox. */
-export function saveCredentials(credentials: Credentials): Promise<void> {
-  return replaceState((state) => {
-    if (state?.deviceId === credentials.deviceId) {
-      return { ...state, ...credentials };
+/** Keeps what exists nowhere else: decisions, and the verdicts that nobody has read. */
+function eraseState(state: TabletState): TabletState {
+  const { deviceId, clinicianId, outbox, earlierDevices } = state;
+  const unreadTime = state.notices
+    .filter(({ isRead }) => !isRead)
+    .map(({ systemTime }) => systemTime)
+    .sort()[0];
+  const entries = outbox.entries.map((entry) =>
+    !entry.result || entry.isHidden || isUnreadVerdict(entry)
+      ? entry
+      : { ...hideEntry(entry), getsNotices: true },
+  );
+  return {
+    ...createState(),
+    deviceId,
+    token: "",
+    clinicianId,
+    earlierDevices,
+    // The cluster sends the unread notices again.
+    noticesAfter: unreadTime
+      ? new Date(Date.parse(unreadTime) - 1).toISOString()
+      : state.noticesAfter,
+    outbox: { ...outbox, entries },
+  };
+}
+
+/** A new token for a known device keeps its outbox. `mutate` runs in the same transaction. */
+export function saveCredentials(
+  credentials: Credentials,
+  mutate: (state: TabletState) => void,
+): Promise<void> {
+  return replaceState((current) => {
+    const isSameDevice = ({ deviceId }: TabletState) => deviceId === credentials.deviceId;
+    if (current && !isSameDevice(current)) {
+      checkNothingPending(current);
     }
-    checkNothingPending(state);
-    return { ...createState(), ...credentials };
+    const known = current
+      ? [{ ...current, earlierDevices: undefined }, ...(current.earlierDevices ?? [])]
+      : [];
+    const state = {
+      ...(known.find(isSameDevice) ?? createState()),
+      ...credentials,
+      worksOffline: false,
+      wasReassigned: false,
+      earlierDevices: known
+        .filter((other) => !isSameDevice(other) && other.outbox.entries.length > 0)
+        .map(eraseState),
+    };
+    mutate(state);
+    return state;
   });
 }
 
@@ -118,20 +175,10 @@ export function saveCredentials(credentials: Credentials): Promise<void> {
 export function signOut(keepsUnsent: boolean): Promise<void> {
   return runExclusively(() =>
     replaceState((state) => {
-      const entries = state ? listPending(state.outbox) : [];
-      if (state && keepsUnsent && entries.length > 0) {
-        const { deviceId, clinicianId, noticesAfter, outbox } = state;
-        return {
-          ...createState(),
-          deviceId,
-          token: "",
-          clinicianId,
-          noticesAfter,
-          outbox: { ...outbox, entries },
-        };
+      if (!keepsUnsent) {
+        checkNothingPending(state);
       }
-      checkNothingPending(state);
-      return null;
+      return state?.outbox.entries.length ? eraseState(state) : null;
     }),
   );
 }

@@ -2,8 +2,16 @@ import { ApiError, sendRequest } from "../shared/http";
 import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
 import { verifyEntry, verifyManifest } from "./bundles";
-import { hideEntries, listPending, recordResults, resolveReuse, rewindOutbox } from "./outbox";
+import {
+  listPending,
+  RETENTION_MS,
+  recordResults,
+  removeExpired,
+  resolveReuse,
+  rewindOutbox,
+} from "./outbox";
 import { type Credentials, type SyncReply, sendSync } from "./protocol";
+import { eraseMovedEvidence, hasOtherClinician, removeRecalled } from "./recalls";
 import {
   loadState,
   runExclusively,
@@ -25,10 +33,14 @@ export function signIn(credentials: Credentials): Promise<void> {
     if (!/^[!-~]+$/.test(credentials.token)) {
       throw refusal;
     }
-    await sendSync(credentials, { held, packages: "none" }).catch((failure) => {
+    const reply = await sendSync(credentials, { held, packages: "none" }).catch((failure) => {
       throw isTokenRefused(failure) ? refusal : failure;
     });
-    await saveCredentials(credentials);
+    await saveCredentials(credentials, (current) => {
+      removeRecalled(current, reply);
+      current.clinicianId = reply.clinicianId;
+      current.noticesAfter ??= new Date(Date.parse(reply.systemTime) - RETENTION_MS).toISOString();
+    });
   });
 }
 
@@ -64,7 +76,7 @@ export function syncTablet(): Promise<void> {
           sendsSingly = true;
         } else {
           await updateState(({ outbox }) => resolveReuse(outbox, acknowledgedThrough));
-          sendsSingly = false;
+          sendsSingly = (batch.actions[0]?.sequence ?? 0) < acknowledgedThrough;
         }
       }
     }
@@ -107,7 +119,16 @@ async function exchangeBatch(
     return false;
   }
   // What must not be shown any more is deleted even if the rest of the reply is unusable.
-  if (reply.recalls.length > 0 || reply.clinicianId !== state.clinicianId) {
+  if (hasOtherClinician(state, reply)) {
+    await updateState((current) => {
+      recordResults(current.outbox, reply);
+      removeRecalled(current, reply);
+      // Whoever holds the tablet must not get the other clinician's packages without a sign-in.
+      Object.assign(current, isLastBatch && { token: "", wasReassigned: true });
+    });
+    return isLastBatch;
+  }
+  if (reply.recalls.length > 0) {
     await updateState((current) => removeRecalled(current, reply));
   }
   const download = isLastBatch && {
@@ -119,37 +140,21 @@ async function exchangeBatch(
   await updateState((current) => {
     recordResults(current.outbox, reply);
     recordNotices(current, reply);
-    Object.assign(current, download);
+    eraseMovedEvidence(current);
+    for (const { outbox } of current.earlierDevices ?? []) {
+      removeExpired(outbox, reply.systemTime);
+    }
+    Object.assign(current, download, { clinicianId: reply.clinicianId });
   });
   // A recall is confirmed by a further sync that no longer holds the package.
   return isLastBatch && reply.recalls.length === 0;
-}
-
-function removeRecalled(state: TabletState, { recalls, clinicianId }: SyncReply): void {
-  if (
-    (state.clinicianId ?? clinicianId) !== clinicianId ||
-    recalls.some(({ reason }) => reason === "deviceReassigned")
-  ) {
-    Object.assign(state, { packages: [], recalls: [], notices: [] });
-    hideEntries(state.outbox);
-  }
-  state.clinicianId = clinicianId;
-  for (const { memberId, packageId } of recalls) {
-    const held = state.packages.find(
-      (stored) => stored.memberId === memberId && stored.packageId === packageId,
-    );
-    if (held) {
-      state.packages = state.packages.filter((stored) => stored !== held);
-      state.recalls.push({ packageId, memberName: held.memberName });
-    }
-  }
 }
 
 function recordNotices(state: TabletState, reply: SyncReply): void {
   const entries = new Map(state.outbox.entries.map((entry) => [entry.action.sequence, entry]));
   const added = reply.notices.filter(
     ({ sequence, systemTime }) =>
-      !entries.get(sequence)?.isHidden &&
+      (!entries.get(sequence)?.isHidden || entries.get(sequence)?.getsNotices) &&
       !state.notices.some(
         (known) => known.sequence === sequence && known.systemTime === systemTime,
       ),

@@ -18,7 +18,9 @@ worker.addEventListener("install", (event) => {
 
 worker.addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
-  const request = FILE_REQUESTS.find(({ url }) => url === origin + pathname);
+  const request = FILE_REQUESTS.find(
+    ({ url }) => url === origin + pathname.replace(/index\.html$/, ""),
+  );
   if (request) {
     event.respondWith(caches.match(request).then((cached) => cached ?? fetch(event.request)));
   }

@@ -1,5 +1,6 @@
 package com.cireda.ledger.client;
 
+import com.cireda.ledger.testing.KnownIssue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -300,4 +301,53 @@ class TabletTest {
         .containsExactly("p-1");
     assertThat(openTablet(transport).getPackages()).isEmpty();
   }
+
+  @Test
+  void aRecallIsNotConfirmedUntilItsDeletionIsStored() throws IOException {
+    ledger.recallHeld = true;
+    Files.move(directory.resolve("tablet"), directory.resolve("unwritable"));
+    assertThat(tablet.uploadActions().failure()).isNotNull();
+    Files.move(directory.resolve("unwritable"), directory.resolve("tablet"));
+
+    assertThat(tablet.getPackages()).isEmpty();
+    assertThat(tablet.uploadActions().recalls()).hasSize(1);
+    assertThat(tablet.uploadActions().recalls()).isEmpty();
+  }
+
+  @Test
+  void aLargeStateKeepsItsActions() throws IOException {
+    List<Action> actions = recordDecisions(1);
+    Path file = directory.resolve("tablet/state.json");
+    Files.writeString(
+        file,
+        Files.readString(file).replace("\"bundle\":\"", "\"bundle\":\"" + "A".repeat(20_000_000)));
+
+    assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
+  }
+
+
+@Test
+void anActionThatWasSavedUnderALaterSequenceIsNotSavedAgain() {
+  Action action = recordDecisions(1).getFirst();
+  List<Action> saved = List.of(createOtherAction(1), createOtherAction(2), action.withSequence(3), createOtherAction(4));
+  ledger.savedActions.addAll(saved);
+
+  assertThat(tablet.sync().results()).hasSize(1);
+  assertThat(ledger.savedActions).isEqualTo(saved);
+}
+
+@Test
+@KnownIssue("K10")
+void anActionIsResentAfterAnotherInstallationTookItsSequenceInARestore() {
+  Action action = recordDecisions(1).getFirst();
+  tablet.sync();
+  ledger.savedActions.set(0, createOtherAction(1));
+  tablet.sync();
+
+  assertThat(ledger.savedActions).contains(action.withSequence(2));
+}
+
+private static Action createOtherAction(long sequence) {
+  return new Action(sequence, "m-1", "p-1", "m-1:other", 1, "accept", StubLedger.START, null, null, null);
+}
 }

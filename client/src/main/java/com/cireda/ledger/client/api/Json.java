@@ -1,6 +1,8 @@
 package com.cireda.ledger.client.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -14,7 +16,12 @@ import org.jspecify.annotations.Nullable;
 /** JSON conventions of the API: nulls are omitted, unknown fields ignored, times ISO 8601. */
 public final class Json {
   public static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      // A tablet stores all of its packages in one string.
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                  .build())
           .addModule(new JavaTimeModule())
           .defaultPropertyInclusion(
               JsonInclude.Value.construct(

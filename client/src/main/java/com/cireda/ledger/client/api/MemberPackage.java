@@ -20,7 +20,8 @@ public record MemberPackage(
     @Nullable Instant staleAt,
     List<Recommendation.StaleReason> staleReasons,
     List<CannotAssess> cannotAssess,
-    List<Recommendation> recommendations) {
+    List<Recommendation> recommendations,
+    @Nullable Instant reassessAt) {
   public MemberPackage {
     visits = Json.getOrEmpty(visits);
     staleReasons = Json.getOrEmpty(staleReasons);
@@ -29,7 +30,8 @@ public record MemberPackage(
   }
 
   /** What the clinician needs to recognise the member. */
-  public record Demographics(String name, String birthDate, String sex) {}
+  public record Demographics(
+      String name, String birthDate, String sex, @Nullable String deceasedAt) {}
 
   /** A visit of the device's clinician. */
   public record ScheduledVisit(String visitId, Instant start) {}

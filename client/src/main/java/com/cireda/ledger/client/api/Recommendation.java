@@ -21,7 +21,9 @@ public record Recommendation(
     Map<String, @Nullable Instant> watermarks,
     boolean stale,
     @Nullable Instant staleAt,
-    List<StaleReason> staleReasons) {
+    List<StaleReason> staleReasons,
+    SyncReply.@Nullable Decision decision,
+    SyncReply.@Nullable Decision previousDecision) {
   public Recommendation {
     supporting = Json.getOrEmpty(supporting);
     contradicting = Json.getOrEmpty(contradicting);
@@ -43,7 +45,10 @@ public record Recommendation(
       @Nullable String type,
       @Nullable String codeName,
       boolean negated,
-      @Nullable String reason) {}
+      @Nullable String reason,
+      @Nullable Integer daysSupply,
+      @Nullable List<String> qualifiers,
+      boolean contradicted) {}
 
   /** {@code reason} is sourceBehind or pendingRecompute. */
   public record StaleReason(String reason, @Nullable String sourceId, @Nullable String kind) {}

@@ -35,6 +35,20 @@ public record SyncReply(
     public Result {
       changes = Json.getOrEmpty(changes);
     }
+
+    /** Returns this verdict with its changes only counted. */
+    public Result withoutFacts() {
+      return new Result(
+          sequence,
+          outcome,
+          reason,
+          systemTime,
+          replacement,
+          detail,
+          List.of(),
+          changesOmitted + changes.size(),
+          changesUnknown);
+    }
   }
 
   /** {@code change} is corrected, newerResult, removed or added. */
@@ -59,6 +73,22 @@ public record SyncReply(
     public Notice {
       changes = Json.getOrEmpty(changes);
     }
+
+    /** Returns this notice with its changes only counted. */
+    public Notice withoutFacts() {
+      return new Notice(
+          sequence,
+          memberId,
+          memberName,
+          recommendationId,
+          kind,
+          summary,
+          cause,
+          systemTime,
+          List.of(),
+          changesOmitted + changes.size(),
+          changesUnknown);
+    }
   }
 
   /** What replaced the recommendation version that a conflicting action cited. */
@@ -67,10 +97,18 @@ public record SyncReply(
       @Nullable String severity,
       @Nullable String summary,
       @Nullable Integer identityVersion,
-      @Nullable Decision decision) {}
+      @Nullable Decision decision,
+      @Nullable Instant withdrawnAt,
+      @Nullable List<String> withdrawalCauses) {}
 
-  /** Another device's decision. */
-  public record Decision(String kind, String deviceId, Instant systemTime) {}
+  /** A decision on {@code version} of a recommendation. */
+  public record Decision(
+      String kind,
+      String deviceId,
+      Instant systemTime,
+      int version,
+      @Nullable Instant occurredAt,
+      @Nullable Instant deferUntil) {}
 
   /** An instruction to delete a held package. */
   public record Recall(String memberId, String packageId, String reason) {}

@@ -3,7 +3,10 @@ package com.cireda.ledger.client.tablet;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncReply.Notice;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +27,12 @@ public record NoticeInbox(
   NoticeInbox withReply(SyncReply reply) {
     NoticeInbox kept =
         clinicianId == null || clinicianId.equals(reply.clinicianId()) ? this : EMPTY;
+    Set<String> knownKeys =
+        read.stream().map(NoticeInbox::getKey).collect(Collectors.toCollection(HashSet::new));
     Instant horizon = reply.systemTime().minus(Outbox.RETENTION);
     return new NoticeInbox(
         Stream.concat(kept.unread.stream(), reply.notices().stream())
-            .distinct()
-            .filter(notice -> !read.contains(notice))
+            .filter(notice -> knownKeys.add(getKey(notice)))
             .toList(),
         kept.read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
         reply.systemTime(),
@@ -38,8 +42,12 @@ public record NoticeInbox(
   NoticeInbox withRead(Notice notice) {
     return new NoticeInbox(
         unread.stream().filter(other -> !other.equals(notice)).toList(),
-        Stream.concat(read.stream(), Stream.of(notice)).toList(),
+        Stream.concat(read.stream(), Stream.of(notice.withoutFacts())).toList(),
         receivedThrough,
         clinicianId);
+  }
+
+  private static String getKey(Notice notice) {
+    return notice.sequence() + " " + notice.systemTime();
   }
 }

@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** A device's actions: those that await a verdict, and decided ones kept in case of a restore. */
 final class Outbox {
@@ -55,7 +57,11 @@ final class Outbox {
   void recordResults(SyncReply reply) {
     for (SyncReply.Result result : reply.results()) {
       entries.computeIfPresent(
-          result.sequence(), (_, entry) -> new OutboxEntry(entry.action(), result));
+          result.sequence(),
+          (_, entry) ->
+              new OutboxEntry(
+                  entry.action(),
+                  "identityChanged".equals(result.reason()) ? result.withoutFacts() : result));
     }
     // Retention follows system time, so that a wrong device clock cannot discard actions.
     Instant horizon = reply.systemTime().minus(RETENTION);
@@ -70,8 +76,8 @@ final class Outbox {
 
   /**
    * Handles the cluster's holding other content under the first pending sequence. A placeholder is
-   * then no longer needed. For a decision it proves that no pending action is saved, because every
-   * request starts at the first, so they all move after {@code acknowledgedThrough}.
+   * then no longer needed. A decision moves on by one, with those behind it: an earlier renumbering
+   * may have saved it under any number through {@code acknowledgedThrough}.
    */
   void resolveReuse(long acknowledgedThrough) {
     List<Action> pending = getPendingActions();
@@ -80,12 +86,22 @@ final class Outbox {
       return;
     }
     pending.forEach(action -> entries.remove(action.sequence()));
-    lastSequence = acknowledgedThrough;
+    lastSequence = Math.min(pending.getFirst().sequence(), acknowledgedThrough);
     for (Action action : pending) {
       if (!isPlaceholder(action)) {
         addAction(action.withSequence(lastSequence + 1));
       }
     }
+  }
+
+  /** The facts in a recalled member's verdicts may be another person's, or another clinician's. */
+  void eraseFacts(List<SyncReply.Recall> recalls) {
+    Set<String> memberIds =
+        recalls.stream().map(SyncReply.Recall::memberId).collect(Collectors.toSet());
+    entries.replaceAll((_, entry) ->
+        (entry.result() != null && memberIds.contains(entry.action().memberId()))
+            ? new OutboxEntry(entry.action(), entry.result().withoutFacts())
+            : entry);
   }
 
   private static boolean isPlaceholder(Action action) {

@@ -2,11 +2,15 @@ package com.cireda.ledger.client.tablet;
 
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.Recommendation;
+import com.cireda.ledger.client.api.SyncReply;
+import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /** A verified package as of the device's time {@code now}, which ages it without a connection. */
 public record PackageView(MemberPackage payload, Instant now) {
+  private static final Duration UNKNOWN_LAG = Duration.ofMinutes(15);
+
   public boolean isExpired() {
     return !now.isBefore(payload.expiresAt());
   }
@@ -18,6 +22,35 @@ public record PackageView(MemberPackage payload, Instant now) {
 
   public boolean isStale(Recommendation recommendation) {
     return isStale(recommendation.stale(), recommendation.staleAt());
+  }
+
+  /**
+   * Returns the package's disposition of {@code recommendation}, or open once its deferral has
+   * ended.
+   */
+  public String getDisposition(Recommendation recommendation) {
+    SyncReply.Decision decision = recommendation.decision();
+    Instant deferUntil = decision == null ? null : decision.deferUntil();
+    return (recommendation.disposition().equals("deferred")
+            && deferUntil != null
+            && !now.isBefore(deferUntil))
+        ? "open"
+        : recommendation.disposition();
+  }
+
+  /**
+   * Whether sources besides those in {@code staleReasons} may be behind by now, so that no rule's
+   * silence can be trusted. If one was behind at the download, {@code staleAt} is that source's and
+   * says nothing of the others.
+   */
+  public boolean hasAged() {
+    Instant staleAt = payload.staleAt();
+    return isExpired()
+        || (staleAt != null
+            && now.isAfter(
+                staleAt.isAfter(payload.systemTime())
+                    ? staleAt
+                    : payload.systemTime().plus(UNKNOWN_LAG)));
   }
 
   /** Whether anything has become stale or expired after {@code earlier}. */

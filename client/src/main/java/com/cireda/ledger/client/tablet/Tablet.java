@@ -20,12 +20,15 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A device that works offline. Thread-safe: decisions can be recorded while a sync runs. */
@@ -54,6 +57,9 @@ public final class Tablet {
   private boolean sendsSingly;
 
   private @Nullable Instant visitsOmittedFrom;
+
+  /** Recalled packages that are still stored. A sync without them would confirm their deletion. */
+  private final Set<SyncRequest.Held> undeleted = new LinkedHashSet<>();
 
   public Tablet(DeviceClient client, TabletStorage storage, InstantSource clock) {
     this.client = client;
@@ -209,7 +215,7 @@ public final class Tablet {
       request =
           new SyncRequest(
               actions,
-              packages.getHeld(),
+              Stream.concat(packages.getHeld().stream(), undeleted.stream()).toList(),
               download && lastBatch ? null : "none",
               notices.receivedThrough());
     }
@@ -244,8 +250,8 @@ public final class Tablet {
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
     }
-    deleteRecalled(reply.recalls());
     recalls.addAll(reply.recalls());
+    deleteRecalled(reply.recalls());
     boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
       return Progress.RESEND;
@@ -273,7 +279,7 @@ public final class Tablet {
     Outbox resolved = outbox.copy();
     resolved.resolveReuse(acknowledgedThrough);
     saveState(resolved, packages);
-    sendsSingly = false;
+    sendsSingly = refused.actions().getFirst().sequence() < acknowledgedThrough;
     return Progress.PARTIAL;
   }
 
@@ -284,7 +290,10 @@ public final class Tablet {
   /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
   private synchronized void deleteRecalled(List<SyncReply.Recall> recalls) {
     if (!recalls.isEmpty()) {
+      recalls.forEach(
+          recall -> undeleted.add(new SyncRequest.Held(recall.memberId(), recall.packageId())));
       packages.removeRecalled(recalls);
+      outbox.eraseFacts(recalls);
       saveState(outbox, packages);
     }
   }
@@ -336,6 +345,7 @@ public final class Tablet {
             deviceTime,
             newNotices,
             Base64.getEncoder().encodeToString(newPackages.getBundle().toByteArray())));
+    undeleted.clear();
     notices = newNotices;
     outbox = newOutbox;
     packages = newPackages;

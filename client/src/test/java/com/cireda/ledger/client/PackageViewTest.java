@@ -1,0 +1,31 @@
+package com.cireda.ledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.tablet.PackageView;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class PackageViewTest {
+  @Test
+  void aStalePackageStillAgesAndItsDeferralEnds() throws IOException {
+    MemberPackage payload =
+        Json.MAPPER.readValue(
+            """
+            {"systemTime": "2027-01-05T00:00:00Z", "expiresAt": "2027-01-09T00:00:00Z", "stale": true, "staleAt": "2027-01-01T00:00:00Z",
+             "recommendations": [{"disposition": "deferred", "decision": {"deferUntil": "2027-01-06T00:00:00Z"}}]}
+            """,
+            MemberPackage.class);
+    var downloaded = new PackageView(payload, payload.systemTime());
+    var later = new PackageView(payload, payload.systemTime().plus(Duration.ofDays(2)));
+
+    assertThat(downloaded.hasAged()).isFalse();
+    assertThat(later.hasAged()).isTrue();
+    assertThat(downloaded.getDisposition(payload.recommendations().getFirst()))
+        .isEqualTo("deferred");
+    assertThat(later.getDisposition(payload.recommendations().getFirst())).isEqualTo("open");
+  }
+}

@@ -1,0 +1,172 @@
+// Runs against `cireda demo`, which DemoTest in the cli module starts.
+import assert from "node:assert/strict";
+import { after, describe, type TestContext, test } from "node:test";
+import type { Page } from "playwright-core";
+import { HOUR_MS, openCaseload } from "./caseload";
+import { clickButton, launchBrowser, openConsole, waitForText } from "./demo";
+
+const browser = await launchBrowser();
+after(() => browser.close());
+
+/** Opens a caseload and accepts its recommendation. */
+async function openDecided(context: TestContext, isOffline = false) {
+  const caseload = await openCaseload(context, browser);
+  const { tablet, card, callApi, id } = caseload;
+  if (isOffline) {
+    await clickButton(tablet, "Work offline");
+    await waitForText(tablet, "Go online");
+  }
+  await clickButton(card, "Accept");
+  await clickButton(card, "Confirm");
+  await waitForText(card, isOffline ? "waiting to sync" : "Last accepted");
+  return {
+    ...caseload,
+    async signIn(clinicianId: string) {
+      const { token } = await caseload.registerDevice(clinicianId);
+      await tablet.goto(`${tablet.url()}#device=${id}&token=${token}`);
+    },
+    splitMember: (kind: string) =>
+      callApi("/v1/identity/splits", {
+        changeId: id,
+        memberId: id,
+        identifiers: [{ sourceId: `${kind}-${id}`, patientId: id }],
+        intoMemberId: `${id}-b`,
+        reason: "Another person",
+      }),
+  };
+}
+
+async function signOut(tablet: Page): Promise<void> {
+  tablet.once("dialog", (dialog) => dialog.accept());
+  await clickButton(tablet, "Sign out and erase");
+  await waitForText(tablet, "Cireda Ledger tablet");
+}
+
+describe("a change of clinician, identity or advice", { concurrency: 4 }, () => {
+  test("a sign-in erases the patients of a clinician who worked offline", async (context) => {
+    const { tablet, callApi, signIn, id } = await openDecided(context, true);
+    await callApi("/v1/credentials/revocations", { kind: "device", id });
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "You have made no decisions");
+    assert.doesNotMatch(await tablet.content(), /Berger|etformin/);
+    await waitForText(tablet, "Nothing to send");
+  });
+
+  test("a sign-out keeps decisions for a restored cluster", async (context) => {
+    const { tablet, signIn, id } = await openDecided(context);
+    await signOut(tablet);
+    const resend = tablet.waitForRequest(
+      (request) => !!request.postDataBuffer()?.includes("metformin-renal"),
+    );
+    let requestCount = 0;
+    await tablet.route("**/sync", (route) =>
+      ++requestCount === 2
+        ? route.fulfill({ status: 409, json: { code: "sequenceGap", acknowledgedThrough: 0 } })
+        : route.continue(),
+    );
+    await signIn(id);
+    await resend;
+    await waitForText(tablet, "Last accepted");
+  });
+
+  test("a correction during a sign-out is announced after the sign-in", async (context) => {
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context);
+    await signOut(tablet);
+    await sendEgfr(2, 74);
+    await signIn(id);
+    await waitForText(tablet, "Recheck your decision for Ruth Berger");
+  });
+
+  for (const [kind, explanation] of [
+    ["lab", "belongs to another person"],
+    ["pharmacy", "the evidence did not change"],
+  ] as const) {
+    test(`a split of the ${kind} identifier is explained without facts`, async (context) => {
+      const { tablet, splitMember } = await openDecided(context);
+      await splitMember(kind);
+      await clickButton(tablet, "Recent decisions");
+      await clickButton(tablet, "Sync now");
+      await waitForText(tablet, explanation);
+      assert.doesNotMatch(await tablet.getByRole("main").innerText(), /No longer applies/);
+    });
+  }
+
+  test("a replacement can be decided after its visit, and its review shows it", async (context) => {
+    const { tablet, card, callApi, sendEgfr, getTime, id } = await openDecided(context, true);
+    await sendEgfr(2, 19);
+    await callApi("/v1/visits", {
+      visits: [{ visitId: `${id}/2`, clinicianId: id, memberId: id, start: getTime(-13) }],
+    });
+    await clickButton(tablet, "Go online");
+    await clickButton(tablet, "Download the new version");
+    await waitForText(card, "Version 2");
+    await waitForText(
+      await openConsole(context, browser, "steward", `reviews/${id}`),
+      "Now standing and open: Critical",
+    );
+  });
+
+  test("a review gives the time and cause of a withdrawal", async (context) => {
+    const { tablet, sendEgfr, id } = await openDecided(context, true);
+    await sendEgfr(2, 74);
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "Nothing to send");
+    await waitForText(
+      await openConsole(context, browser, "steward", `reviews/${id}`),
+      /It ended .*, caused by/,
+    );
+  });
+
+  test("a past view links to the member that had the identifier", async (context) => {
+    const { registerDevice, splitMember, id } = await openDecided(context);
+    const { systemTime } = await registerDevice(id);
+    await splitMember("lab");
+    const page = await openConsole(
+      context,
+      browser,
+      "auditor",
+      `members/${id}-b?asOf=${systemTime}`,
+    );
+    await waitForText(page, `belonged to member ${id}`);
+    await page.goto(new URL(`#/identity/${id}`, page.url()).href);
+    await waitForText(page, `Not yet corrected: ${id}`);
+  });
+
+  test("a split to a new id leaves the demographics to the ledger", async (context) => {
+    const { id } = await openCaseload(context, browser);
+    const page = await openConsole(context, browser, "steward", `split/${id}`);
+    await page.getByLabel(`lab-${id}`).check();
+    await page.getByLabel("Target member id").fill(`${id}-b`);
+    await page.getByLabel("Reason").fill("Another person");
+    await clickButton(page, "Preview");
+    const split = page.waitForRequest("**/splits");
+    await clickButton(page, "Perform split");
+    assert.equal((await split).postDataJSON().member, undefined);
+  });
+
+  test("a deferral starts now although the clock was once ahead", async (context) => {
+    const { tablet, card, getTime } = await openDecided(context, true);
+    for (const hours of [96, 0]) {
+      await tablet.clock.setFixedTime(Date.now() + hours * HOUR_MS);
+      await tablet.reload();
+      await card.waitFor();
+    }
+    await clickButton(card, "Defer");
+    await clickButton(card, "Confirm");
+    await waitForText(card, "Deferred, waiting");
+    const until = await card.getByRole("status").locator("time").last().getAttribute("datetime");
+    assert(until && until < getTime(8 * 24));
+  });
+
+  test("clearing the site's data reports the lost decision", async (context) => {
+    const { tablet, card, signIn, id } = await openDecided(context, true);
+    const session = await tablet.context().newCDPSession(tablet);
+    await session.send("Storage.clearDataForOrigin", {
+      origin: new URL(tablet.url()).origin,
+      storageTypes: "indexeddb",
+    });
+    await waitForText(tablet, "was cleared, with 1 unsent decision");
+    await signIn(id);
+    await card.waitFor();
+  });
+});
