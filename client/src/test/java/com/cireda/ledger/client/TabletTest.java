@@ -1,6 +1,5 @@
 package com.cireda.ledger.client;
 
-import com.cireda.ledger.testing.KnownIssue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -22,6 +21,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -325,29 +325,34 @@ class TabletTest {
     assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
   }
 
+  @Test
+  void anActionThatWasSavedUnderALaterSequenceIsNotSavedAgain() {
+    Action action = recordDecisions(1).getFirst();
+    List<Action> saved =
+        List.of(
+            createOtherAction(1),
+            createOtherAction(2),
+            action.withSequence(3),
+            createOtherAction(4));
+    ledger.savedActions.addAll(saved);
 
-@Test
-void anActionThatWasSavedUnderALaterSequenceIsNotSavedAgain() {
-  Action action = recordDecisions(1).getFirst();
-  List<Action> saved = List.of(createOtherAction(1), createOtherAction(2), action.withSequence(3), createOtherAction(4));
-  ledger.savedActions.addAll(saved);
+    assertThat(tablet.sync().results()).hasSize(1);
+    assertThat(ledger.savedActions).isEqualTo(saved);
+  }
 
-  assertThat(tablet.sync().results()).hasSize(1);
-  assertThat(ledger.savedActions).isEqualTo(saved);
-}
+  @Test
+  @KnownIssue("K10")
+  void anActionIsResentAfterAnotherInstallationTookItsSequenceInARestore() {
+    Action action = recordDecisions(1).getFirst();
+    tablet.sync();
+    ledger.savedActions.set(0, createOtherAction(1));
+    tablet.sync();
 
-@Test
-@KnownIssue("K10")
-void anActionIsResentAfterAnotherInstallationTookItsSequenceInARestore() {
-  Action action = recordDecisions(1).getFirst();
-  tablet.sync();
-  ledger.savedActions.set(0, createOtherAction(1));
-  tablet.sync();
+    assertThat(ledger.savedActions).contains(action.withSequence(2));
+  }
 
-  assertThat(ledger.savedActions).contains(action.withSequence(2));
-}
-
-private static Action createOtherAction(long sequence) {
-  return new Action(sequence, "m-1", "p-1", "m-1:other", 1, "accept", StubLedger.START, null, null, null);
-}
+  private static Action createOtherAction(long sequence) {
+    return new Action(
+        sequence, "m-1", "p-1", "m-1:other", 1, "accept", StubLedger.START, null, null, null);
+  }
 }

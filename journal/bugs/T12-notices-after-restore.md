@@ -1,0 +1,11 @@
+# Notices after a restore were misleading (also parts of T15)
+
+**Who found it:** a model tester.
+
+**How it showed:** They spoke of a malformed action for an unknown member.
+
+**Cause:** Placeholders used the general text.
+
+**Fix:** They have their own. The sign-out error clears after a sync, and `index.html` loads offline.
+
+**Test:** None.

@@ -1,0 +1,11 @@
+# A restore gave B the patients of A
+
+**Who found it:** a model tester.
+
+**How it showed:** They appeared without a notice.
+
+**Cause:** A sync adopted whichever clinician its reply named.
+
+**Fix:** Such a sync uploads, erases and signs out, and says why. The Java tablet has no sign-in, and is unchanged.
+
+**Test:** The reassignment test of `tablet-browser.test.ts` passes through it; none restores a cluster.
