@@ -6,6 +6,6 @@
 
 **Cause:** Placeholders used the general text.
 
-**Fix:** They have their own. The sign-out error clears after a sync, and `index.html` loads offline.
+**Fix:** They have their own. The sign-out error clears after a sync, and `index.html` loads offline. A returning clinician is told of missed conflicts, and an unchanged summary is not repeated. `/tablet` without its slash is outside the service worker's scope, and still needs a connection.
 
-**Test:** None.
+**Test:** `handover-browser.test.ts`, for the returning clinician only.

@@ -8,4 +8,4 @@
 
 **Fix:** Such a sync uploads, erases and signs out, and says why. The Java tablet has no sign-in, and is unchanged.
 
-**Test:** The reassignment test of `tablet-browser.test.ts` passes through it; none restores a cluster.
+**Test:** `handover-browser.test.ts`, with a reassignment instead of a restore.

@@ -52,6 +52,22 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     await waitForText(tablet, "Nothing to send");
   });
 
+  test("a clinician who gets the tablet back learns of a conflict", async (context) => {
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context, true);
+    await sendEgfr(2, 74);
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "Nothing to send");
+    await signIn(id);
+    await waitForText(tablet, "was not applied");
+  });
+
+  test("a sync that finds another clinician signs the tablet out", async (context) => {
+    const { tablet, registerDevice, id } = await openDecided(context);
+    await registerDevice(`${id}-b`);
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "now belongs to another clinician");
+  });
+
   test("a sign-out keeps decisions for a restored cluster", async (context) => {
     const { tablet, signIn, id } = await openDecided(context);
     await signOut(tablet);
@@ -142,6 +158,28 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     const split = page.waitForRequest("**/splits");
     await clickButton(page, "Perform split");
     assert.equal((await split).postDataJSON().member, undefined);
+  });
+
+  test("a visit far down the list opens at the member's name", async (context) => {
+    const { tablet } = await openCaseload(context, browser, [...Array(20).keys()]);
+    await tablet.getByRole("navigation").getByRole("button").nth(14).click();
+    const heading = await tablet.getByRole("heading", { name: "Ruth Berger" }).boundingBox();
+    assert(heading && heading.y > 0);
+  });
+
+  test("a quarantine item shows its effect", async (context) => {
+    const { callApi, id } = await openCaseload(context, browser);
+    const path = `/v1/sources/lab-${id}`;
+    const { token } = await callApi(`${path}/token`);
+    await callApi(
+      `${path}/observations`,
+      { observations: [], quarantine: [{ quarantineId: "1", cause: "Unreadable" }] },
+      { token },
+    );
+    await waitForText(
+      await openConsole(context, browser, "steward", `quarantine/lab-${id}`),
+      "Holds the watermark",
+    );
   });
 
   test("a deferral starts now although the clock was once ahead", async (context) => {

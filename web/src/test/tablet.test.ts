@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
 import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
+import { formatDemographics } from "../main/shared/format";
 import { ApiError } from "../main/shared/http";
 import type { Schemas } from "../main/shared/schemas";
 import { explainAging, readClock } from "../main/tablet/clock";
@@ -193,4 +194,9 @@ test("a package that was stale at its download still ages", () => {
     });
   assert.equal(explainAt(0), null);
   assert.match(explainAt(72 * HOUR_MS) ?? "", /Every other feed/);
+});
+
+test("a date of death is not moved into the browser's time zone", () => {
+  const member = { name: "", birthDate: "", sex: "female", deceasedAt: "2027-01-05T00:00:00Z" };
+  assert.match(formatDemographics(member), /Deceased 2027-01-05$/);
 });

@@ -99,7 +99,10 @@ export function formatWithdrawal(withdrawnAt: string, withdrawalCauses: string[]
 }
 
 /** Says why an action was not applied and what replaced the version that it cited. */
-export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict"]): string {
+export function explainVerdict(
+  { reason, replacement, detail }: Schemas["Verdict"],
+  citedSummary?: string,
+): string {
   switch (reason) {
     case undefined:
       return detail ?? "";
@@ -108,6 +111,9 @@ export function explainVerdict({ reason, replacement, detail }: Schemas["Verdict
     case "withdrawn":
       return `The recommendation was withdrawn after the download.${replacement?.withdrawnAt ? ` ${formatWithdrawal(replacement.withdrawnAt, replacement.withdrawalCauses)}` : ""}`;
     case "superseded":
+      if (citedSummary && replacement?.summary === citedSummary) {
+        return `Version ${replacement.version} (${replacement.severity}) has the same advice, but other evidence or rules.`;
+      }
       return `Version ${replacement?.version} replaced this recommendation${
         replacement?.summary ? ` (${replacement.severity}): ${replacement.summary}` : "."
       }`;

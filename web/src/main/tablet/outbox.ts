@@ -12,6 +12,8 @@ export interface OutboxEntry {
   isHidden?: boolean;
   /** Whether a hidden action is the current clinician's. */
   getsNotices?: boolean;
+  /** The earlier clinician who has not seen the verdict of a hidden action. */
+  unreadBy?: string;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */

@@ -131,7 +131,7 @@ function listUnapplied(current: TabletState, requestSync: () => void): UnreadNot
             ) : (
               <>
                 <p>
-                  You chose to {action.kind} “{summary}” {explainVerdict(result)}{" "}
+                  You chose to {action.kind} “{summary}” {explainVerdict(result, summary)}{" "}
                   {result.outcome === "conflict" && "Your decision is saved for review."}
                 </p>
                 <FactChanges {...result} />

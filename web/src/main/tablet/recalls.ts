@@ -1,5 +1,6 @@
+import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
-import { hideEntry } from "./outbox";
+import { hideEntry, isUnreadVerdict } from "./outbox";
 import type { SyncReply } from "./protocol";
 import type { TabletState } from "./storage";
 
@@ -14,7 +15,13 @@ export function removeRecalled(state: TabletState, reply: SyncReply): void {
     reply.recalls.some(({ reason }) => reason === "deviceReassigned")
   ) {
     Object.assign(state, { packages: [], recalls: [], notices: [], visitsOmittedFrom: undefined });
-    state.outbox.entries = state.outbox.entries.map(hideEntry);
+    state.outbox.entries = state.outbox.entries.map((entry) => ({
+      ...hideEntry(entry),
+      unreadBy:
+        isUnreadVerdict(entry) || !(entry.result || entry.isHidden)
+          ? state.clinicianId
+          : entry.unreadBy,
+    }));
   }
   for (const { memberId, packageId } of reply.recalls) {
     const held = state.packages.find(
@@ -26,6 +33,20 @@ export function removeRecalled(state: TabletState, reply: SyncReply): void {
       eraseEvidence(state, memberId, reply.systemTime);
     }
   }
+}
+
+/** Shows a clinician who gets the tablet back the verdicts that they missed. */
+export function revealUnreadVerdicts({ outbox, clinicianId }: TabletState): void {
+  outbox.entries = outbox.entries.map((entry) =>
+    clinicianId && entry.unreadBy === clinicianId
+      ? {
+          action: entry.action,
+          result: entry.result,
+          memberName: `member ${entry.action.memberId}`,
+          summary: formatLabel(entry.action.recommendationId?.split(":").at(-1) ?? ""),
+        }
+      : entry,
+  );
 }
 
 /** Deletes the facts that explain a change of identity, since they may be another person's. */

@@ -11,7 +11,12 @@ import {
   rewindOutbox,
 } from "./outbox";
 import { type Credentials, type SyncReply, sendSync } from "./protocol";
-import { eraseMovedEvidence, hasOtherClinician, removeRecalled } from "./recalls";
+import {
+  eraseMovedEvidence,
+  hasOtherClinician,
+  removeRecalled,
+  revealUnreadVerdicts,
+} from "./recalls";
 import {
   loadState,
   runExclusively,
@@ -39,6 +44,7 @@ export function signIn(credentials: Credentials): Promise<void> {
     await saveCredentials(credentials, (current) => {
       removeRecalled(current, reply);
       current.clinicianId = reply.clinicianId;
+      revealUnreadVerdicts(current);
       current.noticesAfter ??= new Date(Date.parse(reply.systemTime) - RETENTION_MS).toISOString();
     });
   });

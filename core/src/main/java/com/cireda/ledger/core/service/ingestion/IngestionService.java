@@ -26,6 +26,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.view.Page;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +40,8 @@ public final class IngestionService {
 
   /** After this many entries voided by link changes, the catalog routes the rows instead. */
   private static final int MAX_ROUTING_ATTEMPTS = 2;
+
+  private static final int MAX_AUDITED_ID_COUNT = 100;
 
   /** One request. Every fact carries {@code sourceId} and no system time. */
   public record Batch(
@@ -88,18 +91,18 @@ public final class IngestionService {
     Plan plan;
     Source source = transactions.runConfirmedCheck(snapshot -> snapshot.getSource(sourceId));
     try {
-      plan = cluster.runBulkComputation(() -> new Plan(source, decoder));
+      plan = cluster.runBulkComputation(() -> new Plan(principal, source, decoder));
     } catch (RuntimeException e) {
       // The order of a date and a time depends on the zone, and the local catalog may lag.
       Source latest = transactions.beginRead(principal, OptionalLong.empty()).getSource(sourceId);
       if (latest.getTimeZone().equals(source.getTimeZone())) {
         throw e;
       }
-      plan = new Plan(latest, decoder);
+      plan = new Plan(principal, latest, decoder);
     }
     boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
     return (hasTie ? new Transactions(cluster, requestId.get()) : transactions)
-        .commitPlan(principal, plan::createProposal)
+        .commitPlan(principal, plan::createAuditedProposal)
         .systemTime();
   }
 
@@ -174,6 +177,7 @@ public final class IngestionService {
   }
 
   private static final class Plan {
+    private final Principal principal;
     private final Function<String, Batch> decoder;
     private final boolean tracksRecords;
     private String timeZone;
@@ -181,7 +185,8 @@ public final class IngestionService {
     private long plannedAt = Long.MAX_VALUE;
     private int staleRoutingCount;
 
-    Plan(Source source, Function<String, Batch> decoder) {
+    Plan(Principal principal, Source source, Function<String, Batch> decoder) {
+      this.principal = principal;
       this.decoder = decoder;
       timeZone = source.getTimeZone();
       batch = decoder.apply(timeZone);
@@ -189,7 +194,24 @@ public final class IngestionService {
       tracksRecords = !batch.facts().isEmpty() && source.getKind() != Source.Kind.CLAIMS;
     }
 
-    Proposal createProposal(Snapshot snapshot) {
+    Proposal createAuditedProposal(Snapshot snapshot) {
+      Proposal proposal = createProposal(snapshot);
+      return batch.resolvedIds().isEmpty()
+          ? proposal
+          : Transactions.addAudit(
+              proposal,
+              snapshot,
+              principal,
+              "replayQuarantine",
+              "",
+              batch.sourceId()
+                  + ": "
+                  + batch.resolvedIds().size()
+                  + " items, starting with "
+                  + batch.resolvedIds().stream().limit(MAX_AUDITED_ID_COUNT).toList());
+    }
+
+    private Proposal createProposal(Snapshot snapshot) {
       String currentTimeZone = snapshot.getSource(batch.sourceId()).getTimeZone();
       if (!currentTimeZone.equals(timeZone)) {
         timeZone = currentTimeZone;
@@ -225,6 +247,7 @@ public final class IngestionService {
     }
 
     private Proposal addFacts(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+      keepRefusedOpen(proposal);
       List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, rows, proposal);
       if (facts.isEmpty()) {
         return proposal;
@@ -250,11 +273,40 @@ public final class IngestionService {
       return proposal;
     }
 
+    /** Other content under a used id is another item, which would otherwise be dropped. */
+    private QuarantineItem assignId(Snapshot snapshot, QuarantineItem item) {
+      String id = item.getQuarantineId();
+      QuarantineItem stored =
+          snapshot.catalog().getQuarantine().get(batch.sourceId(), id, snapshot.asOf());
+      return (stored == null || formatSubject(stored).equals(formatSubject(item)))
+          ? item
+          : item.toBuilder()
+              .setQuarantineId(Keys.computeDigest(id + '\n' + formatSubject(item)))
+              .build();
+    }
+
+    private static String formatSubject(QuarantineItem item) {
+      return item.getContent().isEmpty() ? item.getPatientIdsList().toString() : item.getContent();
+    }
+
+    /** A replayed row that the checks quarantine again does not resolve its item. */
+    private void keepRefusedOpen(Proposal proposal) {
+      if (!batch.resolvedIds().isEmpty()) {
+        SourceProgress.Builder progress = proposal.editCatalog().getProgressBuilder();
+        var resolvedIds = new LinkedHashSet<>(progress.getResolvedIdsList());
+        progress.getQuarantinedList().stream()
+            .skip(batch.quarantined().size())
+            .forEach(item -> resolvedIds.remove(item.getQuarantineId()));
+        progress.clearResolvedIds().addAllResolvedIds(resolvedIds);
+      }
+    }
+
     private void addProgress(Snapshot snapshot, Proposal proposal) {
       var progress =
           SourceProgress.newBuilder()
               .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
-              .addAllQuarantined(batch.quarantined())
+              .addAllQuarantined(
+                  batch.quarantined().stream().map(item -> assignId(snapshot, item)).toList())
               .addAllResolvedIds(batch.resolvedIds())
               .setResolution("replayed");
       batch.watermark().ifPresent(progress::setWatermark);
