@@ -6,6 +6,6 @@
 
 **Cause:** Uncontrolled inputs, and no handling of 401.
 
-**Fix:** Filters follow the route, notes stay in session storage, loaded pages show at once, and 401 opens the sign-in form. The line numbers of two file errors are still wrong.
+**Fix:** Filters follow the route, notes stay in session storage, loaded pages show at once, and 401 opens the sign-in form. A bundle's control character, or quote that is never closed, is reported at its own line; a quote that a later one closes is still reported there.
 
-**Test:** None.
+**Test:** `YamlNodeTest`; none for the console's state.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,6 +71,21 @@ class ImportWatermarkTest {
   void aMissingFileTrailerWithholdsTheWatermark() throws IOException {
     feed.importText(
         "a.hl7", "FHS\rBHS\r" + createMessage("NMD^N02", 2, "ZWM|202603051800") + "BTS|1\r");
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
+  @Test
+  void aFailedDownloadWithholdsTheWatermark() throws IOException {
+    for (String text :
+        List.of(
+            "{'resourceType': 'OperationOutcome', 'issue': [{'severity': 'fatal'}]}",
+            "{'resourceType': 'Bundle', 'link': [{'relation': 'next'}], 'entry': [{'resource': "
+                + RESULT
+                + "}]}")) {
+      feed.runCommand(
+          "import", "--watermark", WATERMARK, feed.writeFile("a.json", text.replace('\'', '"')));
+    }
 
     assertThat(feed.readWatermark()).isEqualTo("none");
   }

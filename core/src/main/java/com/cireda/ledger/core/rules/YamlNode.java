@@ -8,12 +8,14 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.error.YAMLException;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.reader.ReaderException;
 
 /**
  * A YAML node whose accessors fail with its line and path. Scalars are read as written, so a code
@@ -35,8 +37,16 @@ record YamlNode(Node node, String path) {
       }
       return new YamlNode(root, "bundle");
     } catch (MarkedYAMLException e) {
+      // An unclosed quote may be noticed only at the end of the text.
+      Mark context = e.getContextMark();
+      boolean isQuoted = context != null && "while scanning a quoted scalar".equals(e.getContext());
       throw new InvalidBundleException(
-          e.getProblemMark().getLine() + 1, "invalid YAML: " + e.getProblem());
+          (isQuoted ? e.getContextMark() : e.getProblemMark()).getLine() + 1,
+          "invalid YAML: " + (isQuoted ? "a quote is not closed" : e.getProblem()));
+    } catch (ReaderException e) {
+      String before = source.substring(0, Math.max(0, source.indexOf(e.getCodePoint())));
+      throw new InvalidBundleException(
+          (int) (before + " ").lines().count(), "invalid YAML: " + e.getMessage());
     } catch (YAMLException e) {
       throw new InvalidBundleException(1, "invalid YAML: " + e.getMessage());
     }

@@ -290,6 +290,7 @@ public final class FhirReader implements FeedReader {
           }
         }
       }
+      references.addDocument(document);
       if (!hasEntries) {
         entries.accept(line, MAPPER.createObjectNode().set("resource", document), List.of());
       }

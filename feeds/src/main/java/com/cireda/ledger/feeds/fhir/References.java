@@ -9,6 +9,8 @@ import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,11 +41,18 @@ public final class References {
 
   private static final String TEST_LABEL = "HTEST";
 
+  private enum DownloadState {
+    FAILED,
+    NEXT_PAGE,
+    LAST_PAGE
+  }
+
   private record Match(String url, ReferenceTarget target) {}
 
   private final Map<String, String> targets;
   private final Map<String, String> medicationUses;
   private final List<String> fileScopes;
+  private final Set<DownloadState> downloadStates;
   private final List<String> baseUrls = new ArrayList<>();
 
   /** The base URLs of all of the import's files. */
@@ -61,14 +70,21 @@ public final class References {
    *     an empty string if the resource depends on no Medication
    */
   public References(Map<String, String> targets, Map<String, String> medicationUses) {
-    this(targets, medicationUses, List.of(IMPORT_SCOPE), new HashSet<>());
+    this(
+        targets,
+        medicationUses,
+        List.of(IMPORT_SCOPE),
+        new HashSet<>(),
+        EnumSet.noneOf(DownloadState.class));
   }
 
   private References(
       Map<String, String> targets,
       Map<String, String> medicationUses,
       List<String> fileScopes,
-      Set<String> knownBaseUrls) {
+      Set<String> knownBaseUrls,
+      Set<DownloadState> downloadStates) {
+    this.downloadStates = downloadStates;
     this.targets = targets;
     this.medicationUses = medicationUses;
     this.fileScopes = fileScopes;
@@ -78,7 +94,11 @@ public final class References {
   /** Returns the view of one file. The ids are unique in the import and have no spaces. */
   public References selectFile(String fileId, String exportId) {
     return new References(
-        targets, medicationUses, List.of(fileId, exportId, IMPORT_SCOPE), knownBaseUrls);
+        targets,
+        medicationUses,
+        List.of(fileId, exportId, IMPORT_SCOPE),
+        knownBaseUrls,
+        downloadStates);
   }
 
   /**
@@ -160,6 +180,30 @@ public final class References {
     if (resource.has("medicationReference") || resource.has("medicationCodeableConcept")) {
       resolveMedication(resource, server, scopes);
     }
+  }
+
+  /** Notes what a top-level resource says about the completeness of its download. */
+  void addDocument(JsonNode document) {
+    if (document.path("resourceType").asText().equals("OperationOutcome")
+        && !Collections.disjoint(
+            document.path("issue").findValuesAsText("severity"), Set.of("error", "fatal"))) {
+      downloadStates.add(DownloadState.FAILED);
+    } else if (document.path("resourceType").asText().equals("Bundle")) {
+      downloadStates.add(
+          document.path("link").findValuesAsText("relation").contains("next")
+              ? DownloadState.NEXT_PAGE
+              : DownloadState.LAST_PAGE);
+    }
+  }
+
+  /** Returns how the input so far shows that it is incomplete, if it does. */
+  public Optional<String> findDownloadFailure() {
+    if (downloadStates.contains(DownloadState.FAILED)) {
+      return Optional.of("an OperationOutcome reports an error");
+    }
+    return downloadStates.equals(EnumSet.of(DownloadState.NEXT_PAGE))
+        ? Optional.of("every Bundle links to a next page, so the last page is missing")
+        : Optional.empty();
   }
 
   void addTestBundle(String bundleId) {

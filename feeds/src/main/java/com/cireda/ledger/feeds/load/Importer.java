@@ -130,6 +130,13 @@ public final class Importer {
         }
         loader.finishFile();
       }
+      Optional<String> failure = references.findDownloadFailure();
+      if (failure.isPresent()
+          && failedFileCount == 0
+          && (setsWatermark || hasWatermarkSegment.get())) {
+        messages.println("The download is incomplete: " + failure.get());
+        failedFileCount++;
+      }
       references.reportMedicationChanges(
           stateDirectory.resolve(LoadItem.computeDigest(session.sourceId()) + ".medications"),
           record -> loader.addItem(LoadItem.translateRecord("Medication", Format.FHIR, record)));

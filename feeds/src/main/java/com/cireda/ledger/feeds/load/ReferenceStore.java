@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.h2.mvstore.MVStore;
 import org.h2.mvstore.MVStoreException;
@@ -72,6 +73,10 @@ final class ReferenceStore implements AutoCloseable {
         throw new IOException(historyFile + ": " + e.getMessage(), e);
       }
     }
+  }
+
+  Optional<String> findDownloadFailure() {
+    return references.findDownloadFailure();
   }
 
   @Override
