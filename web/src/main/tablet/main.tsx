@@ -143,7 +143,7 @@ subscribeToState((wasCleared) => {
     const lostText = formatCount(listPending(view.state.outbox).length, "unsent decision");
     showWarning(`The browser's data was cleared, with ${lostText}. Sign in and repeat any.`);
   }
-  void loadView();
+  loadView().catch((failure: Error) => showWarning(failure.message));
 });
 void registerServiceWorker();
 void loadView();

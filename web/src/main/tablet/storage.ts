@@ -79,7 +79,9 @@ function completeState(stored?: TabletState | null): TabletState | null {
 }
 
 export async function loadState(): Promise<TabletState | null> {
-  return completeState(await (await database).get(STORE, KEY));
+  const transaction = (await database).transaction(STORE);
+  const [stored] = await Promise.all([transaction.store.get(KEY), transaction.done]);
+  return completeState(stored);
 }
 
 /** Calls `listener` after each change by any tab, this one included. Returns the unsubscriber. */
