@@ -8,6 +8,7 @@ import com.cireda.ledger.client.ClusterFile;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +21,24 @@ class RuleUpgradeTest {
   private static final Fixture FIXTURE = new Fixture(Fixture.ROOT.resolve("0.1.0"));
 
   @Test
-  void statusAsksForTheUpgradeWhichChangesNoEarlierAnswer(@TempDir Path parent) throws IOException {
+  void startUpgradesReleasedRulesAndTheCommandReplacesEditedOnes(@TempDir Path parent)
+      throws IOException {
     Path directory = parent.resolve("cluster");
     try (var cluster = new EmbeddedCluster(directory)) {
       FIXTURE.extractData(Fixture.Part.LOG, Fixture.configureNode(cluster, "configure"));
-      assertThat(startNode(cluster).path("warnings").toString()).contains("cireda rules upgrade");
+      assertThat(startNode(cluster).path("warnings")).isEmpty();
+      // The fixture's rules differ from the released ones only in this rule's version, 11.
+      String upgraded = runCommand("rules", "show", "--dir", directory).output();
+      assertThat(upgraded).contains("format: 2", "id: metformin-renal\n    version: 12");
       List<JsonNode> earlierAnswers = readEarlierAnswers(directory);
 
-      // The fixture's rules were edited.
+      Path editedFile = parent.resolve("edited.yaml");
+      Files.writeString(
+          editedFile,
+          upgraded
+              .replace("version: 12", "version: 13")
+              .replace("last.below(45.0)", "last.below(50.0)"));
+      runCommand("rules", "activate", "--dir", directory, editedFile).requireSuccess();
       assertThat(runCommand("rules", "upgrade", "--dir", directory).errorOutput())
           .contains("Merge your edits");
       runCommand("rules", "upgrade", "--dir", directory, "--replace").requireSuccess();
@@ -35,7 +46,7 @@ class RuleUpgradeTest {
       cluster.stopNode(Fixture.NODE_ID);
       assertThat(startNode(cluster).path("warnings")).isEmpty();
       assertThat(runCommand("rules", "show", "--dir", directory).output())
-          .contains("format: 2", "id: metformin-renal\n    version: 12");
+          .contains("last.below(45.0)", "id: metformin-renal\n    version: 14");
       assertThat(runCommand("terminology", "show", "--dir", directory).output())
           .contains("'RxNorm 2026");
       assertThat(readEarlierAnswers(directory)).isNotEmpty().isEqualTo(earlierAnswers);
