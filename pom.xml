@@ -26,6 +26,8 @@
   </modules>
 
   <properties>
+    <!-- One test JVM per five CPUs. -->
+    <forkCount>0.2C</forkCount>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
 
@@ -241,7 +243,7 @@
         <native.os>osx</native.os>
       </properties>
     </profile>
-    <!-- Tests with the tag "slow" run when -Dtest names them, or side by side with -Dslow. -->
+    <!-- Tests with the tag "slow" run when -Dtest names them, or with -Dslow. -->
     <profile>
       <id>without-slow-tests</id>
       <activation>
@@ -263,7 +265,6 @@
       <properties>
         <groups>slow</groups>
         <excludedGroups/>
-        <forkCount>0.2C</forkCount>
       </properties>
     </profile>
     <!-- -Dquick only compiles and packages: no tests, no format check, no static analysis. -->
