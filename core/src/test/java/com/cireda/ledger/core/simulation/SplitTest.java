@@ -156,6 +156,70 @@ class SplitTest {
     assertThat(ledger.readDemographics("d")).isEqualTo(DECEASED);
   }
 
+  @Test
+  void stewardsCorrectedDeathOutlivesItsReportAndAnUndoneMerge() {
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 9));
+    ledger.putMember("a", DECEASED);
+    ledger.sendUpdate("ehr", "a", MARY);
+    ledger.sendUpdate("ehr", "c", DECEASED);
+    ledger.removeDeath("c");
+    ledger.putMember("c", DECEASED);
+    for (String memberId : List.of("a", "c")) {
+      ledger.mergeMember(memberId, "b");
+      ledger.restoreMember(memberId);
+      assertThat(ledger.readDemographics(memberId)).isEqualTo(DECEASED);
+      assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+    }
+  }
+
+  @Test
+  void splitFromADeceasedMemberRestoresNoRemovedDeath() {
+    ledger.putMember("c", DECEASED);
+    ledger.putMember("b", addDeath(MARY, 9));
+    ledger.mergeMember("c", "a");
+    ledger.removeDeath("a");
+    ledger.mergeMember("a", "b");
+    ledger.splitMember(
+        "b",
+        List.of(
+            listIdentifiers("a").getFirst(),
+            listIdentifiers("c").getFirst(),
+            listIdentifiers("c").getLast()),
+        "a");
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  @Test
+  void splitInTwoStepsRepeatsNothingThatAStewardOverruled() {
+    ledger.mergeMember("c", "a");
+    ledger.sendUpdate("ehr", "c", addDeath(withBirthDate("1938-03-04"), 5));
+    ledger.removeDeath("a");
+    ledger.putMember("a", MARY);
+    ledger.mergeMember("a", "b");
+    ledger.restoreMember("a");
+    ledger.splitMember("b", listIdentifiers("c"), "a");
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  @Test
+  void stewardsEditStaysAlthoughASourceOnceStatedItsValue() {
+    ledger.sendUpdate("ehr", "a", withBirthDate("1959-03-04"));
+    ledger.sendUpdate("ehr", "a", withBirthDate("1960-03-04"));
+    ledger.putMember("a", withBirthDate("1959-03-04"));
+    ledger.splitMember("a", listIdentifiers("a").subList(0, 1), "new");
+    assertThat(ledger.readDemographics("a")).isEqualTo(withBirthDate("1959-03-04"));
+  }
+
+  @Test
+  void identifierThatStaysCanStillBeCorrected() {
+    ledger.sendUpdate("lab", "b", MARY);
+    ledger.mergeMember("c", "a");
+    ledger.sendUpdate("ehr", "c", MARY);
+    ledger.mergeMember("a", "b");
+    ledger.restoreMember("a");
+    assertThat(ledger.sendUpdate("ehr", "c", withBirthDate("1959-03-04"))).isEqualTo(Status.LINKED);
+  }
+
   /** Omits the date of death, about which two sources may disagree. */
   private static List<Object> describePerson(IdentityLedger target, String patientId) {
     Demographics demographics = target.readDemographics(target.readHolder(patientId));

@@ -40,7 +40,12 @@ final class EnrolmentPlan {
   /** A member as it will be, and the identifiers that it gains. */
   private record Enrolment(Member member, List<Identifier> added, boolean confirmed) {}
 
+  private final boolean isStewardEdit;
   private int attemptCount;
+
+  EnrolmentPlan(boolean isStewardEdit) {
+    this.isStewardEdit = isStewardEdit;
+  }
 
   Proposal createProposal(Snapshot snapshot, List<MemberPatch> members) {
     var proposal = new Proposal();
@@ -117,7 +122,7 @@ final class EnrolmentPlan {
   }
 
   /** Omits the members that the request leaves as they are. */
-  private static List<Enrolment> listEnrolments(
+  private List<Enrolment> listEnrolments(
       Snapshot snapshot, List<MemberPatch> members, Proposal proposal) {
     var enrolments = new ArrayList<Enrolment>(members.size());
     Map<Identifier, String> owners = HashMap.newHashMap(2 * members.size());
@@ -131,6 +136,12 @@ final class EnrolmentPlan {
         IdentityPlan.requireNotMerged(existing);
       }
       Demographics demographics = planDemographics(snapshot, patch, existing, added, proposal);
+      if (isStewardEdit
+          && existing != null
+          && requested.getDemographics().hasDeceasedAt()
+          && !DeathReports.hasEqualDeaths(existing.getDemographics(), demographics)) {
+        markReportsRedundant(snapshot, existing, proposal);
+      }
       Member member =
           (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
               .setMemberId(requested.getMemberId())
@@ -150,6 +161,23 @@ final class EnrolmentPlan {
       }
     }
     return enrolments;
+  }
+
+  private static void markReportsRedundant(Snapshot snapshot, Member member, Proposal proposal) {
+    for (SourcePatient patient :
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(member.getIdentifiersList())) {
+      if (patient.getCurrent().hasDeceasedAt()) {
+        proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
+        proposal
+            .editCatalog()
+            .addSourcePatients(
+                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.REDUNDANT));
+      }
+    }
   }
 
   /** A death that was reported before its identifier is {@code added} reaches the member. */

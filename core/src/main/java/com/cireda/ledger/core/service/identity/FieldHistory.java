@@ -27,7 +27,7 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
     MemberVersion version = versions.next();
     while (versions.hasNext()) {
       MemberVersion previous = versions.next();
-      if (isRetainedWrite(field, version, previous.member())) {
+      if (isRetainedWrite(field, version, previous)) {
         break;
       }
       version = previous;
@@ -35,7 +35,9 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
     return field.getValue(version.member().getDemographics());
   }
 
-  private boolean isRetainedWrite(DemographicField field, MemberVersion version, Member previous) {
+  private boolean isRetainedWrite(
+      DemographicField field, MemberVersion version, MemberVersion earlier) {
+    Member previous = earlier.member();
     Demographics written = version.member().getDemographics();
     // A split that took identifiers away only restored an earlier value.
     if (field.hasEqualValues(written, previous.getDemographics())
@@ -45,13 +47,22 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
     return listPatients(version.member().getIdentifiersList()).stream()
             .noneMatch(patient ->
                 !retained.contains(patient.getIdentifier())
-                    && isAuthor(patient, field, version, previous.getDemographics()))
+                    && isAuthor(patient, field, version, earlier))
         || listPatients(List.copyOf(retained)).stream()
             .anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), written));
   }
 
   private boolean isAuthor(
-      SourcePatient patient, DemographicField field, MemberVersion version, Demographics replaced) {
+      SourcePatient patient,
+      DemographicField field,
+      MemberVersion version,
+      MemberVersion previous) {
+    Demographics replaced = previous.member().getDemographics();
+    // A split applies corrections that are older than the version that it replaces.
+    long earliestTime =
+        previous.member().getIdentityVersion() == version.member().getIdentityVersion()
+            ? previous.systemTime()
+            : 0;
     Demographics written = version.member().getDemographics();
     // Filling in a blank is no correction, and releases before 0.3.0 recorded none. Their author
     // has
@@ -65,7 +76,8 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
                 .anyMatch(accepted -> field.hasEqualValues(accepted, replaced)))
         || patient.getCorrectionsList().stream()
             .anyMatch(correction ->
-                correction.getSystemTime() < version.systemTime()
+                correction.getSystemTime() >= earliestTime
+                    && correction.getSystemTime() < version.systemTime()
                     && field.hasEqualValues(correction.getValues(), written));
   }
 

@@ -37,9 +37,10 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   }
 
   /**
-   * Returns the first of the merges that brought {@code identifier} here, or else its link time.
+   * Returns the first of the merges that brought {@code identifier} here since it left {@code
+   * targetId}, or else its link time.
    */
-  long findJoinTime(Identifier identifier) {
+  long findJoinTime(Identifier identifier, String targetId) {
     long linkTime = findLinkTime(List.of(identifier));
     long joinTime = linkTime;
     while (true) {
@@ -48,6 +49,9 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
       if (!Keys.isMember(holder)
           || snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty()) {
         return joinTime;
+      }
+      if (holder.equals(targetId)) {
+        return linkTime;
       }
       joinTime = linkTime;
       linkTime = new MemberHistory(before, holder).findLinkTime(List.of(identifier));

@@ -65,7 +65,7 @@ public final class PatientService {
   public Committed<List<PatientOutcome>> registerPatients(
       Principal principal, String sourceId, List<PatientStatement> statements, Options options) {
     var outcomes = new ArrayList<PatientOutcome>();
-    var enrolments = new EnrolmentPlan();
+    var enrolments = new EnrolmentPlan(/* isStewardEdit= */ false);
     Position position =
         transactions.commitPlan(
             principal,
@@ -101,7 +101,7 @@ public final class PatientService {
   public Committed<Boolean> applyEvent(
       Principal principal, String sourceId, IdentityEvent event, boolean enroll) {
     var step = new AtomicReference<Step>();
-    var enrolments = new EnrolmentPlan();
+    var enrolments = new EnrolmentPlan(/* isStewardEdit= */ false);
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           var events = new IdentityEvents(snapshot, sourceId);

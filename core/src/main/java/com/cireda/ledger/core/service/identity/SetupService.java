@@ -31,7 +31,7 @@ public final class SetupService {
   /** Creates or updates members. It adds identifiers and never removes one. */
   public long applyEnrolments(Principal admin, List<MemberPatch> patches) {
     requireDistinct("memberId", patches, patch -> patch.member().getMemberId());
-    var plan = new EnrolmentPlan();
+    var plan = new EnrolmentPlan(/* isStewardEdit= */ true);
     return commitChange(admin, snapshot -> plan.createProposal(snapshot, patches));
   }
 

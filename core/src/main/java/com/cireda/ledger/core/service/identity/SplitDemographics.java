@@ -85,7 +85,11 @@ final class SplitDemographics {
       patients.add((isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build());
     }
     for (SourcePatient patient : kept) {
-      SourcePatient updated = removeAccepted(patient, targetDemographics, keptDemographics).build();
+      SourcePatient.Builder staying = removeAccepted(patient, targetDemographics, keptDemographics);
+      String checkedId =
+          snapshot.catalog().getDirectory().resolveMerges(patient.getMemberId(), snapshot.asOf());
+      SourcePatient updated =
+          (checkedId.equals(from.getMemberId()) ? staying.setMemberId(checkedId) : staying).build();
       if (!updated.equals(patient)) {
         patients.add(updated);
       }
@@ -197,7 +201,7 @@ final class SplitDemographics {
 
   private long findJoinTime(SourcePatient patient) {
     return origin == null
-        ? getHistory(from).findJoinTime(patient.getIdentifier())
+        ? getHistory(from).findJoinTime(patient.getIdentifier(), change.getIntoMemberId())
         : getHistory(origin).findMergeTime();
   }
 
@@ -223,6 +227,12 @@ final class SplitDemographics {
     String survivorId = followsTarget ? change.getIntoMemberId() : from.getMemberId();
     return placements.stream()
         .filter(placement -> placement.survivorId().equals(survivorId))
+        // A steward's removal of the death changed only the member that it was merged into.
+        .filter(placement ->
+            snapshot
+                .getMember(placement.member().getMergedInto())
+                .getDemographics()
+                .hasDeceasedAt())
         .flatMapToLong(placement -> getHistory(placement.member()).findStewardDeath().stream());
   }
 
