@@ -1,4 +1,4 @@
-# A valid quoted note stopped its file
+# A valid quoted note stops its file (open)
 
 **Who found it:** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause:** The check only counted separators.
 
-**Fix:** The field's first line must also complete its row exactly.
+**Fix:** None. Requiring the field's first line to complete its row let an unclosed quote swallow rows silently (LB2, found by a model tester), which is worse, so it was undone.
 
-**Test:** `QuarantineItemTest.aQuotedNoteWithManySeparatorsIsNoError`.
+**Test:** `QuarantineItemTest.aQuotedNoteWithManySeparatorsIsNoError`, expected to fail.

@@ -134,4 +134,12 @@ class MllpDeliveryTest {
   private static String toFrame(String message) {
     return "\u000b" + message + "\u001c\r";
   }
+
+  @Test
+  void aVerticalTabInAMessageStartsNoFrame() throws Exception {
+    String message = ANSWERED + "NTE|1||first\u000bsecond\r";
+    exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(message));
+
+    assertThat(saved).containsExactly(message);
+  }
 }

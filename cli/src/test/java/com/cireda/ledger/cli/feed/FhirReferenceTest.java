@@ -62,7 +62,9 @@ class FhirReferenceTest {
   void aMedicationThatChangesWithoutItsOrderFlagsThePatient() throws IOException {
     feed.importText("a.ndjson", createMedication(AMLODIPINE) + createOrder("1", "@", "active"))
         .requireSuccess();
-    feed.importText("b.ndjson", createMedication(AMLODIPINE)).requireSuccess();
+    feed.importText(
+            "b.ndjson", createMedication(AMLODIPINE).replace("}]", "}, {\"code\": \"local\"}]"))
+        .requireSuccess();
 
     assertThat(feed.importText("c.ndjson", createMedication(METFORMIN)).exitCode()).isEqualTo(1);
     assertThat(feed.readQuarantine().getFirst().at("/patientIds/0").asText())
@@ -146,6 +148,7 @@ class FhirReferenceTest {
         createBundle(createEntry("urn:uuid:1", createResult("1", "Patient/@", 95)))
             .replaceFirst("}\n\\z", ", \"meta\": {\"security\": [{\"code\": \"HTEST\"}]}}"));
 
+    feed.runCommand("quarantine replay");
     assertThat(feed.readQuarantine()).singleElement().asString().contains("HTEST");
   }
 

@@ -9,6 +9,7 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -194,6 +195,7 @@ class QuarantineItemTest {
   }
 
   @Test
+  @KnownIssue("LA12")
   void aQuotedNoteWithManySeparatorsIsNoError() throws IOException {
     feed.importText(
             "a.csv",
@@ -209,5 +211,17 @@ class QuarantineItemTest {
     feed.importText("a.hl7", createMessage("ADT^A18", 1, "PID|1||@a\rMRG|@b"));
 
     assertThat(readItemField("types")).contains("lab", "medicationDispense", "allergy");
+  }
+
+  @Test
+  void aPostedResourceIsKeptWithItsRequest() throws IOException {
+    feed.importText(
+        "a.json",
+        createBundle(
+            "{\"request\": {\"method\": \"POST\"}, \"resource\": "
+                + createResult("1", "Patient/@", 24).replace("final", "wrong")
+                + "}"));
+
+    assertThat(feed.readQuarantine().getFirst().get("content").asText()).contains("POST");
   }
 }

@@ -2,7 +2,6 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
-import com.google.common.base.CharMatcher;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -146,15 +145,11 @@ public final class DelimitedReader implements FeedReader {
     }
   }
 
-  /** Whether a field's first line completes its row, and its separators make a whole row. */
   private static boolean hasSwallowedRow(List<String> fields, char separator, int columnCount) {
-    CharMatcher separators = CharMatcher.is(separator);
-    for (int index = 0; index < fields.size(); index++) {
-      String field = fields.get(index);
+    for (String field : fields) {
       if (field.length() >= columnCount
           && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-          && separators.countIn(field) >= columnCount - 1
-          && separators.countIn(field.lines().findFirst().orElse("")) == columnCount - 1 - index) {
+          && field.chars().filter(character -> character == separator).count() >= columnCount - 1) {
         return true;
       }
     }

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits bundles and NDJSON into resources. HAPI reads a bundle whole, so Jackson streams it. */
 public final class FhirReader implements FeedReader {
+  /** The content of such a record lacks the label, so it must not be replayed unchanged. */
+  public static final String TEST_BUNDLE_CAUSE =
+      "the label HTEST marks its bundle as test data, which is not loaded";
+
   /** What the default heap can copy a few times. */
   private static final int STRING_LENGTH_MAX = 48_000_000;
 
@@ -105,9 +109,7 @@ public final class FhirReader implements FeedReader {
 
   private FeedRecord createRecord(long line, JsonNode entry, List<String> bundleIds) {
     FeedRecord record = createEntryRecord(line, entry, bundleIds);
-    return references.isTestData(bundleIds)
-        ? record.withRefusal("the label HTEST marks its bundle as test data, which is not loaded")
-        : record;
+    return references.isTestData(bundleIds) ? record.withRefusal(TEST_BUNDLE_CAUSE) : record;
   }
 
   private FeedRecord createEntryRecord(long line, JsonNode entry, List<String> bundleIds) {
@@ -149,7 +151,7 @@ public final class FhirReader implements FeedReader {
     return new FeedRecord(
         line,
         json.length(),
-        () -> json,
+        () -> isPosted ? formatPost(json) : json,
         translation -> {
           try {
             translator.translateResource(
@@ -162,6 +164,12 @@ public final class FhirReader implements FeedReader {
           }
         },
         isPatient);
+  }
+
+  private static String formatPost(String resource) {
+    return "{\"resourceType\":\"Bundle\",\"entry\":[{\"request\":{\"method\":\"POST\"},\"resource\":"
+        + resource
+        + "}]}";
   }
 
   /** An invalid Patient is still compared with its member, if its demographics are readable. */

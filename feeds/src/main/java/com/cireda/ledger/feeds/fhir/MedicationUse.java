@@ -16,6 +16,7 @@ record MedicationUse(
     String medicationUrl,
     long updatedAt,
     List<String> codes,
+    int ingredientCount,
     String patientId,
     List<String> types) {
   static MedicationUse parse(String text) {
@@ -41,11 +42,12 @@ record MedicationUse(
     if (!medication.isOnServer() || medication.updatedAt() < updatedAt) {
       return Optional.empty();
     }
-    List<String> newCodes = listCodes(References.parseJson(medication.value()));
+    JsonNode current = References.parseJson(medication.value());
+    List<String> newCodes = listCodes(current);
     String cause =
         "%s took the codes %s from %s, which now has %s; import a new version of it, then resolve this item"
             .formatted(resourceUrl, codes, medicationUrl, newCodes);
-    return newCodes.equals(codes)
+    return (newCodes.containsAll(codes) && current.path("ingredient").size() == ingredientCount)
         ? Optional.empty()
         : Optional.of(
             FeedRecord.of(

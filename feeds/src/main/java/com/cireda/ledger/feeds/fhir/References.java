@@ -270,6 +270,7 @@ public final class References {
                     match.url(),
                     match.target().updatedAt(),
                     MedicationUse.listCodes(medication),
+                    medication.path("ingredient").size(),
                     outline.patientId(),
                     outline.factTypes())
                 .format()

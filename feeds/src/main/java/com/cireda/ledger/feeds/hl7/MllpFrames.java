@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.hl7;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,9 @@ public final class MllpFrames {
     var frame = new StringBuilder();
     while (true) {
       int next = readByte();
-      if (next < 0 || next == START || next == END) {
+      if (next < 0
+          || (next == START && (frame.indexOf("MSH") < 0 || isBeforeHeader()))
+          || next == END) {
         isInOversizeFrame = false;
         if (next == END && !frame.isEmpty()) {
           return frame.toString();
@@ -49,6 +52,21 @@ public final class MllpFrames {
         frame.append((char) next);
       }
     }
+  }
+
+  /** Inside a message, a start mark without a header after it is a vertical tab in its text. */
+  private boolean isBeforeHeader() {
+    input.mark(4);
+    var name = new StringBuilder();
+    for (int next = readByte(); next >= 'A' && name.length() < 3; next = readByte()) {
+      name.append((char) next);
+    }
+    try {
+      input.reset();
+    } catch (IOException _) {
+      return true;
+    }
+    return Set.of("MSH", "BHS", "FHS").contains(name.toString());
   }
 
   /** A reset ends the stream, so that the frame that it interrupts is kept. */

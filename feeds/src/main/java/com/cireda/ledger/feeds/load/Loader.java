@@ -95,6 +95,12 @@ final class Loader {
     if (!events.isEmpty()) {
       sendOpenBatch();
       finishRegistration();
+      // A repeated deletion covers the ids that were merged when it was first saved.
+      inFlight.stream()
+          .filter(batch ->
+              batch.items().stream()
+                  .anyMatch(sent -> !sent.listInstructions(MergedIdRetraction.class).isEmpty()))
+          .forEach(batch -> Tasks.joinTask(batch.task()));
       var items = new ArrayList<>(List.of(item));
       // A changed id joins the member of the old one.
       registrar.registerPatients(

@@ -11,6 +11,7 @@ import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.Translation;
+import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.hl7.MllpFrames;
@@ -85,6 +86,9 @@ public final class TextLoader {
     Optional<Format> format = Format.findByName(item.format());
     if (format.isEmpty()) {
       return List.of("the item has no FHIR, HL7 v2 or CSV content: " + item.cause());
+    }
+    if (correction == null && item.cause().contains(FhirReader.TEST_BUNDLE_CAUSE)) {
+      return List.of(item.cause());
     }
     if (correction == null && item.cause().contains(Translation.TRUNCATION_MARK)) {
       return List.of(
