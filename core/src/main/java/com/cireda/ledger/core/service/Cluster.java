@@ -76,4 +76,7 @@ public interface Cluster {
    * rendered. The rows that it reads are reserved without this call.
    */
   default void reserveMemory(long byteCount) {}
+
+  /** Frees what the calling request has reserved, once it has dropped those rows. */
+  default void releaseMemory() {}
 }

@@ -106,25 +106,33 @@ final class SyncPlan {
     return proposal;
   }
 
-  /**
-   * A token that a reassignment replaced is accepted only with the actions or packages of its time.
-   */
+  /** A token that a reassignment replaced cannot act on later packages. */
   Credential authenticateDevice(Snapshot snapshot) {
     OptionalLong reassignedAt = snapshot.findReassignmentTime(device);
     isUploadOnly = reassignedAt.isPresent();
     if (!isUploadOnly) {
       return snapshot.authenticatePrincipal(device);
     }
-    if ((request.actions().isEmpty() && request.held().isEmpty())
-        || request.actions().stream()
-            .mapToLong(action -> PackageIds.parseSystemTime(action.getPackageId()))
-            .anyMatch(
-                issuedAt -> issuedAt >= reassignedAt.getAsLong() && issuedAt <= snapshot.asOf())) {
-      throw new LedgerException(
-          LedgerException.Code.UNAUTHENTICATED,
-          "the device was reassigned, and needs the token of that registration");
+    if (request.actions().stream()
+        .mapToLong(action -> PackageIds.parseSystemTime(action.getPackageId()))
+        .anyMatch(
+            issuedAt -> issuedAt >= reassignedAt.getAsLong() && issuedAt <= snapshot.asOf())) {
+      throw createReassignedException();
     }
     return snapshot.authenticateUploader(device);
+  }
+
+  /** Refuses a replaced token that has nothing left. Its committed sync confirms the recalls. */
+  void checkTokenAfterCommit() {
+    if (isUploadOnly && request.actions().isEmpty() && request.held().isEmpty()) {
+      throw createReassignedException();
+    }
+  }
+
+  private static LedgerException createReassignedException() {
+    return new LedgerException(
+        LedgerException.Code.UNAUTHENTICATED,
+        "the device was reassigned, and needs the token of that registration");
   }
 
   /** Whether a reassignment has replaced the request's token. */

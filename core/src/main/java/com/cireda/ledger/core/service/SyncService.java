@@ -128,6 +128,7 @@ public final class SyncService {
       RenderedVersions rendered,
       Executor eventLoop,
       Executor workers) {
+    plan.checkTokenAfterCommit();
     Position position = commit.commit().position();
     Supplier<SyncAssembly> assembly =
         Suppliers.memoize(() ->

@@ -47,7 +47,8 @@ public final class RefusedFacts {
         byte[] ownPrefix = encodeKeyPrefix(sourceId, refusedAt, holder);
         Fact fact = Messages.parse(Fact.parser(), row.value());
         if (Arrays.mismatch(ownPrefix, row.key()) == ownPrefix.length
-            && markers.contains(createMarker(fact))) {
+            && markers.contains(createMarker(fact))
+            && !isReplacedMarker(fact, replacedMarkers)) {
           byteCount += row.value().length;
           if (restored.addFacts(fact).getFactsCount() > ChartLimits.MAX_IDENTIFIER_FACT_COUNT
               || byteCount > ChartLimits.MAX_IDENTIFIER_BYTES) {
@@ -85,6 +86,12 @@ public final class RefusedFacts {
             .append(restored)
             .transform(block -> Chart.newBuilder().addBlocks(block).build().toByteArray())
             .toList());
+  }
+
+  /** A full chart also refuses its own markers, when it compacts its tail again. */
+  private static boolean isReplacedMarker(Fact fact, Set<Map.Entry<Fact, Long>> markers) {
+    return markers.contains(
+        Map.entry(fact.toBuilder().clearSystemTime().build(), fact.getSystemTime()));
   }
 
   private static Fact createMarker(Fact fact) {

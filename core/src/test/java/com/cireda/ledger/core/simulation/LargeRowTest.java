@@ -62,6 +62,7 @@ class LargeRowTest {
           Cluster.class,
           (_, method, arguments) -> {
             Object result = method.invoke(gateway, arguments);
+            this.releaseCount += method.getName().equals("releaseMemory") ? 1 : 0;
             if (method.getName().equals("readRows")) {
               recordAnswers((List<?>) result);
             }
@@ -72,6 +73,7 @@ class LargeRowTest {
   private Principal device;
   private List<PackageView> packages;
   private long maxReadBytes;
+  private int releaseCount;
 
   @BeforeEach
   void setUp() {
@@ -192,6 +194,16 @@ class LargeRowTest {
       cursor = page.nextCursor();
     }
     assertThat(reviewCount).isEqualTo(MEMBER_COUNT);
+  }
+
+  @Test
+  void previewStreamsEventsAndReleasesEachBatch() {
+    saveLargeActions();
+    ledger
+        .getRules()
+        .previewBundle(
+            ROOT, RuleBundles.readBundledSource(), new PageRequest(OptionalLong.empty(), "", 200));
+    assertThat(releaseCount).isEqualTo(2);
   }
 
   /** Apply runs the same scan for a retraction, while the partition's other members wait. */

@@ -56,7 +56,11 @@ class MovedFactsReadTest {
     Fact large = fact.clone().setDisplay("x".repeat(ChartLimits.MAX_BYTES)).build();
     long systemTime = 0;
     for (Fact next :
-        List.of(large, fact.build(), fact.setPatientId("moved").setCode("small").build())) {
+        List.of(
+            large,
+            fact.build(),
+            fact.setPatientId("moved").setCode("small").build(),
+            fact.setPatientId("kept").build())) {
       var block = ChartBlock.newBuilder().setSystemTime(++systemTime).addFacts(next);
       new ChartWriter(store)
           .appendMoved(

@@ -110,6 +110,14 @@ public final class NodeCluster implements Cluster {
     }
   }
 
+  @Override
+  public void releaseMemory() {
+    WorkingMemory.Reservation reservation = WorkingMemory.findCurrent();
+    if (reservation != null) {
+      reservation.releaseBytes();
+    }
+  }
+
   /** Rows for which the request must wait are dropped meanwhile, and read again. */
   @SuppressWarnings("UnusedVariable") // An interpreted frame would keep the rows reachable.
   private static List<List<Row>> readWithinMemory(

@@ -108,6 +108,11 @@ class AccessRecordTest {
         "{'changeId': 'shown', 'fromMemberId': 'shown-twice', 'intoMemberId': 'shown', 'reason': 'Same person'}");
     String steward = node.putUser("shown", "steward");
 
+    node.post(
+        "/v1/sources/shown-lab/observations",
+        patient.labToken,
+        "{'observations': [], 'quarantine': [{'quarantineId': 'q', 'cause': 'Unreadable', 'patientIds': ['shown']}]}");
+    node.get("/v1/sources/shown-lab/quarantine", steward);
     node.get("/v1/sources/shown-lab/patients/shown/merged-ids", steward);
     node.get("/v1/sources/shown-lab/patients/shown/facts", steward);
     node.get("/v1/identity/changes/shown/trace", steward);
@@ -124,6 +129,7 @@ class AccessRecordTest {
         .filteredOn(record -> record.path("actor").asText().equals("user:shown"))
         .map(record -> record.path("operation").asText())
         .containsExactly(
+            "listQuarantine",
             "readMergedIds",
             "readPatientFacts",
             "trace",

@@ -144,7 +144,10 @@ class CdsHooksTest {
   void comparesAPatientThatIsPrefetchedInABundle() {
     new TestPatient(node, "bundled");
     String entry = "{'resource': {'resourceType': 'Patient', 'birthDate': '%s'}}";
-    String call = formatCall("bundled", "{'resourceType': 'Bundle', 'entry': [%s]}");
+    String call =
+        formatCall(
+            "bundled",
+            "{'resourceType': 'Bundle', 'entry': [{'resource': {'resourceType': 'Practitioner', 'gender': 'male'}}, %s]}");
     node.post(SERVICE, ADMIN, call.formatted(entry.formatted("1948-03-05")));
     for (String entries :
         List.of(

@@ -128,6 +128,27 @@ class SyncExplanationTest {
   }
 
   @Test
+  void earlierTokenOfAReassignedDeviceConfirmsItsRecalls() {
+    var tablet = new TestTablet(node, new TestPatient(node, "confirming"));
+    JsonNode payload = tablet.downloadPayload();
+    new TestPatient(node, "confirming-twice");
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'confirming', 'fromMemberId': 'confirming-twice', 'intoMemberId': 'confirming', 'reason': 'Same person'}");
+    node.putDevice(tablet.deviceId, "next");
+    tablet.sendSync(formatHeld(payload, ""));
+    node.tryPost("/v1/devices/" + tablet.deviceId + "/sync", tablet.token, "{}")
+        .assertProblem(401, "unauthenticated");
+    assertThat(
+            node.get("/v1/identity/changes/confirming/trace", ADMIN)
+                .json()
+                .findValues("confirmedAt"))
+        .singleElement()
+        .matches(JsonNode::isTextual);
+  }
+
+  @Test
   void earlierTokenOfAReassignedDeviceOnlyUploadsItsOwnActions() {
     var patient = new TestPatient(node, "earlier-holder");
     var tablet = new TestTablet(node, patient);

@@ -77,6 +77,13 @@ public final class ReadService {
             .catalog()
             .getQuarantine()
             .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit());
+    transactions.auditMembers(
+        user,
+        "listQuarantine",
+        items.stream()
+            .flatMap(item -> item.getPatientIdsList().stream())
+            .distinct()
+            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
     return Page.ofIds(snapshot.asOf(), items, page.limit(), QuarantineItem::getQuarantineId);
   }
 
@@ -85,9 +92,16 @@ public final class ReadService {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
     snapshot.getSource(sourceId);
-    return Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
-        .readPage(
-            page, rows -> Messages.parseAll(Fact.parser(), rows).stream().map(List::of).toList());
+    Page<Fact> facts =
+        Pager.ofAllPartitions(snapshot, Table.QUARANTINED_FACTS, Keys.encode(sourceId))
+            .readPage(
+                page,
+                rows -> Messages.parseAll(Fact.parser(), rows).stream().map(List::of).toList());
+    transactions.auditMembers(
+        user,
+        "listQuarantine",
+        facts.items().stream().map(fact -> snapshot.getHolder(sourceId, fact.getPatientId())));
+    return facts;
   }
 
   public Page<Member> listMembers(Principal user, String prefix, PageRequest page) {

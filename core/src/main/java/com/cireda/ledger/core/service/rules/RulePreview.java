@@ -71,6 +71,8 @@ final class RulePreview {
     var changes = new ArrayList<RuleChange>();
     String cursor = page.cursor();
     for (int batch = 0; batch < MAX_BATCH_COUNT; batch++) {
+      // Concurrent previews take turns by the batch.
+      snapshot.cluster().releaseMemory();
       List<Member> members =
           snapshot
               .catalog()

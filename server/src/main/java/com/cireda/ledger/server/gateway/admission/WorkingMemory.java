@@ -100,7 +100,7 @@ public final class WorkingMemory {
       }
     }
 
-    void releaseBytes() {
+    public void releaseBytes() {
       synchronized (WorkingMemory.this) {
         usedBytes -= heapBytes;
         freePermitCount += hasPermit ? 1 : 0;

@@ -47,7 +47,7 @@ public final class SyncRoutes {
         Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess)
             .withPriority(Priority.SYNC),
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet())
-            .withPriority(Priority.INTERACTIVE));
+            .withPriority(Priority.SYNC));
   }
 
   private CompletableFuture<Reply> startSync(Request request, Executor eventLoop) {

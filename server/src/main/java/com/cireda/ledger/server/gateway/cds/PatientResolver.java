@@ -90,7 +90,7 @@ final class PatientResolver {
                 entry ->
                     entry
                         .ignoreUnknownFields()
-                        .findObject("resource", PatientResolver::readPatient))
+                        .findObject("resource", PatientResolver::readEntryResource))
             .orElse(List.of())
             .stream()
             .flatMap(Optional::stream)
@@ -101,5 +101,16 @@ final class PatientResolver {
       throw Problem.PATIENT_UNAVAILABLE.toException("prefetch.patient describes several patients");
     }
     return patients.isEmpty() ? Demographics.getDefaultInstance() : patients.getFirst();
+  }
+
+  /** A search may include other resources, such as the patient's organization. */
+  private static Demographics readEntryResource(JsonFields resource) {
+    return resource
+            .ignoreUnknownFields()
+            .find("resourceType", Texts::checkLabel)
+            .orElse("Patient")
+            .equals("Patient")
+        ? readPatient(resource)
+        : Demographics.getDefaultInstance();
   }
 }
