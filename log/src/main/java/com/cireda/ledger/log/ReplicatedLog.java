@@ -71,6 +71,11 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   void vouchForDisk();
 
+  /**
+   * Records on a sole voter's disk that its next process must continue with the successor history.
+   */
+  void recordSuccessor() throws IOException;
+
   /** Transfers leadership if possible, then stops. Pending submissions fail. */
   @Override
   void close();

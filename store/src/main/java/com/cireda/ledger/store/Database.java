@@ -60,6 +60,7 @@ final class Database implements AutoCloseable {
   private final RocksDB database;
   private final ColumnFamilies families;
   private final int factsFamilyId;
+  private final OpenRecord openRecord;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
@@ -73,7 +74,14 @@ final class Database implements AutoCloseable {
   private volatile @Nullable StoreException failure;
   private volatile boolean isEdited;
 
-  Database(RocksDB database, ColumnFamilies families, List<AbstractNativeReference> options) {
+  Database(
+      RocksDB database,
+      ColumnFamilies families,
+      List<AbstractNativeReference> options,
+      OpenRecord openRecord,
+      boolean wasOpenedElsewhere) {
+    this.openRecord = openRecord;
+    isEdited = wasOpenedElsewhere;
     this.families = families;
     factsFamilyId = families.facts().getID();
     this.database = database;
@@ -268,7 +276,12 @@ final class Database implements AutoCloseable {
   /** Finds a write by another program, which raises the sequence number but not its stored copy. */
   void detectEdit() {
     byte[] stored = get(StoreKeys.SEQUENCE);
-    isEdited = stored != null && Longs.fromByteArray(stored) < getSequence();
+    if (stored != null && Longs.fromByteArray(stored) < getSequence()) {
+      isEdited = true;
+    }
+    if (!isEdited) {
+      openRecord.writeRecord();
+    }
   }
 
   boolean isEdited() {
@@ -276,7 +289,10 @@ final class Database implements AutoCloseable {
   }
 
   void markVerified() {
-    isEdited = false;
+    if (isEdited) {
+      openRecord.writeRecord();
+      isEdited = false;
+    }
   }
 
   /** Writes atomically. One thread at a time calls this. */

@@ -168,9 +168,11 @@ public final class StorageEngine implements AutoCloseable {
               new ColumnFamilyDescriptor(
                   RocksDB.DEFAULT_COLUMN_FAMILY, isCatalog ? familyOptions : historyOptions),
               new ColumnFamilyDescriptor(ColumnFamilies.FACTS_NAME.getBytes(UTF_8), familyOptions));
+      var openRecord = new OpenRecord(directory);
+      boolean wasOpenedElsewhere = !openRecord.deleteIfCurrent();
       RocksDB database = RocksDB.open(options, directory.toString(), descriptors, handles);
       var families = new ColumnFamilies(handles.get(0), handles.get(1));
-      var opened = new Database(database, families, resources);
+      var opened = new Database(database, families, resources, openRecord, wasOpenedElsewhere);
       var compactor =
           new Compactor(opened, isCatalog ? CATALOG_MERGE_WIDTH : PARTITION_MERGE_WIDTH);
       var store = new Store(opened, compactor, ringBytes, drainThreads, background);

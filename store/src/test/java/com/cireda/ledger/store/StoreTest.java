@@ -39,6 +39,7 @@ import org.rocksdb.ConfigOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.OptionsUtil;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 class StoreTest {
   private static final byte[] KEY = Keys.encode("key");
@@ -65,15 +66,11 @@ class StoreTest {
     commitAndReopen(1);
     assertThat(store.isEdited()).isFalse();
     store.close();
-    String path = directory.resolve("store").toString();
-    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
-    try (var configOptions = new ConfigOptions();
-        var options = new DBOptions()) {
-      OptionsUtil.loadLatestOptions(configOptions, path, options, descriptors);
-      try (RocksDB database = RocksDB.open(options, path, descriptors, new ArrayList<>())) {
-        database.delete(StoreKeys.encode(Table.EVENTS, KEY));
-      }
+    try (RocksDB database = openWithRocksDb(directory.resolve("store"))) {
+      database.delete(StoreKeys.encode(Table.EVENTS, KEY));
     }
+    // Leaves only the sequence number as evidence.
+    Files.deleteIfExists(directory.resolve("store/opened"));
     store = engine.openStore(directory.resolve("store"));
     assertThat(store.isEdited()).isTrue();
 
@@ -550,5 +547,30 @@ class StoreTest {
         .isThrownBy(call)
         .extracting(StoreException::getReason)
         .isEqualTo(expected);
+  }
+
+  @Test
+  void openByAnotherProgramMarksTheStoreUntilItIsVerified() throws Exception {
+    commitAndReopen(1);
+    store.close();
+    Path path = directory.resolve("store");
+    openWithRocksDb(path).close();
+
+    engine.openStore(path).close();
+    store = engine.openStore(path);
+    assertThat(store.isEdited()).isTrue();
+
+    store.markVerified();
+    commitAndReopen(2);
+    assertThat(store.isEdited()).isFalse();
+  }
+
+  private static RocksDB openWithRocksDb(Path path) throws RocksDBException {
+    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
+    try (var configOptions = new ConfigOptions();
+        var options = new DBOptions()) {
+      OptionsUtil.loadLatestOptions(configOptions, path.toString(), options, descriptors);
+      return RocksDB.open(options, path.toString(), descriptors, new ArrayList<>());
+    }
   }
 }

@@ -1,10 +1,12 @@
 package com.cireda.ledger.cli.cluster;
 
 import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.server.runtime.NodeStatus;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,7 +26,10 @@ final class BackupCommand implements Callable<Integer> {
   @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
   private Path path;
 
-  @Option(names = "--node", paramLabel = "ID", description = "The node (default: the first).")
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      description = "The node (default: the first ready member).")
   private @Nullable String nodeId;
 
   @Parameters(paramLabel = "NAME", description = "An existing backup of this name is kept.")
@@ -33,8 +38,14 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String backupPath = Request.formatPath("/v1/admin/backups/%s", name);
-    try (var client = OperatorClient.connectTo(path, nodeId)) {
+    try (var client = OperatorClient.connectTo(path, nodeId == null ? findReadyMember() : nodeId)) {
       JsonNode backup = client.sendRequest("PUT", backupPath);
+      if (backup.required("state").asText().equals("complete")) {
+        command
+            .commandLine()
+            .getErr()
+            .println("The backup " + name + " exists already and is unchanged.");
+      }
       while (backup.required("state").asText().equals("running")) {
         Thread.sleep(POLL_INTERVAL);
         backup = client.sendRequest("GET", backupPath);
@@ -50,5 +61,15 @@ final class BackupCommand implements Callable<Integer> {
               backup.required("directory").asText(), backup.required("systemTime").asText());
     }
     return 0;
+  }
+
+  private String findReadyMember() throws IOException {
+    try (var client = OperatorClient.connectExcept(path, List.of())) {
+      return client.fetchStatus().nodes().stream()
+          .filter(NodeStatus.Member::ready)
+          .map(NodeStatus.Member::id)
+          .findFirst()
+          .orElseThrow(() -> new IOException("no member is ready to take the backup"));
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything from which the nodes' configuration files are generated.
@@ -70,6 +71,16 @@ record ClusterDefinition(
     checkUnchanged(PARTITION_COUNT_FIELD, before.partitionCount(), after.partitionCount());
     checkUnchanged(SIMULATED_CLOCK_FIELD, before.simulatedClock(), after.simulatedClock());
     return updated;
+  }
+
+  @Nullable String findHistoryId() {
+    return overrides.get(HISTORY_ID_FIELD);
+  }
+
+  ClusterDefinition withHistoryId(@Nullable String historyId) {
+    var fields = new TreeMap<>(overrides);
+    fields.compute(HISTORY_ID_FIELD, (_, _) -> historyId);
+    return new ClusterDefinition(initialNodes, initialVoters, clusterSecret, adminToken, fields);
   }
 
   ClusterDefinition withMembers(List<NodeAddress> nodes, List<String> voterIds) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.cluster;
 import static com.cireda.ledger.cli.cluster.ClusterDefinition.TLS_FILES;
 
 import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
@@ -66,7 +67,33 @@ record ClusterDirectory(Path root) {
   }
 
   ClusterDefinition readDefinition() throws IOException {
-    return PrivateFiles.readJson(getDefinitionFile(), ClusterDefinition.class);
+    ClusterDefinition stored = PrivateFiles.readJson(getDefinitionFile(), ClusterDefinition.class);
+    return stored.findHistoryId() == null && DurableFiles.exists(getHistoryFile())
+        ? stored.withHistoryId(Files.readString(getHistoryFile()).strip())
+        : stored;
+  }
+
+  /**
+   * Release 0.1.0 refuses a definition with a historyId, and must be able to restore its backup
+   * with the one that it wrote. So the id that was derived for such a cluster has a file of its
+   * own.
+   */
+  private void writeDefinition(ClusterDefinition definition) throws IOException {
+    String historyId = definition.findHistoryId();
+    if (historyId != null
+        && !new HistoryId(historyId).isSuccessor()
+        && hasDefinition()
+        && PrivateFiles.readJson(getDefinitionFile(), ClusterDefinition.class).findHistoryId()
+            == null) {
+      PrivateFiles.writeText(getHistoryFile(), historyId + "\n");
+      PrivateFiles.writeJson(getDefinitionFile(), definition.withHistoryId(null));
+    } else {
+      PrivateFiles.writeJson(getDefinitionFile(), definition);
+    }
+  }
+
+  boolean isConfigured(String nodeId) {
+    return Files.exists(getConfigFile(nodeId));
   }
 
   /** Creates the cluster of {@code nodes}, or applies {@code overrides} to the existing one. */
@@ -79,7 +106,7 @@ record ClusterDirectory(Path root) {
     for (NodeAddress node : nodes) {
       checkAddressUnchanged(node);
     }
-    PrivateFiles.writeJson(getDefinitionFile(), definition);
+    writeDefinition(definition);
     return definition;
   }
 
@@ -96,15 +123,21 @@ record ClusterDirectory(Path root) {
       }
     }
     getAuthority().createAuthority();
-    PrivateFiles.writeJson(getDefinitionFile(), definition);
+    writeDefinition(definition);
     return definition;
   }
 
   /** Makes {@code members} the initial nodes, through which an empty disk finds the cluster. */
   void recordMembers(List<NodeStatus.Member> members) throws IOException, GeneralSecurityException {
-    List<NodeAddress> nodes = readAddresses(members.stream().map(NodeStatus.Member::id).toList());
+    List<NodeAddress> nodes =
+        readAddresses(
+            members.stream().map(NodeStatus.Member::id).filter(this::isConfigured).toList());
     List<String> voterIds =
-        members.stream().filter(NodeStatus.Member::voter).map(NodeStatus.Member::id).toList();
+        members.stream()
+            .filter(NodeStatus.Member::voter)
+            .map(NodeStatus.Member::id)
+            .filter(this::isConfigured)
+            .toList();
     replaceDefinition(readDefinition().withMembers(nodes, voterIds));
   }
 
@@ -126,7 +159,7 @@ record ClusterDirectory(Path root) {
 
   private void replaceDefinition(ClusterDefinition definition)
       throws IOException, GeneralSecurityException {
-    PrivateFiles.writeJson(getDefinitionFile(), definition);
+    writeDefinition(definition);
     for (NodeAddress node : definition.initialNodes()) {
       writeNodeFiles(definition, node);
     }
@@ -138,6 +171,7 @@ record ClusterDirectory(Path root) {
    */
   void writeNodeFiles(ClusterDefinition definition, NodeAddress node)
       throws IOException, GeneralSecurityException {
+    checkSecretsUnchanged(List.of(node.id()));
     Path directory = PrivateFiles.createDirectories(root.resolve(node.id()));
     Path certificateFile = directory.resolve(TLS_FILES.certFile());
     Path keyFile = directory.resolve(TLS_FILES.keyFile());
@@ -172,6 +206,20 @@ record ClusterDirectory(Path root) {
         getConnectionFile(), new ClusterFile(getCaFile().toString(), adminToken, entries));
   }
 
+  /** Writing the definition's secrets over replaced ones would make ended tokens valid again. */
+  void checkSecretsUnchanged(List<String> nodeIds) throws IOException {
+    ClusterDefinition definition = readDefinition();
+    for (String nodeId : nodeIds.stream().filter(this::isConfigured).toList()) {
+      NodeConfig current = NodeConfig.read(getConfigFile(nodeId));
+      if (!current.clusterSecret().equals(definition.clusterSecret())
+          || !current.adminToken().equals(definition.adminToken())) {
+        throw new IllegalArgumentException(
+            "clusterSecret or adminToken differs between %s and %s; write the current values into both"
+                .formatted(getConfigFile(nodeId), getDefinitionFile()));
+      }
+    }
+  }
+
   private void checkAddressUnchanged(NodeAddress node) throws IOException {
     if (Files.exists(getConfigFile(node.id()))) {
       NodeAddress current = NodeConfig.read(getConfigFile(node.id())).node();
@@ -181,6 +229,10 @@ record ClusterDirectory(Path root) {
                 .formatted(node.id(), current));
       }
     }
+  }
+
+  private Path getHistoryFile() {
+    return root.resolve("history-id");
   }
 
   private Path getDefinitionFile() {

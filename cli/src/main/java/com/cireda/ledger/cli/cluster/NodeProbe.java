@@ -6,6 +6,7 @@ import com.cireda.ledger.client.transport.Reply;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.runtime.NodeStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -13,7 +14,8 @@ import java.util.List;
 
 /** Queries the readiness of single nodes. */
 final class NodeProbe implements AutoCloseable {
-  record Result(boolean ready, String description) {}
+  /** A ready node can lack a serving replica of some partition, and then fails its requests. */
+  record Result(boolean ready, boolean servesAllPartitions, String description) {}
 
   private record Status(boolean ready, List<String> waitingFor, List<String> warnings) {}
 
@@ -32,10 +34,11 @@ final class NodeProbe implements AutoCloseable {
     Attempt attempt = transport.sendOnce(statusRequest, URI.create(node.toUrl())).join();
     Reply reply = attempt.reply();
     if (reply == null) {
-      return new Result(false, attempt.sent() ? "not responding" : "not accepting connections");
+      return new Result(
+          false, false, attempt.sent() ? "not responding" : "not accepting connections");
     }
     if (reply.status() != 200) {
-      return new Result(false, "not ready, HTTP status " + reply.status());
+      return new Result(false, false, "not ready, HTTP status " + reply.status());
     }
     Status status = reply.parseBody(Status.class);
     String description = status.ready() ? "ready" : "not ready";
@@ -45,7 +48,12 @@ final class NodeProbe implements AutoCloseable {
     if (!status.warnings().isEmpty()) {
       description += "; warning: " + String.join(", ", status.warnings());
     }
-    return new Result(status.ready(), description);
+    return new Result(
+        status.ready(),
+        status.ready()
+            && status.waitingFor().stream()
+                .noneMatch(reason -> reason.startsWith(NodeStatus.UNSERVED_PREFIX)),
+        description);
   }
 
   @Override

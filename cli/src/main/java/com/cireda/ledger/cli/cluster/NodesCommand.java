@@ -51,6 +51,9 @@ final class NodesCommand {
       throws IOException, GeneralSecurityException, InterruptedException {
     Growth growth = planGrowth(target).orElse(null);
     var directory = new ClusterDirectory(target.path);
+    if (growth != null) {
+      prepareSoleVoter(target, growth);
+    }
     try (var _ = LocalCluster.lockDirectory(directory)) {
       if (LocalCluster.exists(target.path)) {
         LocalCluster.open(target.path).addNodes(target.nodeIds, growth);
@@ -97,6 +100,27 @@ final class NodesCommand {
             .commandLine()
             .getErr()
             .println("The cluster still waits for: " + String.join(", ", joined.waitingFor()));
+      }
+    }
+  }
+
+  private void prepareSoleVoter(Target target, Growth growth)
+      throws IOException, InterruptedException {
+    // An invalid id or secret must fail before the voter records the growth.
+    var _ =
+        LocalCluster.exists(target.path)
+            ? LocalCluster.open(target.path).settings().withNodes(target.nodeIds).getNodes()
+            : new ClusterDirectory(target.path).readAddresses(growth.nodeIds());
+    new ClusterDirectory(target.path).checkSecretsUnchanged(growth.nodeIds());
+    String voterId = growth.nodeIds().getFirst();
+    var poller =
+        new Poller(
+            Duration.ofSeconds(target.timeoutSeconds),
+            "timeout; nothing has changed, ",
+            command.commandLine().getErr());
+    try (var client = OperatorClient.connectTo(target.path, voterId)) {
+      while (!client.sendRequest("POST", "/v1/admin/growth").required("prepared").asBoolean()) {
+        poller.awaitNextPoll("waiting for: " + voterId + " to verify its stores");
       }
     }
   }
@@ -200,6 +224,15 @@ final class NodesCommand {
   /** Sends a request without a body for each node, and returns the last one's system time. */
   private static Instant sendChanges(
       OperatorClient client, Target target, String method, String pathSuffix) throws IOException {
+
+    var unknownIds = new ArrayList<>(target.nodeIds);
+    unknownIds.removeIf(new ClusterDirectory(target.path)::isConfigured);
+    if (!unknownIds.isEmpty()) {
+      client.fetchStatus().nodes().forEach(node -> unknownIds.remove(node.id()));
+    }
+    if (!unknownIds.isEmpty()) {
+      throw new IllegalArgumentException("no node has the id " + String.join(", ", unknownIds));
+    }
     // The cluster checks one node at a time, and would refuse a later one after changing the first.
     if (target.nodeIds.size() > 1) {
       requireRemainingNodes(client.fetchStatus(), target.nodeIds);

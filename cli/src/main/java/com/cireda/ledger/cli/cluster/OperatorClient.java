@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Sends an operator's requests with the admin token of a cluster directory. */
 public final class OperatorClient implements AutoCloseable {
@@ -55,14 +54,14 @@ public final class OperatorClient implements AutoCloseable {
     return new OperatorClient(file, id -> !hasOtherNode || !nodeIds.contains(id));
   }
 
-  /** Connects to one node, or to the first if {@code nodeId} is null. */
-  static OperatorClient connectTo(Path directory, @Nullable String nodeId) throws IOException {
+  /** Connects to one node. */
+  static OperatorClient connectTo(Path directory, String nodeId) throws IOException {
     ClusterFile file = ClusterFile.read(directory);
     List<String> knownIds = file.nodes().stream().map(ClusterFile.Node::id).toList();
-    if (nodeId != null && !knownIds.contains(nodeId)) {
+    if (!knownIds.contains(nodeId)) {
       throw new IllegalArgumentException("the node must be among " + knownIds + ": " + nodeId);
     }
-    return new OperatorClient(file, (nodeId == null ? knownIds.getFirst() : nodeId)::equals);
+    return new OperatorClient(file, nodeId::equals);
   }
 
   public JsonNode sendRequest(String method, String path, Object body) throws IOException {

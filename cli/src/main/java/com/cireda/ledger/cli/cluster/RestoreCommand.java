@@ -1,11 +1,13 @@
 package com.cireda.ledger.cli.cluster;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.server.backup.BackupFiles;
 import com.cireda.ledger.server.backup.BackupManifest;
-import com.cireda.ledger.server.backup.LostIntervalMarker;
 import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -70,11 +72,28 @@ final class RestoreCommand implements Callable<Integer> {
     if (keepsTokens && oldDefinitionFile == null) {
       throw new ParameterException(command.commandLine(), "--keep-tokens requires --definition");
     }
-    BackupManifest manifest = BackupManifest.read(backup);
+    BackupManifest manifest = BackupFiles.verifyBackup(backup);
+    boolean isNewDirectory = !DurableFiles.exists(path);
     ClusterDirectory directory = ClusterDirectory.create(path);
     if (directory.hasDefinition()) {
       throw new IOException(path + " already holds a cluster; restore into a new directory");
     }
+    List<Path> earlierFiles = DurableFiles.listFiles(path);
+    try {
+      restoreCluster(directory, manifest);
+      return 0;
+    } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
+        if (!earlierFiles.contains(file)) {
+          StoreDirectory.deleteRecursively(file);
+        }
+      }
+      throw e;
+    }
+  }
+
+  private void restoreCluster(ClusterDirectory directory, BackupManifest manifest)
+      throws IOException, GeneralSecurityException {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
     ClusterDefinition definition = createDefinition(nodes, manifest);
@@ -84,7 +103,7 @@ final class RestoreCommand implements Callable<Integer> {
       directory.writeNodeFiles(definition, node);
       NodeConfig config = NodeConfig.read(directory.getConfigFile(node.id()));
       Restore.restoreNode(backup, config);
-      LostIntervalMarker.writeMarker(config.dataDir(), manifest.logState().systemTimeMicros());
+
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
     // Written last, so that 'cluster start' refuses a directory with only some nodes restored.
@@ -100,7 +119,6 @@ final class RestoreCommand implements Callable<Integer> {
         keepsTokens
             ? "Then repeat every revocation that was made after the backup."
             : "Then register each device, source and user again, which returns its new token.");
-    return 0;
   }
 
   private ClusterDefinition createDefinition(List<NodeAddress> nodes, BackupManifest manifest)

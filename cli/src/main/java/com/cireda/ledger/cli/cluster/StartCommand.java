@@ -128,7 +128,8 @@ final class StartCommand implements Callable<Integer> {
             throw new IOException(describeExit(node, cluster.directory().getLogFile(node.id())));
           }
           NodeProbe.Result result = probe.probeNode(node);
-          if (!result.ready()) {
+          // Some partitions may be only on nodes that this command leaves down.
+          if (!(nodeIds.isEmpty() ? result.servesAllPartitions() : result.ready())) {
             pending.add(node.id() + " " + result.description());
           }
         }

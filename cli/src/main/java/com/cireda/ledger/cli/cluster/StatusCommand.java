@@ -12,7 +12,8 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "status",
-    description = "Prints the state of each node. The exit status is 1 unless all are ready.")
+    description =
+        "Prints the state of each node. The exit status is 1 unless all serve every partition.")
 final class StatusCommand implements Callable<Integer> {
   @Spec private CommandSpec command;
 
@@ -35,7 +36,7 @@ final class StatusCommand implements Callable<Integer> {
           NodeProbe.Result result = probe.probeNode(node);
           output.printf(
               "%s  %s  pid %d  %s%n", node.id(), node.toUrl(), process.pid(), result.description());
-          allReady &= result.ready();
+          allReady &= result.servesAllPartitions();
         }
       }
     }

@@ -179,4 +179,44 @@ class ConfigureCommandTest {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
     }
   }
+
+  @Test
+  void replacedSecretIsNotOverwritten() throws IOException {
+    runConfigure("a.test").requireSuccess();
+    Path file = directory.resolve("n1/node.json");
+    String edited =
+        Files.readString(file).replace(NodeConfig.read(file).clusterSecret(), "s".repeat(40));
+    Files.writeString(file, edited);
+
+    assertThat(runConfigure("a.test").errorOutput())
+        .contains("clusterSecret or adminToken differs");
+    assertThat(file).hasContent(edited);
+  }
+
+  @Test
+  void clusterIdIsFixed() {
+    runConfigure("a.test").requireSuccess();
+
+    assertThat(runConfigure("--set=clusterId=other a.test").errorOutput())
+        .contains("clusterId was fixed");
+  }
+
+  @Test
+  void derivedHistoryIdIsKeptOutsideTheDefinition() throws IOException {
+    runConfigure("a.test").requireSuccess();
+    Path definition = directory.resolve("definition.json");
+    Path configFile = directory.resolve("n1/node.json");
+    Files.writeString(definition, Files.readString(definition).replaceFirst("\"historyId\".*", ""));
+    runConfigure("a.test").requireSuccess();
+    NodeConfig before = NodeConfig.read(configFile);
+    for (Path file : List.of(definition, configFile)) {
+      Files.writeString(
+          file, Files.readString(file).replace(before.clusterSecret(), "s".repeat(40)));
+    }
+
+    runConfigure("a.test").requireSuccess();
+
+    assertThat(definition).content().doesNotContain("historyId");
+    assertThat(NodeConfig.read(configFile).resolveHistoryId()).isEqualTo(before.resolveHistoryId());
+  }
 }

@@ -37,7 +37,13 @@ class NodesCommandTest {
                 formatStatus(true, CHANGE)));
     Vertx vertx = Vertx.vertx();
     try (var port = new ReservedPort()) {
-      runCommand("cluster", "configure", "--dir", directory, "127.0.0.1:" + port.getNumber())
+      runCommand(
+              "cluster",
+              "configure",
+              "--dir",
+              directory,
+              "127.0.0.1:" + port.getNumber(),
+              "127.0.0.2:" + port.getNumber())
           .requireSuccess();
       var keys =
           new PemKeyCertOptions()

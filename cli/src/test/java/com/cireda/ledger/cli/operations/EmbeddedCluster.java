@@ -128,15 +128,20 @@ final class EmbeddedCluster implements AutoCloseable {
   JsonNode waitForReply(String nodeId, String path, Predicate<JsonNode> condition)
       throws IOException {
     NodeConfig config = readConfig(nodeId);
-    var request = Request.get(path, config.adminToken());
-    URI url = URI.create(config.node().toUrl());
+
     return POLLING.waitForValue(
         nodeId + " gives the expected reply to " + path,
-        () -> parseSuccess(transport.sendOnce(request, url).join().reply()),
+        () -> fetchReply(config, path),
         body -> !body.isMissingNode() && condition.test(body));
   }
 
-  private static JsonNode parseSuccess(Reply reply) {
+  /** Sends one GET, and returns a missing node unless it succeeds. */
+  JsonNode fetchReply(NodeConfig config, String path) {
+    Reply reply =
+        transport
+            .sendOnce(Request.get(path, config.adminToken()), URI.create(config.node().toUrl()))
+            .join()
+            .reply();
     return reply != null && reply.status() == 200
         ? reply.parseBody(JsonNode.class)
         : MissingNode.getInstance();

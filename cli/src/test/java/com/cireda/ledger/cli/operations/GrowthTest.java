@@ -4,9 +4,18 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
+import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.node.Node;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import com.cireda.ledger.testing.KnownIssue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -32,15 +41,7 @@ class GrowthTest {
                   .errorOutput())
           .contains("n2 is unreachable");
 
-      var adding =
-          CompletableFuture.supplyAsync(
-              () ->
-                  runCommand(
-                      "cluster", "nodes", "add", "--timeout=180", "--dir", directory, "n3", "n4"),
-              Thread::startVirtualThread);
-      EmbeddedCluster.POLLING.waitUntil(
-          "the nodes are configured",
-          () -> contentOf(directory.resolve("n4/node.json").toFile()).contains(".2\""));
+      CompletableFuture<CommandResult> adding = startGrowth(directory, "n3", "n4");
       cluster.stopNode("n1");
       cluster.startNodes("n1", "n3", "n4");
 
@@ -50,5 +51,114 @@ class GrowthTest {
           .requireSuccess();
       assertThat(directory.resolve("definition.json")).content().doesNotContain("\"n2\"");
     }
+  }
+
+  @Test
+  void soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(2, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.startNodes("n1", "n2");
+      var writer = new FactWriter(cluster.getTransport(), cluster.readConfig("n1").adminToken());
+      Instant asOf = writer.writeBatch();
+      cluster.stopNode("n1");
+      cluster.startNodes("n1");
+      cluster.waitUntilHealthy();
+      NodeConfig oldConfig = cluster.readConfig("n1");
+      for (Path file :
+          StoreDirectory.listFiles(oldConfig.dataDir().resolve("stores/partition-0"))) {
+        if (file.toString().endsWith(".sst")) {
+          byte[] content = Files.readAllBytes(file);
+          content[content.length - 1] ^= 1;
+          Files.write(file, content, StandardOpenOption.WRITE);
+        }
+      }
+      cluster.configureCluster(4, "configure");
+
+      CompletableFuture<CommandResult> adding = startGrowth(directory, "n3", "n4");
+      List.of("n1", "n2").forEach(cluster::stopNode);
+
+      try (var _ = Node.start(oldConfig)) {
+        cluster.waitForStatus("n1", GrowthTest::isFenced);
+      }
+      cluster.startNodes("n1", "n2", "n3", "n4");
+      adding.join().requireSuccess();
+      writer.assertFacts(cluster, "n1", asOf);
+    }
+  }
+
+  @Test
+  @KnownIssue("K2")
+  void isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe(
+      @TempDir Path directory, @TempDir Path copy) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.startNodes("n1");
+      cluster.waitUntilHealthy();
+      cluster.stopNode("n1");
+      Fixture.copyTree(directory.resolve("n1"), copy.resolve("n1"));
+      cluster.startNodes("n1");
+      cluster.configureCluster(3, "configure");
+      CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
+      cluster.stopNode("n1");
+      cluster.startNodes("n1", "n2", "n3");
+      adding.thenApply(CommandResult::requireSuccess).join();
+      List.of("n1", "n2", "n3").forEach(cluster::stopNode);
+
+      try (var _ = Node.start(NodeConfig.read(copy.resolve("n1/node.json")))) {
+        JsonNode reply =
+            cluster.waitForStatus(
+                "n1", status -> isFenced(status) || status.path("ready").asBoolean());
+        assertThat(isFenced(reply)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void votersBecomeMembersAlthoughTheCommandHasEnded(@TempDir Path directory) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.startNodes("n1");
+      cluster.waitUntilHealthy();
+      cluster.configureCluster(3, "configure");
+      EmbeddedCluster.POLLING.waitUntil(
+          "the command times out after asking for the restart",
+          () ->
+              runCommand("cluster", "nodes", "add", "--timeout=2", "--dir", directory, "n2", "n3")
+                  .errorOutput()
+                  .contains("restart the node"));
+      cluster.stopNode("n1");
+
+      cluster.startNodes("n1", "n2", "n3");
+
+      cluster.waitUntilHealthy();
+      assertThat(cluster.waitForStatus("n3", _ -> true).path("nodes")).hasSize(3);
+    }
+  }
+
+  private static boolean isFenced(JsonNode status) {
+    return status.path("waitingFor").toString().contains("the current node.json");
+  }
+
+  /** Returns once the command waits for the restart. */
+  private static CompletableFuture<CommandResult> startGrowth(
+      Path directory, String firstId, String lastId) {
+    var adding =
+        CompletableFuture.supplyAsync(
+            () ->
+                runCommand(
+                    "cluster",
+                    "nodes",
+                    "add",
+                    "--timeout=180",
+                    "--dir",
+                    directory,
+                    firstId,
+                    lastId),
+            Thread::startVirtualThread);
+    EmbeddedCluster.POLLING.waitUntil(
+        "the nodes are configured",
+        () -> contentOf(directory.resolve(lastId, "node.json").toFile()).contains(".2\""));
+    return adding;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
@@ -203,6 +204,7 @@ class OperationsTest {
     JsonNode waiting =
         cluster.waitForStatus("n1", status -> status.path("waitingFor").toString().contains("n2"));
     assertThat(waiting.required("ready").asBoolean()).isFalse();
+    assertThat(cluster.readGauge("n1", "cireda_unreachable_nodes")).isPositive();
 
     changeNodes("vouch", "n1").requireSuccess();
     writer.assertFacts(cluster, "n1", writer.writeBatch());
@@ -248,6 +250,33 @@ class OperationsTest {
                   .required("facts"));
       assertThat(writer.writeBatchTo(restored.getTransport())).isAfter(laterWriteTime);
     }
+  }
+
+  @Test
+  void neitherALateDrainNorARefusedRemovalChangesANode() throws Exception {
+    cluster.configureCluster(7, "configure");
+    cluster.startNodes("n7");
+    changeNodes("add", "n7").requireSuccess();
+    var drain =
+        Request.of(
+                "POST",
+                "/v1/admin/nodes/n7/drain",
+                cluster.readConfig("n1").adminToken(),
+                new byte[0])
+            .withIdempotencyKey("drain");
+    cluster.getTransport().execute(drain);
+    changeNodes("add", "n7").requireSuccess();
+
+    cluster.getTransport().execute(drain);
+    assertThat(changeNodes("remove", "n7", "n3").errorOutput()).contains("add a node first");
+    assertThat(changeNodes("remove", "N7").errorOutput()).contains("no node has the id N7");
+
+    writer.assertFacts(cluster, "n1", writer.writeBatch());
+    assertThat(cluster.waitForStatus("n1", _ -> true).findValuesAsText("state"))
+        .hasSize(4)
+        .containsOnly("active");
+    changeNodes("remove", "n7").requireSuccess();
+    cluster.stopNode("n7");
   }
 
   private static void restartAndAssertFacts(String nodeId) throws Exception {

@@ -193,6 +193,11 @@ public final class RatisLog implements ReplicatedLog {
   }
 
   @Override
+  public void recordSuccessor() throws IOException {
+    voter.recordSuccessor();
+  }
+
+  @Override
   public void close() {
     try {
       handOverLeadership();

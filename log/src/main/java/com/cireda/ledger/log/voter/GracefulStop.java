@@ -13,15 +13,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The record of a voter's graceful stop, with which one other voter, the witness, can confirm that
  * no process has run since. A process that runs on a vouch may never reach the witness. So the
- * witness confirms only within a lease, and such a vouch takes effect only after that lease.
+ * witness confirms only within a lease, and such a vouch takes effect only after that lease. The
+ * lease is unlimited if the third voter was already down at the stop.
  */
 final class GracefulStop {
   private static final int ELECTION_TIMEOUTS_PER_LEASE = 150;
+
+  /** Above the time between the ends of nodes that are stopped together. */
+  private static final long MIN_DOWNTIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A witness that has been silent for longer than a stop takes is down too. */
+  private static final long MAX_STOP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Path file;
   private final ClusterView view;
@@ -54,19 +62,27 @@ final class GracefulStop {
         findWitnessStatus()
             .filter(witness -> witness.getIncarnation() == stored.getWitnessIncarnation())
             .filter(witness ->
-                witness.getFirstPollMonotonicNanos() - stored.getWitnessMonotonicNanos()
-                    < lease.toNanos())
+                stored.getHasUnlimitedLease()
+                    || witness.getFirstPollMonotonicNanos() - stored.getWitnessMonotonicNanos()
+                        < lease.toNanos())
             .isPresent();
     return describesDisk && isWithinLease ? stored : CleanStop.getDefaultInstance();
   }
 
   /** Returns what a vouch waits for, or null once the witness can confirm no copy of the disk. */
   @Nullable String findVouchWaitReason() {
+    if (stored.getWitnessId().isEmpty() || findWitnessStatus().isPresent()) {
+      return null;
+    }
+    if (stored.getHasUnlimitedLease()) {
+      return Files.notExists(file)
+          ? null
+          : "a reply from log voter %s; if its process has ended, deleting %s lets the vouch take effect"
+              .formatted(stored.getWitnessId(), file);
+    }
     // The margin covers different rates of the two clocks.
     Duration delay = lease.plus(lease.dividedBy(9));
-    return stored.getWitnessId().isEmpty()
-            || findWitnessStatus().isPresent()
-            || System.nanoTime() - startNanos > delay.toNanos()
+    return System.nanoTime() - startNanos > delay.toNanos()
         ? null
         : "a reply from log voter %s, or for the vouch to take effect %d s after this node's start"
             .formatted(stored.getWitnessId(), delay.toSeconds());
@@ -84,12 +100,11 @@ final class GracefulStop {
 
   void writeRecord(long syncedIndex) throws IOException {
     // No report need be current, because closing the transport fails the polls in flight.
-    Optional<NodeStatus> witness =
+    Optional<StatusReport> witness =
         view.listLastReports().stream()
             .filter(report -> !report.status().getNodeId().equals(selfId))
             .filter(report -> report.status().getRecovered())
-            .max(Comparator.comparingLong(StatusReport::receivedNanos))
-            .map(StatusReport::status);
+            .max(Comparator.comparingLong(StatusReport::receivedNanos));
     if (witness.isPresent()
         && Protos.listMembers(view.getKnownVoters().getVoterSet()).size()
             == LogConfig.MIN_REPLICATED_VOTER_COUNT) {
@@ -97,13 +112,25 @@ final class GracefulStop {
           file,
           CleanStop.newBuilder()
               .setIncarnation(view.getIncarnation())
-              .setWitnessId(witness.get().getNodeId())
-              .setWitnessIncarnation(witness.get().getIncarnation())
-              .setWitnessMonotonicNanos(witness.get().getMonotonicNanos())
+              .setWitnessId(witness.get().status().getNodeId())
+              .setWitnessIncarnation(witness.get().status().getIncarnation())
+              .setWitnessMonotonicNanos(witness.get().status().getMonotonicNanos())
+              .setHasUnlimitedLease(isOnlyRunningPeer(witness.get()))
               .setSyncedIndex(syncedIndex)
               .build()
               .toByteArray());
     }
+  }
+
+  private boolean isOnlyRunningPeer(StatusReport witness) {
+    return System.nanoTime() - witness.receivedNanos() < MAX_STOP_NANOS
+        && view.listLastReports().stream()
+            .filter(report ->
+                report.status().getRecovered()
+                    && witness.receivedNanos() - report.receivedNanos() < MIN_DOWNTIME_NANOS)
+            .map(report -> report.status().getNodeId())
+            .allMatch(
+                nodeId -> nodeId.equals(selfId) || nodeId.equals(witness.status().getNodeId()));
   }
 
   private Optional<NodeStatus> findWitnessStatus() {

@@ -8,17 +8,42 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Prepares a voter's files for a session. Only content that was read can count as damage: an I/O
- * error fails the attempt, and discards nothing.
+ * error fails the attempt, and discards nothing that the cluster needs.
  */
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
 
+  /** Attempts are one second apart. */
+  private static final int MAX_FAILED_READ_COUNT = 5;
+
   private final LogDirectory directory;
   private final CommitMark commitMark;
+  private int failedReadCount;
 
   LogRepair(LogDirectory directory) {
     this.directory = directory;
     commitMark = directory.getCommitMark();
+  }
+
+  /**
+   * Reads this voter's log. A bad sector counts as damage once it has failed repeatedly.
+   *
+   * @param isRedundant whether a majority without this voter has all its entries and commits others
+   */
+  StoredLog readLog(boolean isRedundant) throws IOException, DamagedLogException {
+    try {
+      StoredLog log =
+          StoredLog.readLog(directory.resolveGroupDirectory(directory.getRaftDirectory()));
+      failedReadCount = 0;
+      return log;
+    } catch (IOException e) {
+      failedReadCount = isRedundant ? failedReadCount + 1 : 0;
+      if (failedReadCount <= MAX_FAILED_READ_COUNT) {
+        throw e;
+      }
+      failedReadCount = 0;
+      throw new DamagedLogException("it stays unreadable: " + e.getMessage());
+    }
   }
 
   /**

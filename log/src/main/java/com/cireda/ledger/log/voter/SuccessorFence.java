@@ -34,10 +34,15 @@ final class SuccessorFence {
     file = config.directory().resolve("successor");
     isReachable = config.self().port() != 0;
     isSoleVoter = config.initialVoters().size() == 1;
-    isSuperseded = isReachable && !config.historyId().isSuccessor() && Files.exists(file);
+    isSuperseded = isReachable && !config.historyId().isSuccessor() && !Files.notExists(file);
   }
 
-  /** Thread-safe, unlike the other methods. */
+  /** Closes the fence for every later process. Thread-safe. */
+  synchronized void recordSuccessor() throws IOException {
+    DurableFiles.writeAtomically(file, successor.value().getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Thread-safe. */
   void markSuperseded() {
     isSuperseded = true;
   }
@@ -57,7 +62,7 @@ final class SuccessorFence {
       return "the end of the period in which a grown cluster would call this node";
     }
     if (!Files.exists(file)) {
-      DurableFiles.writeAtomically(file, successor.value().getBytes(StandardCharsets.UTF_8));
+      recordSuccessor();
     }
     return "a restart with the current node.json, because the cluster continues with historyId "
         + successor;

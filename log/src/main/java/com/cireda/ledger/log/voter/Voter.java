@@ -177,6 +177,10 @@ public final class Voter implements AutoCloseable {
     successorFence.markSuperseded();
   }
 
+  public void recordSuccessor() throws IOException {
+    successorFence.recordSuccessor();
+  }
+
   public void vouchForDisk() {
     RaftSession current = session;
     if (!directory.hasRaftDirectory()
@@ -373,8 +377,7 @@ public final class Voter implements AutoCloseable {
   private void reopenSession() throws IOException {
     requireDiskSpace();
     try {
-      StoredLog log =
-          StoredLog.readLog(directory.resolveGroupDirectory(directory.getRaftDirectory()));
+      StoredLog log = repair.readLog(hasCompleteMajorityElsewhere());
       if (isOnlyVoter()) {
         repair.checkOnlyCopy(log, vouched);
       } else if (!repair.isIntact(log)) {
@@ -392,6 +395,21 @@ public final class Voter implements AutoCloseable {
     } catch (DamagedLogException e) {
       setDamagedLogAside(String.valueOf(e.getMessage()));
     }
+  }
+
+  private boolean hasCompleteMajorityElsewhere() {
+    VoterSet voters = view.getKnownVoters().getVoterSet();
+    return view.getLeader() != null
+        && view.listReports().stream()
+                .map(StatusReport::status)
+                .filter(status ->
+                    !status.getNodeId().equals(config.self().nodeId())
+                        && Protos.isMember(voters, status.getNodeId()))
+                .filter(status ->
+                    status.getRecovered()
+                        && status.getAppliedIndex() > directory.getCommitMark().getIndex())
+                .count()
+            > Protos.listMembers(voters).size() / 2;
   }
 
   private void setDamagedLogAside(String damage) throws IOException {

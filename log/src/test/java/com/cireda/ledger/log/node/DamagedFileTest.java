@@ -8,8 +8,10 @@ import static com.cireda.ledger.log.node.Entries.truncateThrough;
 import static com.cireda.ledger.log.node.Entries.writeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.state.Segment;
+import java.io.File;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,6 +218,43 @@ class DamagedFileTest {
 
       cluster.waitUntilHealthy();
       assertThat(readTexts(cluster.getLog(follower), 1).size()).isEqualTo(14);
+    }
+  }
+
+  @Test
+  void logThatStaysUnreadableIsRebuiltWhileTheOtherVotersCommit() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(2);
+      Path segment = cluster.findFile(2, "log_inprogress_\\d+");
+      Files.delete(segment);
+      Files.createSymbolicLink(segment, Files.createDirectory(directory.resolve("unreadable")));
+
+      cluster.startNodes(2);
+
+      cluster.waitUntilHealthy();
+      assertThat(readTexts(cluster.getLog(2), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void soleVoterWritesItsCommitMarkSynchronously() throws Exception {
+    int dataSyncFlag = 0x1000;
+    try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
+      cluster.getLog(0).submitBarrier().join();
+      File mark = cluster.findFile(0, "commit.*").toFile().getCanonicalFile();
+      int flags = 0;
+      for (Path descriptor : DurableFiles.listFiles(Path.of("/proc/self/fd"))) {
+        if (descriptor.toFile().getCanonicalFile().equals(mark)) {
+          String line =
+              Files.readAllLines(Path.of("/proc/self/fdinfo").resolve(descriptor.getFileName()))
+                  .get(1);
+          flags = Integer.parseInt(line.substring("flags:".length()).strip(), 8);
+        }
+      }
+
+      assertThat(flags & dataSyncFlag).as("O_DSYNC").isNotZero();
     }
   }
 }

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,9 +146,25 @@ class ReturningVoterTest {
       }
 
       assertNoCommit(cluster.getLog(0));
-      cluster.waitUntilWaitingFor(1, "n2, or for the vouch to take effect");
+      cluster.waitUntilWaitingFor(1, "take effect");
 
       cluster.startNodes(2);
+      assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void voterThatStoppedBesideADeadOneRejoinsAfterTheLease() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      cluster.crashNodes(0);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
+      Thread.sleep(Duration.ofSeconds(3));
+      cluster.stopNode(1);
+      Thread.sleep(Duration.ofSeconds(46));
+
+      cluster.startNodes(1);
+
       assertThat(readTexts(cluster.getLog(1), 1)).isEqualTo(expected);
     }
   }

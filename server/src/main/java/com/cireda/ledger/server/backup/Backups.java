@@ -2,6 +2,8 @@ package com.cireda.ledger.server.backup;
 
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.LogWriter;
@@ -13,7 +15,6 @@ import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.store.StorageEngine;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,10 +97,24 @@ public final class Backups implements AutoCloseable {
       return Optional.of(status);
     }
     try {
-      return BackupManifest.find(directory).map(manifest -> describeComplete(directory, manifest));
+      return BackupManifest.find(directory)
+          .map(manifest -> describeComplete(directory, requireOwnBackup(directory, manifest)));
     } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      throw new LedgerException(
+          LedgerException.Code.INVALID_REQUEST, e.getMessage() + "; choose another name");
     }
+  }
+
+  private BackupManifest requireOwnBackup(Path directory, BackupManifest manifest) {
+    HistoryId history = config.resolveHistoryId();
+    if (Stream.of(history, history.getOriginal())
+        .noneMatch(own -> own.value().equals(manifest.historyId()))) {
+      throw new LedgerException(
+          LedgerException.Code.INVALID_REQUEST,
+          "%s holds a backup without this cluster's historyId %s; choose another name"
+              .formatted(directory, history));
+    }
+    return manifest;
   }
 
   /** Whether the log must be kept, as far as its budget allows. */
@@ -116,8 +132,15 @@ public final class Backups implements AutoCloseable {
   }
 
   private Status runBackup(Path directory) {
-    // No backup's name starts with a dot, so this never deletes one. Nodes may share backupDir.
-    Path incomplete = config.backupDir().resolve(".incomplete-" + config.node().id());
+    // No backup's name starts with a dot, so this never deletes one. Clusters may share backupDir.
+    Path incomplete =
+        config
+            .backupDir()
+            .resolve(
+                ".incomplete-"
+                    + config.node().id()
+                    + "-"
+                    + config.resolveHistoryId().getOriginal());
     try {
       try {
         StoreDirectory.deleteRecursively(incomplete);
@@ -150,13 +173,16 @@ public final class Backups implements AutoCloseable {
       checkpoints.copyCheckpoint(storeId, stores);
     }
     long index = writer.commitBarrier().index();
+    LogState state = log.exportState(index);
+    BackupReplay.replayThrough(index, stores, log, context);
     var manifest =
         new BackupManifest(
             config.clusterId(),
             config.resolveHistoryId().value(),
             config.partitionCount(),
-            log.exportState(index));
-    BackupReplay.replayThrough(index, stores, log, context);
+            state,
+            BackupFiles.computeChecksums(directory, config.partitionCount()),
+            null);
     manifest.write(directory);
     return manifest;
   }

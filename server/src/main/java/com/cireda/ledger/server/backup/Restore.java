@@ -1,6 +1,8 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.core.Position;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.Replica;
@@ -26,9 +28,13 @@ public final class Restore {
     try (var data = DataDirectory.lock(config.dataDir())) {
       data.beginRestore();
       try (var engine = data.openEngine(config)) {
-        restoreStores(backup, config, new StoreDirectory(data.getStoresPath(), engine));
+        restoreStores(
+            backup,
+            manifest.logState(),
+            config,
+            new StoreDirectory(RestoredData.getPendingStores(config.dataDir()), engine));
       }
-      manifest.write(config.dataDir());
+      manifest.write(RestoredData.getPendingDirectory(config.dataDir()));
       data.finishRestore();
     }
   }
@@ -53,12 +59,12 @@ public final class Restore {
     }
   }
 
-  private static void restoreStores(Path backup, NodeConfig config, StoreDirectory stores)
-      throws IOException {
+  private static void restoreStores(
+      Path backup, LogState state, NodeConfig config, StoreDirectory stores) throws IOException {
     Topology topology =
         PlacementPlanner.planInitial(
             config.initialNodes(), Set.copyOf(config.initialVoters()), config.partitionCount());
-    copyStore(backup, Replica.CATALOG_ID, stores);
+    copyStore(backup, state, Replica.CATALOG_ID, stores);
     try (Store catalog = stores.openStore(Replica.CATALOG_ID)) {
       // The versions continue, because the log's registers and the stored rows do.
       Topology saved = Topology.decode(Objects.requireNonNull(catalog.getAttachment()));
@@ -67,11 +73,11 @@ public final class Restore {
       catalog.flush();
     }
     for (int partition : topology.findPartitions(config.node().id())) {
-      copyStore(backup, partition, stores);
+      copyStore(backup, state, partition, stores);
     }
   }
 
-  private static void copyStore(Path backup, int storeId, StoreDirectory stores)
+  private static void copyStore(Path backup, LogState state, int storeId, StoreDirectory stores)
       throws IOException {
     Path source = backup.resolve(Replica.formatName(storeId));
     Path copy = Files.createDirectory(stores.newTemporaryPath());
@@ -80,6 +86,14 @@ public final class Restore {
     }
     try {
       stores.installStore(storeId, copy);
+      try (Store store = stores.openStore(storeId)) {
+        Position position = store.getState().position();
+        if (!position.equals(new Position(state.index(), state.systemTimeMicros()))) {
+          throw new IOException(
+              "%s cannot be restored: it ends at an entry %d that is not the backup's entry %d"
+                  .formatted(source, position.index(), state.index()));
+        }
+      }
     } catch (StoreException e) {
       throw new IOException(source + " cannot be restored: " + e.getMessage(), e);
     }

@@ -3,6 +3,7 @@ package com.cireda.ledger.server.cluster;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.topology.PlacementPlanner;
@@ -54,9 +55,12 @@ public final class Controller {
     Topology next =
         topology.version() == 0
             ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
-            : dropRemovedMembers(PlacementPlanner.planNext(topology, plannedIds, reports), status);
+            : dropRemovedMembers(
+                PlacementPlanner.planNext(
+                    addInitialVoters(topology, voterIds), plannedIds, reports),
+                status);
     if (!next.equals(topology)) {
-      writer.submitTopology(next);
+      writer.submitTopology(next, null);
     } else if (mayChangeVoters(topology, voterIds)) {
       reconcileVoters(topology, plannedIds, voterIds);
     }
@@ -78,6 +82,17 @@ public final class Controller {
         && !topology.hasMoves()
         && PlacementPlanner.planNext(topology, voterIds, reports).equals(topology)
         && VoterPlanner.planVoters(topology, voterIds, leaderId, reports).equals(voterIds);
+  }
+
+  /** A growth makes nodes voters first, and its command may end before it has made them members. */
+  private Topology addInitialVoters(Topology topology, Set<String> voterIds) {
+    Topology grown = topology;
+    for (NodeAddress node : config.initialNodes()) {
+      if (voterIds.contains(node.id()) && topology.findMember(node.id()).isEmpty()) {
+        grown = grown.withMember(new Member(node, Topology.State.ACTIVE));
+      }
+    }
+    return grown;
   }
 
   private static Set<String> getVoterIds(LogStatus status) {

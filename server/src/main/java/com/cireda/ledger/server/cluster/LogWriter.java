@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Submits this node's entries to the log, and maps its failures to the core's codes. */
 public final class LogWriter {
@@ -59,7 +60,7 @@ public final class LogWriter {
    * Commits {@code next} as the successor of the version that it was derived from, and waits until
    * this node has applied the entry. The entry is void if another successor came first.
    */
-  Commit submitTopology(Topology next) {
+  Commit submitTopology(Topology next, @Nullable String requestId) {
     long version = next.version();
     Commit commit =
         awaitCommit(
@@ -68,7 +69,13 @@ public final class LogWriter {
                     List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
                     List.of(new Update.ToValue(TOPOLOGY_REGISTER, version + 1)),
                     List.of(),
-                    null,
+                    requestId == null
+                        ? null
+                        : ByteBuffer.wrap(
+                            CatalogChange.newBuilder()
+                                .setRequestId(requestId)
+                                .build()
+                                .toByteArray()),
                     EntryControls.encode(next.withVersion(version + 1)),
                     Duration.ZERO)));
     try {

@@ -12,11 +12,13 @@ import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.topology.Topology.Member;
 import com.cireda.ledger.server.topology.Topology.State;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's changes to the set of nodes. Each is idempotent, records only the intent and
- * returns its system time; {@link Controller} then moves the replicas and votes.
+ * An operator's changes to the set of nodes. Each applies at most once per request id, records only
+ * the intent and returns its system time; {@link Controller} then moves the replicas and votes.
  */
 public final class Membership {
   private static final int MAX_ATTEMPT_COUNT = 20;
@@ -32,40 +34,44 @@ public final class Membership {
   }
 
   /** Adds a node, or returns a draining one to service. */
-  public long addNode(NodeAddress address) {
-    return changeTopology(topology -> {
-      for (Member member : topology.members()) {
-        NodeAddress other = member.address();
-        boolean samePort =
-            other.host().equals(address.host()) && other.peerPort() == address.peerPort();
-        if (!other.equals(address) && (samePort || other.id().equals(address.id()))) {
-          throw new LedgerException(
-              Code.INVALID_REQUEST, "the id or address conflicts with member " + other);
-        }
-      }
-      Topology grown = topology.withMember(new Member(address, State.ACTIVE));
-      if (log.getStatus().voters().size() == 1
-          && topology.findMember(address.id()).isEmpty()
-          && grown.members().size() >= LogConfig.MIN_REPLICATED_VOTER_COUNT) {
-        throw new LedgerException(
-            Code.INVALID_REQUEST,
-            "a cluster with one voter must restart to get a third node; use 'cireda cluster nodes add'");
-      }
-      return grown;
-    });
+  public long addNode(NodeAddress address, @Nullable String requestId) {
+    return changeTopology(
+        requestId,
+        topology -> {
+          for (Member member : topology.members()) {
+            NodeAddress other = member.address();
+            boolean samePort =
+                other.host().equals(address.host()) && other.peerPort() == address.peerPort();
+            if (!other.equals(address) && (samePort || other.id().equals(address.id()))) {
+              throw new LedgerException(
+                  Code.INVALID_REQUEST, "the id or address conflicts with member " + other);
+            }
+          }
+          Topology grown = topology.withMember(new Member(address, State.ACTIVE));
+          if (log.getStatus().voters().size() == 1
+              && topology.findMember(address.id()).isEmpty()
+              && grown.members().size() >= LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+            throw new LedgerException(
+                Code.INVALID_REQUEST,
+                "a cluster with one voter must restart to get a third node; use 'cireda cluster nodes add'");
+          }
+          return grown;
+        });
   }
 
   /** Moves a node's replicas and vote elsewhere. It continues as a gateway. */
-  public long drainNode(String nodeId) {
-    return changeTopology(topology -> retireMember(topology, nodeId, State.DRAINING));
+  public long drainNode(String nodeId, @Nullable String requestId) {
+    return changeTopology(requestId, topology -> retireMember(topology, nodeId, State.DRAINING));
   }
 
   /** Drains a node, which need not be running, and then drops it. An unknown id is ignored. */
-  public long removeNode(String nodeId) {
-    return changeTopology(topology ->
-        topology.findMember(nodeId).isEmpty()
-            ? topology
-            : retireMember(topology, nodeId, State.REMOVING));
+  public long removeNode(String nodeId, @Nullable String requestId) {
+    return changeTopology(
+        requestId,
+        topology ->
+            topology.findMember(nodeId).isEmpty()
+                ? topology
+                : retireMember(topology, nodeId, State.REMOVING));
   }
 
   /** See {@link ReplicatedLog#vouchForDisk}. */
@@ -93,16 +99,28 @@ public final class Membership {
     return changed;
   }
 
-  private long changeTopology(UnaryOperator<Topology> change) {
+  private long changeTopology(@Nullable String requestId, UnaryOperator<Topology> change) {
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Position barrier = writer.commitBarrier();
       replicas.awaitCatalog(barrier.index());
       Topology current = replicas.getTopology();
+      // Read after the topology: an attempt that commits later than this changes its version.
+      OptionalLong appliedAt =
+          requestId == null
+              ? OptionalLong.empty()
+              : replicas
+                  .getCatalog()
+                  .getCatalog()
+                  .getAppliedRequests()
+                  .findSystemTime(requestId, Long.MAX_VALUE);
+      if (appliedAt.isPresent()) {
+        return appliedAt.getAsLong();
+      }
       Topology next = change.apply(current);
-      if (next.equals(current)) {
+      if (next.equals(current) && requestId == null) {
         return barrier.systemTime();
       }
-      Commit commit = writer.submitTopology(next);
+      Commit commit = writer.submitTopology(next, requestId);
       if (commit.admitted()) {
         return commit.position().systemTime();
       }

@@ -1,14 +1,18 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.server.topology.Liveness;
+import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of every node, this one included. */
@@ -24,6 +28,8 @@ public final class Reports implements Liveness {
 
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
   private final AtomicLong divergenceCount = new AtomicLong();
+  private final AtomicLong lostSoleServerCount = new AtomicLong();
+  private final Map<Integer, String> soleServerIdsByStoreId = new HashMap<>();
   private final Duration deadNodeTimeout;
   private final LongSupplier nanoClock;
 
@@ -44,6 +50,32 @@ public final class Reports implements Liveness {
   /** Returns how many reports have told of a replica that newly came into dispute. */
   public long getDivergenceCount() {
     return divergenceCount.get();
+  }
+
+  /** Also rises when a replica that served alone is lost, since it cannot report a divergence. */
+  public long getCacheGeneration() {
+    return divergenceCount.get() + lostSoleServerCount.get();
+  }
+
+  /** Notes the replicas that serve with no other to compare digests with. For one thread. */
+  public void trackSoleServers(Topology topology) {
+    if (soleServerIdsByStoreId.values().removeIf(nodeId -> !isReachable(nodeId))) {
+      lostSoleServerCount.incrementAndGet();
+    }
+    IntStream.range(0, topology.placements().size())
+        .forEach(storeId -> {
+          List<String> serverIds =
+              topology.getPlacement(storeId).replicas().stream()
+                  .filter(id -> isServing(id, storeId))
+                  .toList();
+          String formerId =
+              serverIds.size() == 1
+                  ? soleServerIdsByStoreId.put(storeId, serverIds.getFirst())
+                  : serverIds.isEmpty() ? null : soleServerIdsByStoreId.remove(storeId);
+          if (formerId != null && !serverIds.contains(formerId)) {
+            lostSoleServerCount.incrementAndGet();
+          }
+        });
   }
 
   void recordFailure(String nodeId) {

@@ -49,7 +49,7 @@ public final class Gateway implements AutoCloseable {
     runtime.publishSyncWait(admission::getSyncWait);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     NodeMetrics.registerMeters(meters, runtime, admission);
-    VersionCache versionCache = new VersionCache(runtime::getDivergenceCount);
+    VersionCache versionCache = new VersionCache(runtime::getCacheGeneration);
     server =
         new HttpsServer(
             new HttpsServer.Binding(

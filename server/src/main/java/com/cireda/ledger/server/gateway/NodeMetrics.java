@@ -57,7 +57,7 @@ final class NodeMetrics {
             "cireda.stored.bytes",
             () -> status.get().storedBytes(),
             "cireda.unreachable.nodes",
-            () -> status.get().nodes().stream().filter(node -> !node.reachable()).count())
+            runtime::countUnreachableNodes)
         .forEach((name, value) -> Gauge.builder(name, value).register(meters));
     Gauge.builder("cireda.degraded.nodes", () -> status.get().listDegradedNodes().size())
         .register(meters);

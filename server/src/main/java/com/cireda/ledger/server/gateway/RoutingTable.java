@@ -57,8 +57,7 @@ final class RoutingTable {
             new TerminologyRoutes(ledger).getRoutes(),
             new CdsHooksRoutes(ledger).getRoutes(),
             confirmation.wrapRoutes(new NodeRoutes(ledger, runtime, meters, admission).getRoutes()),
-            confirmation.wrapRoutes(
-                new OperationsRoutes(runtime.getMembership(), runtime.getBackups()).getRoutes()),
+            confirmation.wrapRoutes(new OperationsRoutes(runtime).getRoutes()),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)
         .toList();

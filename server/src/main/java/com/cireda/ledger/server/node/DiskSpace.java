@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.node;
 
+import com.cireda.ledger.io.rpc.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Files;
@@ -30,12 +31,21 @@ final class DiskSpace {
       if (pollCount % POLLS_PER_WARNING == 0) {
         LOG.warn("The node starts once {} has {} MiB of free space", directory, minBytes >> 20);
       }
-      try {
-        Thread.sleep(POLL_INTERVAL);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while waiting for space in " + directory);
-      }
+      awaitNextPoll(directory);
+    }
+  }
+
+  /** Java reports ENOSPC only by its message. */
+  static boolean isFullDiskFailure(Throwable failure) {
+    return Futures.describeFailure(failure).contains("No space left on device");
+  }
+
+  static void awaitNextPoll(Path directory) throws InterruptedIOException {
+    try {
+      Thread.sleep(POLL_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for space in " + directory);
     }
   }
 }

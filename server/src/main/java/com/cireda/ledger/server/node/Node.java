@@ -35,13 +35,19 @@ public final class Node implements AutoCloseable {
    * ready in the background.
    */
   public static Node start(NodeConfig config) throws IOException {
-    var node = new Node();
-    try {
-      node.openComponents(config);
-      return node;
-    } catch (IOException | RuntimeException e) {
-      node.close();
-      throw e;
+    while (true) {
+      var node = new Node();
+      try {
+        node.openComponents(config);
+        return node;
+      } catch (IOException | RuntimeException e) {
+        node.close();
+        if (!DiskSpace.isFullDiskFailure(e)) {
+          throw e;
+        }
+        LOG.warn("The start is repeated, because a disk has filled: {}", e.toString());
+        DiskSpace.awaitNextPoll(config.dataDir());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
@@ -134,6 +135,18 @@ final class NodeHealth {
         members);
   }
 
+  /** Without a catalog, this node knows only the voters. */
+  long countUnreachableNodes() {
+    List<Member> members = replicas.getTopology().members();
+    return members.isEmpty()
+        ? log.getStatus().voters().stream()
+            .map(Peer::nodeId)
+            .filter(
+                id -> !id.equals(nodeId) && log.getMonitor().getHealth(id) == Health.UNRESPONSIVE)
+            .count()
+        : members.stream().filter(member -> !reports.isReachable(member.id())).count();
+  }
+
   private List<String> listClusterProblems(Topology topology, List<NodeStatus.Member> members) {
     var problems = new ArrayList<String>();
     if (!isMember()) {
@@ -171,7 +184,7 @@ final class NodeHealth {
             .boxed()
             .toList();
     if (!unserved.isEmpty()) {
-      problems.add("a serving replica of " + PartitionNames.formatRanges(unserved));
+      problems.add(NodeStatus.UNSERVED_PREFIX + PartitionNames.formatRanges(unserved));
     }
 
     return problems;

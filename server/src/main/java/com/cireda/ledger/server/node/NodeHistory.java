@@ -1,7 +1,7 @@
 package com.cireda.ledger.server.node;
 
 import com.cireda.ledger.core.rules.RuleBundles;
-import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
@@ -11,6 +11,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.log.node.RatisLog;
 import com.cireda.ledger.server.backup.BackupManifest;
+import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.ApplyContext;
@@ -46,13 +47,14 @@ final class NodeHistory {
 
   static ReplicatedLog openLog(NodeConfig config, DataDirectory data) throws IOException {
     HistoryId history = config.resolveHistoryId();
+    RestoredData.installPendingData(config.dataDir());
     Path stores = Files.createDirectories(data.getStoresPath());
     HistoryFile.repairHistory(stores, data.getLogPath());
     HistoryFile.repairHistory(data.getLogPath(), stores);
     var _ = HistoryFile.readRelatedHistory(stores, history);
     if (RatisLog.holdsPredecessor(data.getLogPath(), history)) {
       LOG.info("Ending history {}, which {} continues", history.getOriginal(), history);
-      DurableFiles.writeAtomically(
+      ChecksummedFile.writeFile(
           config.dataDir().resolve(ORIGIN_FILE),
           MAPPER.writeValueAsBytes(endOriginalHistory(config, data)));
     }
@@ -61,12 +63,19 @@ final class NodeHistory {
         createLogConfig(config, config.node().toLogPeer(), data, findInitialState(config, data)));
   }
 
+  /** Called once the log runs, so that a lost log is never created from that state again. */
+  static void deleteOrigin(NodeConfig config) throws IOException {
+    Files.deleteIfExists(config.dataDir().resolve(ORIGIN_FILE));
+  }
+
   /** Returns null if a log that this node created would not continue the cluster's data. */
   private static @Nullable LogState findInitialState(NodeConfig config, DataDirectory data)
       throws IOException {
     if (config.resolveHistoryId().isSuccessor()) {
-      Path origin = config.dataDir().resolve(ORIGIN_FILE);
-      return Files.exists(origin) ? MAPPER.readValue(origin.toFile(), LogState.class) : null;
+      ChecksummedFile origin = ChecksummedFile.readFile(config.dataDir().resolve(ORIGIN_FILE));
+      return origin.getContent().length == 0
+          ? null
+          : MAPPER.readValue(origin.getContent(), LogState.class);
     }
     return BackupManifest.find(config.dataDir())
         .map(BackupManifest::logState)

@@ -9,7 +9,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
-import com.cireda.ledger.server.backup.LostIntervalMarker;
+import com.cireda.ledger.server.backup.RestoredData;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.CheckpointFetcher;
 import com.cireda.ledger.server.cluster.CheckpointServer;
@@ -78,6 +78,7 @@ final class NodeServices implements NodeRuntime {
   private final RecomputeDriver recomputation;
   private final Backups backups;
   private final NodeHealth health;
+  private final GrowthPreparation growth;
   private final ExecutorService compactionThread;
   private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
 
@@ -135,6 +136,7 @@ final class NodeServices implements NodeRuntime {
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     health = new NodeHealth(nodeId, log, replicas, reports);
+    growth = new GrowthPreparation(log, replicas, compactionThread);
     var checkpoints = new CheckpointServer(replicas, directory);
     var peers =
         resources.add(
@@ -185,6 +187,7 @@ final class NodeServices implements NodeRuntime {
 
   private void exchangeReports(ReportExchange exchange, SyncSubmitter syncs) {
     exchange.collectReports();
+    reports.trackSoleServers(replicas.getTopology());
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
@@ -217,7 +220,8 @@ final class NodeServices implements NodeRuntime {
   private void finishStartup() throws IOException {
     if (!health.hasStarted() && health.isMember() && supervisor.hasStartedReplicas()) {
       var ledger = new Ledger(cluster);
-      LostIntervalMarker.consumeMarker(config.dataDir(), ledger.getSetup()::recordRestore);
+      RestoredData.finishRestore(config.dataDir(), ledger.getSetup()::recordRestore);
+      NodeHistory.deleteOrigin(config);
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
       health.markStarted();
@@ -297,6 +301,21 @@ final class NodeServices implements NodeRuntime {
   @Override
   public long getDivergenceCount() {
     return reports.getDivergenceCount();
+  }
+
+  @Override
+  public long getCacheGeneration() {
+    return reports.getCacheGeneration();
+  }
+
+  @Override
+  public boolean prepareGrowth() {
+    return growth.prepareGrowth();
+  }
+
+  @Override
+  public long countUnreachableNodes() {
+    return health.countUnreachableNodes();
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public boolean hasCatalog() {
-    return Files.exists(getStoresPath().resolve(Replica.formatName(Replica.CATALOG_ID)));
+    return !Files.notExists(getStoresPath().resolve(Replica.formatName(Replica.CATALOG_ID)));
   }
 
   public StorageEngine openEngine(NodeConfig config) throws IOException {

@@ -31,6 +31,7 @@ final class StoreRecovery implements AutoCloseable {
   private final StoreDirectory directory;
   private final CheckpointSource checkpoints;
   private final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> deviceErrorCounts = new ConcurrentHashMap<>();
   private final Set<Integer> copying = ConcurrentHashMap.newKeySet();
   private final Map<Integer, Store> openedAhead = new ConcurrentHashMap<>();
   private final ExecutorService copier =
@@ -45,6 +46,11 @@ final class StoreRecovery implements AutoCloseable {
   /** Records why a store, which is now closed, failed. */
   void recordFault(int storeId, Throwable cause) {
     Fault fault = Fault.of(cause, faults.get(storeId));
+    // A store with an unreadable sector opens and serves, and fails again at each read of it.
+    if (fault.description().contains("Input/output error")
+        && deviceErrorCounts.merge(storeId, 1, Integer::sum) % PERSISTENT_FAULT_COUNT == 0) {
+      fault = fault.withRecoveryAction(RecoveryAction.COPY);
+    }
     faults.put(storeId, fault);
     LOG.warn(
         "{} stopped ({}); recovery action: {}",
@@ -88,7 +94,9 @@ final class StoreRecovery implements AutoCloseable {
     boolean prefersCopy =
         recoveryAction == RecoveryAction.COPY
             || recoveryAction == RecoveryAction.SET_ASIDE
-            || (headIndex > MAX_REPLAY_ENTRY_COUNT && !directory.contains(storeId));
+            || (fault == null
+                && headIndex > MAX_REPLAY_ENTRY_COUNT
+                && !directory.contains(storeId));
     if (prefersCopy && checkpoints.isAvailable(storeId)) {
       copying.add(storeId);
       StoreDirectory target =

@@ -35,6 +35,16 @@ public interface NodeRuntime {
   /** Rises after a replica on any node has stopped over its digest. Does not block. */
   long getDivergenceCount();
 
+  /** Rises whenever content that was cached from a replica may be wrong. Does not block. */
+  long getCacheGeneration();
+
+  long countUnreachableNodes();
+
+  /**
+   * Takes a step toward the end of a sole voter's history. Returns false until the last is done.
+   */
+  boolean prepareGrowth();
+
   /** Counts the stores whose content was not compared with a peer's since they were opened. */
   long countUnscrubbedStores();
 

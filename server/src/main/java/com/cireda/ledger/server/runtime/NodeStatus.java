@@ -29,6 +29,9 @@ public record NodeStatus(
     long factBytes,
     Map<String, Long> clockSkewMillis,
     List<Member> nodes) {
+  /** Starts the item of {@code waitingFor} that names the partitions which no node serves. */
+  public static final String UNSERVED_PREFIX = "a serving replica of ";
+
   /** Above the delay with which a clock reading can arrive. */
   private static final long TOLERATED_SKEW_MILLIS = 2000;
 

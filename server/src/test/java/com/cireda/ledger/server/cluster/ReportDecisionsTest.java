@@ -167,6 +167,18 @@ class ReportDecisionsTest {
     assertThat(reports.getDivergenceCount()).isEqualTo(3);
   }
 
+  @Test
+  void cachesAreDroppedOnlyWhenAReplicaThatServedAloneIsLost() {
+    VOTER_IDS.forEach(id -> reports.recordReport(createReport(id, 0).build()));
+    for (String nodeId : VOTER_IDS) {
+      assertThat(reports.getCacheGeneration()).isZero();
+      reports.recordFailure(nodeId);
+      reports.trackSoleServers(topology);
+    }
+
+    assertThat(reports.getCacheGeneration()).isOne();
+  }
+
   /** Runs 80 intervals, each with 100 syncs. */
   private int countIntervalsWithCredit(BackgroundBudget budget, int slowSyncCount) {
     reports.recordReport(

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.topology.PlacementPlanner;
 import com.cireda.ledger.server.topology.TestNodes;
 import com.cireda.ledger.store.StorageEngine;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.google.common.collect.Maps;
 import java.io.IOException;
@@ -29,9 +31,15 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ConfigOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.OptionsUtil;
+import org.rocksdb.RocksDB;
 
 /**
  * Runs the real supervisors, apply loops, stores, digest audits and scrubbers of three nodes. A
@@ -74,11 +82,7 @@ class SupervisionSimulationTest {
   @MethodSource("listSeeds")
   void onlyAWrongReplicaIsSetAsideAndItStopsAnsweringAtItsFirstComparison(int seed)
       throws Exception {
-    random = new Random(seed);
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
-    var topology = PlacementPlanner.planInitial(TestNodes.createAddresses(3, 3), Set.of(), 1);
-    log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));
-    healCluster();
+    startCluster(seed);
     var faults = new ArrayList<>(List.of(StoreFault.values()));
     Collections.shuffle(faults, random);
     for (StoreFault fault : faults) {
@@ -97,6 +101,59 @@ class SupervisionSimulationTest {
       }
       divergedId = "";
     }
+  }
+
+  @Test
+  @KnownIssue("K16")
+  void wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable() throws Exception {
+    startCluster(0);
+    NODE_IDS.forEach(this::stopNode);
+    writeWrongEntry("n1");
+
+    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
+  }
+
+  @Test
+  @KnownIssue("K17")
+  void storeThatLostRowsBelowACommitDoesNotAnswerBeforeItsScrub() throws Exception {
+    startCluster(0);
+    writeEntry();
+    healCluster();
+    stopNode("n1");
+    Path store = directory.resolve("n1/partition-0");
+    var descriptors = new ArrayList<ColumnFamilyDescriptor>();
+    try (var configOptions = new ConfigOptions();
+        var options = new DBOptions()) {
+      OptionsUtil.loadLatestOptions(configOptions, store.toString(), options, descriptors);
+      try (RocksDB database =
+          RocksDB.open(options, store.toString(), descriptors, new ArrayList<>())) {
+        database.deleteRange(
+            new byte[] {(byte) Table.AUDIT.getId()}, new byte[] {(byte) (Table.AUDIT.getId() + 1)});
+        // Without the stored sequence number nothing shows the edit, as after a wrong compaction.
+        database.delete(/* key= */ new byte[] {0, 3});
+      }
+    }
+    Files.delete(store.resolve("opened"));
+
+    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
+  }
+
+  private void startCluster(int seed) throws Exception {
+    random = new Random(seed);
+    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
+    var topology = PlacementPlanner.planInitial(TestNodes.createAddresses(3, 3), Set.of(), 1);
+    log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));
+    healCluster();
+  }
+
+  private Optional<List<String>> restartAndReadActors() throws Exception {
+    SupervisedNode node = startNode("n1");
+    for (int step = 0; step < STEPS_PER_FAULT; step++) {
+      node.supervisor.reconcileReplicas();
+      POLLING.waitUntil("n1 is idle", () -> node.isIdle(log.getLastIndex()));
+      exchangeReports("n1");
+    }
+    return node.readActors(log.getLastIndex());
   }
 
   @AfterEach

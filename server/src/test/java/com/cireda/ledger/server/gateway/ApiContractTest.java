@@ -76,7 +76,9 @@ class ApiContractTest {
     // drug tables.
     assertThat(node.openApi.operations)
         .filteredOn(operation ->
-            !operation.path().matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch).*"))
+            !operation
+                .path()
+                .matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch|growth).*"))
         .isSubsetOf(node.openApi.succeededOperations);
   }
 

@@ -10,6 +10,7 @@ import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.cireda.ledger.server.runtime.NodeRuntime;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 
@@ -22,9 +23,12 @@ public final class OperationsRoutes {
   private final Membership membership;
   private final Backups backups;
 
-  public OperationsRoutes(Membership membership, Backups backups) {
-    this.membership = membership;
-    this.backups = backups;
+  private final NodeRuntime runtime;
+
+  public OperationsRoutes(NodeRuntime runtime) {
+    this.runtime = runtime;
+    membership = runtime.getMembership();
+    backups = runtime.getBackups();
   }
 
   public List<Route> getRoutes() {
@@ -32,6 +36,7 @@ public final class OperationsRoutes {
         Route.of(HttpMethod.PUT, NODE_PATH, Access.ADMIN, this::addNode),
         Route.of(HttpMethod.DELETE, NODE_PATH, Access.ADMIN, this::removeNode),
         Route.post(NODE_PATH + "/drain", Access.ADMIN, this::drainNode),
+        Route.post("/v1/admin/growth", Access.ADMIN, _ -> prepareGrowth()),
         // A node that needs this is not ready.
         Route.post("/v1/admin/vouch", Access.ADMIN, _ -> vouchForDisk())
             .withPriority(Priority.STATUS),
@@ -42,7 +47,8 @@ public final class OperationsRoutes {
   private Reply addNode(Request request) {
     String nodeId = request.getPathIdentifier("nodeId");
     return Replies.ofCommit(
-        membership.addNode(request.decodeBody(body -> decodeAddress(nodeId, body))));
+        membership.addNode(
+            request.decodeBody(body -> decodeAddress(nodeId, body)), request.computeRequestId()));
   }
 
   private static NodeAddress decodeAddress(String nodeId, JsonFields body) {
@@ -59,11 +65,18 @@ public final class OperationsRoutes {
   }
 
   private Reply removeNode(Request request) {
-    return Replies.ofCommit(membership.removeNode(request.getPathIdentifier("nodeId")));
+    return Replies.ofCommit(
+        membership.removeNode(request.getPathIdentifier("nodeId"), request.computeRequestId()));
   }
 
   private Reply drainNode(Request request) {
-    return Replies.ofCommit(membership.drainNode(request.getPathIdentifier("nodeId")));
+    return Replies.ofCommit(
+        membership.drainNode(request.getPathIdentifier("nodeId"), request.computeRequestId()));
+  }
+
+  private Reply prepareGrowth() {
+    boolean isPrepared = runtime.prepareGrowth();
+    return Reply.ofJson(json -> json.put("prepared", isPrepared));
   }
 
   private Reply vouchForDisk() {

@@ -1,0 +1,65 @@
+package com.cireda.ledger.server.backup;
+
+import com.cireda.ledger.io.file.DurableFiles;
+import com.cireda.ledger.server.replica.StoreDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a restore leaves in a data directory. It waits in a subdirectory for the node's first start,
+ * so that copying the node's directory to its host again overwrites no live file.
+ */
+public final class RestoredData {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoredData.class);
+  private static final String STORES_DIRECTORY = "stores";
+
+  private RestoredData() {}
+
+  static Path getPendingDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("restored");
+  }
+
+  static Path getPendingStores(Path dataDirectory) {
+    return getPendingDirectory(dataDirectory).resolve(STORES_DIRECTORY);
+  }
+
+  /** Moves restored data into place, unless the node has run. The stores are moved last. */
+  public static void installPendingData(Path dataDirectory) throws IOException {
+    Path pending = getPendingDirectory(dataDirectory);
+    if (!DurableFiles.exists(getPendingStores(dataDirectory))) {
+      return;
+    }
+    if (DurableFiles.exists(dataDirectory.resolve(STORES_DIRECTORY))) {
+      LOG.warn("{} is ignored, because this node has later data; delete it", pending);
+      return;
+    }
+    BackupManifest.read(pending).write(dataDirectory);
+    Files.move(getPendingStores(dataDirectory), dataDirectory.resolve(STORES_DIRECTORY));
+    DurableFiles.syncPath(dataDirectory);
+    StoreDirectory.deleteRecursively(pending);
+  }
+
+  /**
+   * Passes the backup's time, after which writes are lost, to {@code recordRestore}. Then deletes
+   * the manifest, so that a lost log is never created from it again.
+   */
+  public static void finishRestore(Path dataDirectory, LongConsumer recordRestore)
+      throws IOException {
+    // Earlier releases kept the manifest, which had no checksum, and deleted this file instead.
+    Path marker = dataDirectory.resolve("lost-after");
+    Optional<BackupManifest> manifest = BackupManifest.find(dataDirectory);
+    if (manifest.isPresent()) {
+      if (manifest.get().checksum() != null || DurableFiles.exists(marker)) {
+        recordRestore.accept(manifest.get().logState().systemTimeMicros());
+      }
+      Files.deleteIfExists(marker);
+      Files.delete(dataDirectory.resolve(BackupManifest.FILE_NAME));
+      DurableFiles.syncPath(dataDirectory);
+    }
+  }
+}
