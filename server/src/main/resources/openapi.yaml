@@ -864,6 +864,7 @@ paths:
   /v1/admin/nodes/{nodeId}:
     parameters:
       - $ref: "#/components/parameters/nodeId"
+      - $ref: "#/components/parameters/idempotencyKey"
     put:
       operationId: addNode
       summary: Add a node to the cluster
@@ -884,12 +885,24 @@ paths:
   /v1/admin/nodes/{nodeId}/drain:
     parameters:
       - $ref: "#/components/parameters/nodeId"
+      - $ref: "#/components/parameters/idempotencyKey"
     post:
       operationId: drainNode
       summary: Move a node's replicas to the other nodes
       security: [token: [admin]]
       responses:
         "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/admin/growth:
+    post:
+      operationId: prepareGrowth
+      summary: Verify a sole voter's stores, and make its next start need the grown configuration
+      description: "`cireda cluster nodes add` repeats this until `prepared` is true."
+      security: [token: [admin]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Growth"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/admin/vouch:
     post:
@@ -2244,6 +2257,11 @@ components:
         httpPort: {type: integer, minimum: 1, maximum: 65535}
         logPort: {type: integer, minimum: 1, maximum: 65535}
         peerPort: {type: integer, minimum: 1, maximum: 65535}
+    Growth:
+      type: object
+      required: [prepared]
+      properties:
+        prepared: {type: boolean}
     Vouched:
       type: object
       required: [vouched]
