@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.transport.Request;
-import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
@@ -107,14 +106,23 @@ class OperationsTest {
   @Test
   void divergedReplicaIsRebuiltBeforeItAnswers(@TempDir Path libraryDirectory) throws Exception {
     cluster.stopNode("n1");
+    // The wrong commit needs the position of a later entry, which another run gives the catalog.
+    Path storePath = getStorePath("n1", "partition-0");
+    Path earlierStore = libraryDirectory.resolve("earlier");
+    Fixture.copyTree(storePath, earlierStore);
+    cluster.startNodes("n1");
+    cluster.waitUntilHealthy();
+    cluster.stopNode("n1");
+    StoreDirectory.deleteRecursively(storePath);
+    Fixture.copyTree(earlierStore, storePath);
     try (var engine = new StorageEngine(64 << 20, 64, Supplier::get, libraryDirectory);
-        Store store = engine.openStore(getStorePath("n1", "partition-0"))) {
+        Store catalog = engine.openCatalogStore(getStorePath("n1", "catalog"));
+        Store store = engine.openStore(storePath)) {
       var writes = new WriteSet();
       List<Row> charts = store.scan(Table.CHARTS, Keys.FIRST, Keys.LAST, 100, false);
       assertThat(charts).isNotEmpty();
       charts.forEach(chart -> writes.delete(Table.CHARTS, chart.key()));
-      Position position = store.getState().position();
-      store.commit(new Position(position.index() + 1, position.systemTime() + 1), writes);
+      store.commit(catalog.getState().position(), writes);
       store.flush();
     }
     writer.writeBatch();
