@@ -85,8 +85,10 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     await waitForText(tablet, "Last accepted");
   });
 
-  test("a correction during a sign-out is announced after the sign-in", async (context) => {
+  test("a correction during a handover is announced after the sign-in", async (context) => {
     const { tablet, signIn, sendEgfr, id } = await openDecided(context);
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "You have made no decisions");
     await signOut(tablet);
     await sendEgfr(2, 74);
     await signIn(id);

@@ -10,8 +10,7 @@ export interface OutboxEntry {
   isRead?: boolean;
   /** An action from before a sign-out or a reassignment, kept only to be sent. */
   isHidden?: boolean;
-  /** Whether a hidden action is the current clinician's. */
-  getsNotices?: boolean;
+
   /** The earlier clinician who has not seen the verdict of a hidden action. */
   unreadBy?: string;
 }

@@ -177,7 +177,7 @@ export function UnreadNotices({ notices }: { notices: UnreadNotice[] }) {
           <button
             type="button"
             disabled={keys !== settledKeys}
-            onClick={() => updateState(markRead)}
+            onClick={({ detail: tapCount }) => tapCount < 2 && updateState(markRead)}
           >
             Mark as read
           </button>

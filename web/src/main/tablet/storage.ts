@@ -128,9 +128,7 @@ function eraseState(state: TabletState): TabletState {
     .map(({ systemTime }) => systemTime)
     .sort()[0];
   const entries = outbox.entries.map((entry) =>
-    !entry.result || entry.isHidden || isUnreadVerdict(entry)
-      ? entry
-      : { ...hideEntry(entry), getsNotices: true },
+    !entry.result || entry.isHidden || isUnreadVerdict(entry) ? entry : hideEntry(entry),
   );
   return {
     ...createState(),
@@ -180,7 +178,9 @@ export function signOut(keepsUnsent: boolean): Promise<void> {
       if (!keepsUnsent) {
         checkNothingPending(state);
       }
-      return state?.outbox.entries.length ? eraseState(state) : null;
+      return state?.outbox.entries.length || state?.earlierDevices?.length
+        ? eraseState(state)
+        : null;
     }),
   );
 }

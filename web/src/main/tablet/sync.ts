@@ -158,9 +158,9 @@ async function exchangeBatch(
 
 function recordNotices(state: TabletState, reply: SyncReply): void {
   const entries = new Map(state.outbox.entries.map((entry) => [entry.action.sequence, entry]));
+  // The cluster sends only the current clinician's notices.
   const added = reply.notices.filter(
     ({ sequence, systemTime }) =>
-      (!entries.get(sequence)?.isHidden || entries.get(sequence)?.getsNotices) &&
       !state.notices.some(
         (known) => known.sequence === sequence && known.systemTime === systemTime,
       ),
