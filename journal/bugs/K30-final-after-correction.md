@@ -6,8 +6,8 @@
 
 **Cause:** Only retractions started a reissue, and the reply did not name the items that the gateway opened.
 
-**Fix:** A new report also follows a correction. The reply has `quarantineCauses`, so the listener answers `AE`. The item shows
-the row, but cannot be replayed.
+**Fix:** A new report also follows a correction. The item shows the row, but cannot be replayed.
+**Open:** the listener answers `AA` for a row that the gateway quarantines, because the reply does not name such items.
 
 **Test:** `ReissueTest`; `RecordHistoriesTest`, "a new final follows a correction";
 `RecordFilingTest.aFrameThatTheClusterQuarantinesHasACause`.

@@ -10,5 +10,4 @@
 upgrade. That costs a chart read per repeated record of an upgraded source. A variant with another drug or number stays as a
 contradiction.
 
-**Test:** `ImportUpgradeTest`, on data that the unchanged releases wrote: the third triplet. `unrepaired.txt` lists the histories
-that a repeated import does not fully repair.
+**Test:** `ImportUpgradeTest`, on data that the unchanged releases wrote: the third triplet. 

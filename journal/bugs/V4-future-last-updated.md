@@ -9,4 +9,4 @@
 **Fix:** Such a resource is quarantined. A future revision that is already stored keeps winning, and a correction that loses to it
 is quarantined. A time less than a day ahead still orders versions.
 
-**Test:** `RecordHistoriesTest`, "an update time in the future does not outrank a correction"; `ImportUpgradeTest`.
+**Test:** `RecordHistoriesTest`, "an update time in the future does not outrank a correction". The stored future revision has no test.

@@ -108,20 +108,7 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ObservationBatch"}}}
       responses:
-        "200":
-          description: Saved.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [systemTime]
-                properties:
-                  systemTime: {$ref: "#/components/schemas/SystemTime"}
-                  quarantineCauses:
-                    description: Why rows of this batch could not be filed or ordered, and have an open quarantine item. A resend may omit them.
-                    type: array
-                    maxItems: 100
-                    items: {type: string}
+        "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine:
     parameters:

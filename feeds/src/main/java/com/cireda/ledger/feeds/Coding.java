@@ -108,6 +108,10 @@ public record Coding(String system, String code, @Nullable String display, List<
         : Optional.of(new Coding(system, code, display, added));
   }
 
+  public boolean isStandardDrug() {
+    return system.equals(RXNORM) || system.equals(NDC);
+  }
+
   public boolean isLocal() {
     return system.startsWith(LOCAL_PREFIX);
   }

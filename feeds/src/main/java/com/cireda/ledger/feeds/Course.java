@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The timings of a medication, which may follow each other or overlap, as one interval. */
 public record Course(List<Step> steps, @Nullable ZoneId zone) {
+  /** What rules assume for a fill that does not state its supply. */
+  public static final Duration DEFAULT_SUPPLY = Duration.ofDays(30);
+
   private static final Duration DURATION_MAX = Duration.ofDays(36_500);
+  private static final int REFILL_COUNT_MAX = 99;
 
   /**
    * One timing. Without a start, it begins with the previous step or, if {@code isSequential},
@@ -57,13 +61,13 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
     return (int) Math.ceilDiv(duration.toSeconds(), Duration.ofDays(1).toSeconds());
   }
 
-  /** Returns when a fill at {@code time} runs out. Rules assume 30 days for an unknown supply. */
+  /** Returns when a fill at {@code time} runs out. */
   public static String addSupply(String time, @Nullable Duration supply) {
     Instant lastFill =
         Times.isPartialDate(time)
             ? Times.toEndInstant(time, null).minus(1, ChronoUnit.DAYS)
             : Times.toInstant(time, null);
-    return lastFill.plus(Objects.requireNonNullElse(supply, Duration.ofDays(30))).toString();
+    return lastFill.plus(Objects.requireNonNullElse(supply, DEFAULT_SUPPLY)).toString();
   }
 
   public Course removeEnds() {
@@ -115,6 +119,24 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
       }
     }
     return Optional.ofNullable(latestEnd);
+  }
+
+  /** As {@link #findEnd(String)}, where a duration may be that of each of the fills. */
+  public Optional<String> findEnd(String start, int refillCount) {
+    Instant first = Times.toEndInstant(findStart().orElse(start), zone);
+    return findEnd(start)
+        .map(end ->
+            hasStatedEnd() || refillCount <= 0
+                ? end
+                : first
+                    .plus(
+                        Duration.between(first, Instant.parse(end))
+                            .multipliedBy(Math.min(refillCount, REFILL_COUNT_MAX) + 1))
+                    .toString());
+  }
+
+  public boolean hasStatedEnd() {
+    return steps.stream().anyMatch(step -> step.end != null);
   }
 
   /** Returns the days from a fill to the end of the course, if that follows it. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.feed.RecordMutations.Mutation;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Source;
@@ -15,9 +16,13 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -96,6 +101,52 @@ class FeedCasesTest {
                     readOutcome(fields[0], fields[1]),
                     quarantinedIds.contains(fields[0]) ? " quarantined" : ""))
         .containsExactlyElementsOf(EXPECTED.lines().toList());
+  }
+
+  @Test
+  void preservesOrFlagsAlert() throws IOException {
+    Instant now = Instant.parse(feed.readJson("/v1/sources").required("asOf").asText());
+    // The importer compares dates with its own clock, which the cluster's may lead.
+    LocalDate day =
+        LocalDate.ofInstant(Collections.min(List.of(now, Instant.now())), ZoneOffset.UTC)
+            .minusDays(2);
+    List<Mutation> controls = new RecordMutations(day, feed.sourceId + "c").listUndamaged();
+    List<Mutation> mutations =
+        new RecordMutations(day, feed.sourceId + "m")
+            .listDamaged(new Random(Long.getLong("mutation.seed", 1)));
+    List<Mutation> all = Stream.concat(controls.stream(), mutations.stream()).toList();
+    feed.runCommand(
+            "import",
+            "--enroll",
+            "--watermark",
+            now,
+            feed.writeFile(
+                "other.csv",
+                RecordMutations.CSV_HEADER
+                    + all.stream().map(Mutation::otherRow).collect(Collectors.joining())))
+        .requireSuccess();
+    for (var file :
+        all.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Mutation::extension,
+                    Collectors.mapping(Mutation::content, Collectors.joining())))
+            .entrySet()) {
+      feed.importText(
+          "damaged." + file.getKey(),
+          (file.getKey().equals("csv") ? RecordMutations.CSV_HEADER : "") + file.getValue());
+    }
+    addCurrentSources(all.stream().map(Mutation::memberId).toList(), now);
+
+    assertThat(controls)
+        .allSatisfy(control ->
+            assertThat(readOutcome(control.memberId(), control.ruleId())).isEqualTo("critical"));
+    assertThat(mutations)
+        .filteredOn(mutation ->
+            !Set.of("critical", "cannotAssess")
+                .contains(readOutcome(mutation.memberId(), mutation.ruleId())))
+        .map(mutation -> mutation.content().replace('\r', ' ').strip())
+        .isEmpty();
   }
 
   /** Conclusions from absence need a current source of every kind. */

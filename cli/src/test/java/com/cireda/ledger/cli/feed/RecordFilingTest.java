@@ -4,7 +4,17 @@ import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.feeds.csv.Mapping;
+import com.cireda.ledger.feeds.load.ReadOptions;
+import com.cireda.ledger.feeds.load.SourceSession;
+import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -206,5 +216,188 @@ class RecordFilingTest {
     assertThat(feed.readFactField("@", "code")).containsExactly("b");
     importMessages(createMessage("ADT^A31", 4, list.formatted("a")));
     assertThat(feed.readFactField("@", "code")).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pharmacy", "claims"})
+  void aSecondRebillStandsAlsoWithoutARevisionTime(String kind) throws IOException {
+    feed.createSource(kind);
+    for (String patientId : List.of("@", "@2")) {
+      String mapping =
+          patientId.equals("@") ? MAPPING : MAPPING.replace("revisedAt: $Processed", "");
+      importFills(mapping, patientId + ",B1,30").requireSuccess();
+      importFills(mapping, patientId + ",B2,30", patientId + ",B1,3").requireSuccess();
+      importFills(mapping, patientId + ",B2,3", patientId + ",B1,30").requireSuccess();
+
+      assertThat(feed.readFactField(patientId, "daysSupply")).containsExactly("30");
+    }
+  }
+
+  @Test
+  void aRecordOfSeveralLinesThatFollowsItsCancellationInAnotherFileIsQuarantined()
+      throws IOException {
+    String mapping = MAPPING.replace("recordId: $Rx", "recordId: $Rx\n    lineId: $Days");
+    importFills(mapping, "@,B1,30", "@,B2,30").requireSuccess();
+    importFills(mapping, "@,B1,90");
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("follows a cancellation");
+  }
+
+  @Test
+  void aCorrectedClaimLeavesItsFirstPatientUnlessTheIdIsANumberWithinEachPatient()
+      throws IOException {
+    feed.createSource("claims");
+    feed.importText(
+            "claims.csv",
+            """
+            patientId,recordId,revision,type,system,code,validFrom
+            @a,moved,1,claim,CPT,T2042,2026-03-01
+            @b,moved,2,claim,CPT,T2042,2026-03-01
+            @a,1,1,claim,CPT,99213,2026-03-01
+            @c,1,1,claim,CPT,99214,2026-03-02
+            @b,1,2,claim,CPT,99213,2026-03-01
+            """)
+        .requireSuccess();
+    for (String version : List.of("b 'meta':{'versionId':'2'}", "a 'meta':{'versionId':'1'}")) {
+      feed.importText(
+              "claim.ndjson",
+              RecordHistoryCase.formatRecord("ExplanationOfBenefit " + version, "@"))
+          .requireSuccess();
+    }
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("99213");
+    assertThat(feed.readFactField("@b", "code")).containsExactly("T2042", "99213", "drug");
+  }
+
+  @Test
+  void aLineThatAClaimDropsIsWithdrawnAlthoughAnotherServerUsesItsId() throws IOException {
+    for (String version :
+        List.of(
+            "a 'meta':{'versionId':'1'}",
+            "b 'meta':{'versionId':'1'}",
+            "b 'meta':{'versionId':'2'},'item':null")) {
+      feed.importText(
+              "claim.json",
+              """
+              {"resourceType": "Bundle", "entry": [{"fullUrl": "https://%s.example/ExplanationOfBenefit/@", "resource": %s}]}
+              """
+                  .formatted(
+                      version.charAt(0),
+                      RecordHistoryCase.formatRecord("ExplanationOfBenefit " + version, "@")))
+          .requireSuccess();
+    }
+
+    assertThat(feed.readFacts("@a")).hasSize(1);
+    assertThat(feed.readFacts("@b")).isEmpty();
+  }
+
+  @Test
+  void onlyACorrectionOrAnEqualResultTakesARecordWithoutANamespaceFromItsPatient()
+      throws IOException {
+    importMessages(createResult("@", "1", 1, "6.8", "F"), createResult("@", "2", 1, "24", "F"));
+    importMessages(
+        createResult("@2", "1^WEST", 1, "4.1", "F"), createResult("@2", "2^EAST", 2, "24", "C"));
+
+    assertThat(feed.readFactField("@", "value")).containsExactly("6.8");
+    assertThat(feed.readFactField("@2", "value")).containsExactly("4.1", "24");
+  }
+
+  @Test
+  void aMergeAloneWithdrawsNoRecordSilently() throws IOException {
+    importMessages(
+        createResult("@", "1", 1, "24", "F").replace("|APP|", "|APP|EAST"),
+        createResult("@", "2", 1, "25", "F"),
+        createResult("@2", "3", 1, "26", "F"),
+        createMessage("ADT^A24", minute++, "PID|1||@\rPID|2||@2"));
+    importMessages(createResult("@2", "1", 1, "90", "F").replace("|APP|", "|APP|WEST"));
+    feed.importText("wrong.hl7", createResult("@2", "2", 1, "25", "W"));
+
+    assertThat(feed.readFactField("@", "value")).containsExactlyInAnyOrder("24", "26", "90");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("merged member");
+  }
+
+  @Test
+  void aCorrectionInARepeatedHourThatSeemsToPrecedeItsOriginalIsQuarantined() throws IOException {
+    feed.admin.putSource(feed.sourceId, new Source("lab", null, "linked", "America/Chicago"));
+    String message =
+        "MSH|^~\\&|||||20251102%s||ORU|1|P\rPID|1||@\rOBR|1||1||||20251101|||||||||||||||20251102%1$s\rOBX|1|NM|K||%s||||||%s\r";
+    feed.importText(
+        "results.hl7",
+        message.formatted("0150", "4.2", "F") + message.formatted("0110", "6.8", "C"));
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
+  }
+
+  @Test
+  void aTiedPrefixRetractionDoesNotTakeTheRevisionOfAnUnrelatedRow() throws IOException {
+    new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"))
+        .sendBatch(
+            ObservationBatch.of(
+                List.of(
+                    Observation.ofRetraction(feed.sourceId, "other", 500),
+                    Observation.builder(feed.sourceId, "panel/", 1)
+                        .status("retracted")
+                        .prefix()
+                        .tie(new Observation.Tie(0, 100, "newContent"))
+                        .build()),
+                null));
+    feed.importText(
+            "result.csv",
+            "patientId,recordId,revision,type,system,code,validFrom\n@,panel/1,1,lab,L,K,2026\n")
+        .requireSuccess();
+
+    assertThat(feed.readFacts("@")).hasSize(1);
+  }
+
+  @Test
+  void aResultWithAWhollyDifferentNameIsQuarantined() throws IOException {
+    importMessages(
+        createResult("@||Marsh^Odile||19480304|F", "1", 1, "6.8", "F"),
+        createResult("@||Quill^Odile||19480304|F", "2", 2, "6.9", "F"));
+    feed.importText(
+        "other.hl7", createResult("@||Tarrow^Henrietta||19480304|F", "3", 3, "4.1", "F"));
+
+    assertThat(feed.readFactField("@", "value")).containsExactly("6.8", "6.9");
+    assertThat(feed.readQuarantine()).hasSize(1);
+  }
+
+  @Test
+  @KnownIssue("K30")
+  void aFrameThatTheClusterQuarantinesHasACause() throws IOException {
+    var loader =
+        new TextLoader(
+            SourceSession.open(feed.transport, feed.sourceId, feed.createSource("lab"), null),
+            new ReadOptions(null, Mapping.readBuiltIn(), null, null, false, false));
+
+    assertThat(
+            Stream.of("F", "D", "F")
+                .map(status ->
+                    loader
+                        .commitFrame(
+                            createResult(feed.sourceId, "1", 1, "6.8", status)
+                                .getBytes(StandardCharsets.UTF_8),
+                            _ -> {})
+                        .size()))
+        .containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void anEqualFillOfAnotherPatientWithdrawsNothing() throws IOException {
+    feed.createSource("claims");
+    feed.importText(
+        "fills.csv",
+        "patientId,recordId,revision,type,system,code,validFrom\n@a,1,1,medicationDispense,L,D,2026\n@b,1,2,medicationDispense,L,D,2026\n");
+
+    assertThat(feed.readFacts("@a")).hasSize(1);
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("two patients");
+  }
+
+  @Test
+  void anAllergyIdOfAnotherFacilityIsAnotherAllergy() throws IOException {
+    importMessages(
+        createMessage("ADT^A60", 1, "PID|1||@\rIAM|1||pen|||A|1").replace("|APP|", "|APP|EAST"),
+        createMessage("ADT^A60", 2, "PID|1||@\rIAM|1||asp|||U|1").replace("|APP|", "|APP|WEST"));
+
+    assertThat(feed.readFactField("@", "code")).containsExactly("pen", "asp");
   }
 }

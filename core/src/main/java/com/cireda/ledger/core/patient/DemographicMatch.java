@@ -45,6 +45,13 @@ public record DemographicMatch(Agreement name, Agreement birthDate, Agreement se
         && (name == Agreement.SAME || name == Agreement.UNKNOWN);
   }
 
+  /** Whether both have a given and a family name, and share neither. */
+  static boolean hasUnrelatedNames(Demographics first, Demographics second) {
+    return compareNames(first.getName(), second.getName()) == Agreement.DIFFERENT
+        && splitName(first.getName()).size() > 1
+        && splitName(second.getName()).size() > 1;
+  }
+
   /** Whether one mistyped birth date or sex explains the difference. */
   public boolean isSingleError() {
     return (birthDate == Agreement.DIFFERENT) != (sex == Agreement.DIFFERENT)

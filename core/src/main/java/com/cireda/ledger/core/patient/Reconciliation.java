@@ -77,7 +77,12 @@ public final class Reconciliation {
                 || DemographicMatch.hasEqualNames(stated, known.getCurrent()))
             && (FIELDS.stream().anyMatch(field -> field.isStated(known.getCurrent()))
                 || (match.name() == Agreement.SAME && mayCorrectAsFirst()));
-    return !match.isContradiction() || corrects || confirmed || isAccepted(stated)
+    // A person rarely changes every name at once, and a source reports that in an update.
+    boolean isContradiction =
+        match.isContradiction()
+            || (statement.purpose() != Purpose.UPDATE
+                && DemographicMatch.hasUnrelatedNames(stated, member.build()));
+    return !isContradiction || corrects || confirmed || isAccepted(stated)
         ? Optional.empty()
         : Optional.of(match.describeDifferences());
   }

@@ -170,7 +170,7 @@ final class ClaimResources {
   private static boolean isFill(Coding coding, boolean isPharmacy) {
     return isPharmacy
         ? !coding.system().equals(Coding.CPT) && !coding.system().equals(Coding.SNOMED)
-        : (coding.system().equals(Coding.NDC) || coding.system().equals(Coding.RXNORM))
+        : coding.isStandardDrug()
             && coding.others().stream().noneMatch(other -> other.system().equals(Coding.CPT));
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,6 +32,7 @@ import org.hl7.fhir.r4.model.MedicationRequest;
 import org.hl7.fhir.r4.model.MedicationStatement;
 import org.hl7.fhir.r4.model.Quantity;
 import org.hl7.fhir.r4.model.Reference;
+import org.hl7.fhir.r4.model.Substance;
 import org.hl7.fhir.r4.model.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +70,28 @@ final class MedicationResources {
           request.getMedication(),
           request.getDosageInstruction(),
           start,
-          course.findEnd(start).orElseGet(() -> findSupplyEnd(request, start, facts)));
+          findOrderEnd(request, course, start, facts));
     }
+  }
+
+  /** A duration counts from the first day of dispensing, and a later fill extends it. */
+  private static @Nullable String findOrderEnd(
+      MedicationRequest request, Course course, String start, ResourceFacts facts) {
+    String firstFill = findLater(start, findTime(request.getDispenseRequest().getValidityPeriod()));
+    Integer repeatCount =
+        request.getDispenseRequest().getNumberOfRepeatsAllowedElement().getValue();
+    return course
+        .findEnd(firstFill, Objects.requireNonNullElse(repeatCount, 0))
+        .map(end ->
+            course.hasStatedEnd() ? end : findLater(end, findSupplyEnd(request, firstFill, facts)))
+        .orElseGet(() -> findSupplyEnd(request, firstFill, facts));
+  }
+
+  private static String findLater(String first, @Nullable String second) {
+    return second != null
+            && Times.toEndInstant(second, null).isAfter(Times.toEndInstant(first, null))
+        ? second
+        : first;
   }
 
   /**
@@ -90,9 +112,14 @@ final class MedicationResources {
                   : Objects.requireNonNullElse(facts.findEnd(start), start));
     }
     Integer repeatCount = dispensing.getNumberOfRepeatsAllowedElement().getValue();
-    if (lastFill == null && supply != null && repeatCount != null) {
+    if (findTime(getEnd(dispensing.getValidityPeriod())) == null
+        && supply != null
+        && repeatCount != null) {
       // The first fill may be a default supply later than the order.
-      lastFill = Course.addSupply(Course.addSupply(start, null), supply.multipliedBy(repeatCount));
+      lastFill =
+          findEarlier(
+              lastFill,
+              Course.addSupply(Course.addSupply(start, null), supply.multipliedBy(repeatCount)));
     }
     return lastFill == null ? null : Course.addSupply(lastFill, supply);
   }
@@ -227,6 +254,9 @@ final class MedicationResources {
   /** Returns the code of a medication, if it has one, and then those of its active ingredients. */
   private static List<Coding> listDrugs(
       @Nullable Type item, ResourceFacts facts, Set<Medication> visited) {
+    if (item instanceof Reference target && target.getResource() instanceof Substance substance) {
+      return List.of(facts.getCoding(substance.getCode()));
+    }
     if (!(item instanceof Reference reference
         && reference.getResource() instanceof Medication medication)) {
       return List.of(facts.getCoding(item));
@@ -239,13 +269,31 @@ final class MedicationResources {
     if (!visited.add(medication)) {
       return drugs;
     }
-    for (var ingredient : medication.getIngredient()) {
-      if (!Boolean.FALSE.equals(ingredient.getIsActiveElement().getValue())) {
-        drugs.addAll(listDrugs(ingredient.getItem(), facts, visited));
-      }
+    var ingredients =
+        medication.getIngredient().stream()
+            .filter(ingredient -> !Boolean.FALSE.equals(ingredient.getIsActiveElement().getValue()))
+            .toList();
+    if (medication.hasCode() || ingredients.isEmpty()) {
+      drugs.add(facts.getCoding(medication.getCode()));
     }
-    if (medication.hasCode() || drugs.isEmpty()) {
-      drugs.addFirst(facts.getCoding(medication.getCode()));
+    boolean isProduct = !drugs.isEmpty() && drugs.getFirst().isStandardDrug();
+    // A coded product includes its only ingredient, and those that its name has.
+    boolean isIncluded = isProduct && ingredients.size() == 1;
+    String name =
+        isProduct ? Objects.toString(drugs.getFirst().display(), "").toLowerCase(Locale.ROOT) : "";
+    for (var ingredient : ingredients) {
+      if (!(isIncluded
+          && ingredient.getItem() instanceof Reference other
+          && other.getResource() == null)) {
+        listDrugs(ingredient.getItem(), facts, visited).stream()
+            .filter(drug ->
+                drug.isStandardDrug()
+                    || !(isIncluded
+                        || (drug.display() != null
+                            && name.contains(
+                                drug.display().strip().toLowerCase(Locale.ROOT).split(" ", 2)[0]))))
+            .forEach(drugs::add);
+      }
     }
     return drugs;
   }

@@ -125,15 +125,26 @@ final class AdtSegments {
         ENCOUNTER_CLASSES.containsKey(patientClass)
             ? Coding.of(Coding.ACT_CODE, ENCOUNTER_CLASSES.get(patientClass), null)
             : Coding.of("HL70004", patientClass, null);
-    context.addFact(
+    // A deleted discharge outranks earlier ones, but not the later messages about the open visit.
+    var order =
+        new Observation.Order(
+            0,
+            deletesEnd ? MessageContext.TIER : 0,
+            null,
+            null,
+            context.findSentTime().orElse(null),
+            recordedAt);
+    context.addOrderedFact(
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
             .namespace(namespace)
             .validFrom(admittedAt)
             .validTo(dischargedAt)
-            .instance(VISIT_INSTANCE),
-        revision,
-        false);
+            .instance(
+                event.equals("A01") || event.equals("A04")
+                    ? Observation.Instance.of("original", "", "")
+                    : VISIT_INSTANCE),
+        order);
   }
 
   /**
@@ -248,7 +259,9 @@ final class AdtSegments {
     String patientId = context.getPatientId();
     String scope =
         isAllergy
-            ? segment.getNamespace(7)
+            ? Optional.ofNullable(context.getNamespace(segment.getNamespace(7)))
+                .map(Observation.Namespace::name)
+                .orElse("")
             : getVisitId(context.getSegment("PV1"), context.getSegment("PID"), patientId);
     return Observation.Instance.of(
         action.equals("U") || action.equals("D") ? "update" : "original",

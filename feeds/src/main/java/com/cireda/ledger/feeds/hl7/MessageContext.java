@@ -143,12 +143,15 @@ final class MessageContext {
       to = from - overlap.getDuration().toSeconds() * 4;
       sentAt = getSegment("MSH").getText(7).matches(".*[+-].*") ? sentAt : null;
     }
+    addOrderedFact(
+        fact,
+        new Observation.Order(
+            from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null));
+  }
+
+  void addOrderedFact(Observation.Builder fact, Observation.Order order) {
     translation.addObservation(
-        fact.order(
-                new Observation.Order(
-                    from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null))
-            .build()
-            .withEarlierReading(new Observation.EarlierReading(null, null)));
+        fact.order(order).build().withEarlierReading(new Observation.EarlierReading(null, null)));
   }
 
   /** Returns the segments from the current order's ORC up to the current segment. */

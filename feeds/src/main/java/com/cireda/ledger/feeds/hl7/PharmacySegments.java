@@ -65,13 +65,17 @@ final class PharmacySegments {
                       ? effectiveAt
                       : Course.addSupply(effectiveAt, null));
     } else {
+      boolean replacesOwnNumber =
+          order.getCode(1).equals("RO")
+              && context.translation.getObservations().stream()
+                  .anyMatch(earlier -> earlier.recordId().equals(recordId));
       // A resent new order, whose MSH-7 is later, must not undo a change. A replacement follows the
       // end of what it replaces.
       revision =
           context.toRevision(
               control == OrderControl.NEW ? 0 : 1,
               revisedAt,
-              ended ? 1 : order.getCode(1).equals("RO") ? 3 : 0);
+              ended ? 1 : replacesOwnNumber ? 3 : 0);
       Hl7Segment drug = encoded.segment() == null && hasDrug ? requested : encoded;
       fact =
           startFact(
@@ -82,8 +86,14 @@ final class PharmacySegments {
               revision,
               context);
       addRoute(fact, following, context);
+      String refills = drug.getText(drug.name().equals("RXO") ? 13 : 12);
       setPeriod(
-          fact, Timings.readCourses(order, listGroup(following)), control, effectiveAt, context);
+          fact,
+          Timings.readCourses(order, listGroup(following)),
+          refills.matches("\\d{1,3}") ? Integer.parseInt(refills) : 0,
+          control,
+          effectiveAt,
+          context);
       if (control == OrderControl.NEW) {
         fact.reissueRevision(context.toRevision(1, revisedAt, 0));
       }
@@ -97,22 +107,30 @@ final class PharmacySegments {
   private static void setPeriod(
       Observation.Builder fact,
       List<Course> courses,
+      int refillCount,
       OrderControl control,
       String effectiveAt,
       MessageContext context) {
     Optional<String> statedStart =
         courses.stream().flatMap(course -> course.findStart().stream()).findFirst();
     String start = statedStart.orElse(effectiveAt);
+    // A change may repeat the order's first ORC-9.
+    String durationStart =
+        statedStart.isEmpty()
+                && control == OrderControl.ACTIVE
+                && context.toSecond(start) < context.toSecond(context.getRecordedTime())
+            ? context.getRecordedTime()
+            : start;
     String end =
         courses.stream()
             .limit(1)
-            .flatMap(course -> course.findEnd(start).stream())
+            .flatMap(course -> course.findEnd(durationStart, refillCount).stream())
             .findFirst()
             .or(() ->
                 courses.stream()
                     .skip(1)
                     .filter(_ -> courses.getFirst().steps().size() == 1)
-                    .flatMap(course -> course.findEnd(start).stream())
+                    .flatMap(course -> course.findEnd(durationStart, refillCount).stream())
                     .findFirst())
             .orElse(null);
     if (control == OrderControl.STOPPED
@@ -121,7 +139,8 @@ final class PharmacySegments {
     } else if (control == OrderControl.COMPLETED && end == null) {
       end =
           Course.addSupply(
-              context.toSecond(effectiveAt) < context.toSecond(start) ? start : effectiveAt, null);
+              context.toSecond(effectiveAt) < context.toSecond(start) ? start : effectiveAt,
+              Course.DEFAULT_SUPPLY.multipliedBy(refillCount + 1L));
     }
     // The timing of a change that starts with it, or later, is that of the new dose.
     long changedAt =

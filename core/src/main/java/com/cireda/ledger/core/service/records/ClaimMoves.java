@@ -4,34 +4,34 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.service.Proposal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Withdraws a claim from its patient when a higher revision names another. The record ids of a
  * claims source need only be unique within a patient, so two rows are one claim only if they have
- * the same group prefix, or the same code, time and value, and no patient has used the id for
- * another claim.
+ * the same content, and no patient has used the id for another claim.
  */
 final class ClaimMoves {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0003";
 
+  private static final Pattern SERVICE_SYSTEM = Pattern.compile("(?i)cpt|hcpcs");
+
   private ClaimMoves() {}
 
   /** Returns the withdrawals that follow from {@code rows}. */
-  static List<Fact> listWithdrawals(List<Fact> rows, RecordEntries entries) {
-    List<Fact> tracked =
-        rows.stream()
-            .filter(row -> RecordContents.isActive(row) || !row.getGroupPrefix().isEmpty())
-            .toList();
+  static List<Fact> listWithdrawals(List<Fact> rows, RecordEntries entries, Proposal proposal) {
+    List<Fact> tracked = rows.stream().filter(RecordContents::isActive).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
     var withdrawals = new ArrayList<Fact>();
     for (int index = 0; index < keys.size(); index++) {
       Fact row = tracked.get(index);
       RecordHolders known = entries.getEntry(keys.get(index));
-      RecordHolders updated = trackRow(known, row, withdrawals);
+      RecordHolders updated = trackRow(known, row, withdrawals, proposal);
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
@@ -40,7 +40,8 @@ final class ClaimMoves {
   }
 
   /** An entry with holders but no instances is that of an id which several claims have. */
-  private static RecordHolders trackRow(RecordHolders known, Fact row, List<Fact> withdrawals) {
+  private static RecordHolders trackRow(
+      RecordHolders known, Fact row, List<Fact> withdrawals, Proposal proposal) {
     if (known.getHoldersCount() > 0 && known.getInstancesCount() == 0) {
       return known;
     }
@@ -53,7 +54,7 @@ final class ClaimMoves {
     RecordInstance instance =
         RecordInstance.newBuilder()
             .setRole(mayMove ? Role.CORRECTION : Role.ORIGINAL)
-            .setContentDigest(isGroup ? 0 : RecordContents.hashEssentials(row).asInt())
+            .setContentDigest(RecordContents.hashEssentials(row).asInt() ^ row.getDaysSupply())
             .build();
     List<RecordHolders.Holder> holders = known.getHoldersList();
     if (!holders.isEmpty()
@@ -67,7 +68,22 @@ final class ClaimMoves {
                   .anyMatch(other ->
                       other.getContentDigest() == instance.getContentDigest()
                           && (mayMove || other.getRole() == Role.CORRECTION));
-      if (!isMove) {
+      // Two patients can have equal claims, and withdrawing a fill or a diagnosis may hide an
+      // alert.
+      boolean isCertain =
+          isGroup
+              || row.getFiling().getTieTo() != 0
+              || SERVICE_SYSTEM.matcher(row.getSystem()).find();
+      if (isMove ? !isCertain : isGroup) {
+        RecordConflicts.proposeQuarantine(
+            row,
+            holders.stream()
+                .map(holder -> row.toBuilder().setPatientId(holder.getPatientId()).build())
+                .toList(),
+            RecordConflicts.TWO_PATIENTS_CAUSE,
+            proposal);
+      }
+      if (!isMove || !isCertain) {
         return known.toBuilder().clearInstances().build();
       }
     }

@@ -31,7 +31,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     }
     List<RecordInstance> numbered = select(identified, this::hasSameSentId);
     if (isChange()) {
-      return selectPreferred(numbered, this::isNear);
+      return isRecurring ? select(numbered, this::isNear) : selectPreferred(numbered, this::isNear);
     }
     return select(
         selectCompatible(numbered, RecordInstance::getLabel),
@@ -40,7 +40,11 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
                 // An instance without sentAt was derived from a chart, possibly of another time
                 // zone.
                 ? !known.hasTime()
-                    || (known.getSentAt() == 0 && row.getSentAt() != 0 && isNear(known))
+                    || (isNear(known)
+                        && ((known.getSentAt() == 0 && row.getSentAt() != 0)
+                            || ((row.getRole() == Role.PROVISIONAL
+                                    || known.getRole() == Role.PROVISIONAL)
+                                && isStageOf(known, own))))
                 : isNear(known) || isStageOf(known, own));
   }
 
@@ -60,21 +64,32 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
       return equal;
     }
     return row.getRole() == Role.CORRECTION
-        ? selectPreferred(numbered, this::isNear)
-        : select(numbered, known -> known.getRole() == Role.CORRECTION && isStageOf(known, others));
+        ? selectPreferred(select(numbered, this::mayBeRedated), this::isNear)
+        : select(
+            select(numbered, this::mayBeRedated),
+            known -> known.getRole() == Role.CORRECTION && isStageOf(known, others));
   }
 
   boolean isNear(RecordInstance known) {
+    return isWithin(known, TIME_TOLERANCE_MICROS);
+  }
+
+  /** Whether the times are too close for a number that is used again. */
+  boolean mayBeRedated(RecordInstance known) {
+    return isWithin(known, TimeUnit.DAYS.toMicros(7));
+  }
+
+  private boolean isWithin(RecordInstance known, long micros) {
     return !row.hasTime()
         || !known.hasTime()
-        || Math.abs(known.getTime() - row.getTime()) <= TIME_TOLERANCE_MICROS;
+        || Math.abs(known.getTime() - row.getTime()) <= micros;
   }
 
   boolean hasSameTime(RecordInstance known) {
     return !row.hasTime() || (known.hasTime() && known.getTime() == row.getTime());
   }
 
-  private boolean hasSameSentId(RecordInstance known) {
+  boolean hasSameSentId(RecordInstance known) {
     return known.getSentSuffix().equals(row.getSentSuffix());
   }
 
@@ -86,8 +101,9 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
         other ->
             other.getRole() == row.getRole()
                 ? row.getRole() == Role.PROVISIONAL
-                : (other.getRoleValue() < row.getRoleValue())
-                    == (other.getSentAt() <= row.getSentAt());
+                : other.getSentAt() == row.getSentAt()
+                    || (other.getRoleValue() < row.getRoleValue())
+                        == (other.getSentAt() <= row.getSentAt());
     return isInOrder.test(known)
         && instances.stream()
             .filter(other -> other.getStoredSuffix().equals(known.getStoredSuffix()))

@@ -10,6 +10,9 @@ import java.util.stream.Stream;
 
 /** Opens the quarantine items for rows whose record or order the directory cannot decide. */
 final class RecordConflicts {
+  static final String TWO_PATIENTS_CAUSE =
+      "was sent for two patients, and is effective for both. If it is one record, retract it for the wrong patient; then resolve this item";
+
   private RecordConflicts() {}
 
   /**

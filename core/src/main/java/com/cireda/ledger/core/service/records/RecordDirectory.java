@@ -98,7 +98,7 @@ public final class RecordDirectory {
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
     var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
     List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, releases, proposal);
-    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries);
+    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, proposal);
     entries.proposeChanges();
     return releases.replaceVariants(
         facts,

@@ -108,7 +108,9 @@ final class RecordInstances {
       Fact row, InstanceMatcher matcher, List<RecordInstance> known) {
     RecordInstance instance = matcher.row();
     boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
-    List<RecordInstance> matches = matcher.matchOwn(select(known, other -> isOwn(other, row)));
+    List<RecordInstance> own =
+        select(known, other -> isOwn(other, row) && !mayHaveOtherId(other, row));
+    List<RecordInstance> matches = matcher.matchOwn(own);
     List<String> suffixes = listSuffixes(matches);
     if (!suffixes.isEmpty()) {
       if (!isActive && !instance.hasTime() && instance.getLabel().isEmpty()) {
@@ -117,11 +119,19 @@ final class RecordInstances {
       boolean omitsRows =
           instance.getCount() > 0
               && matches.stream().anyMatch(other -> other.getCount() > instance.getCount());
-      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows)) {
+      boolean withdrawsOtherLabel =
+          !isActive
+              && !instance.hasTime()
+              && instance.getId().isEmpty()
+              && matches.stream()
+                  .noneMatch(other ->
+                      other.getLabel().isEmpty()
+                          || other.getLabel().equalsIgnoreCase(instance.getLabel()));
+      if (matcher.isChange() && (suffixes.size() > 1 || omitsRows || withdrawsOtherLabel)) {
         RecordConflicts.proposeQuarantine(
             row,
             entries.readRevisions(List.of(getBaseId(row))),
-            "is the id of several records of the patient, and the change does not say which one it is for; send it with the time and the other rows of its original",
+            "may be the id of several records of the patient, and the change does not say which one it is for; send it with the time and the other rows of its original",
             proposal);
         return List.of();
       }
@@ -151,6 +161,9 @@ final class RecordInstances {
           "is withdrawn for a patient who does not have it, while another does; if it is meant for that one, send it with that patient's id",
           proposal);
     }
+    if (isActive) {
+      checkReuse(row, matcher, own, others);
+    }
     String sentSuffix = instance.getSentSuffix();
     return List.of(
         listSuffixes(known).contains(sentSuffix)
@@ -165,6 +178,52 @@ final class RecordInstances {
                             Long.toString(instance.getTime())))
                     .substring(0, 12)
             : sentSuffix);
+  }
+
+  /**
+   * Flags a row that is stored as another record, but may be a change that its source did not mark.
+   */
+  private void checkReuse(
+      Fact row, InstanceMatcher matcher, List<RecordInstance> own, List<RecordInstance> others) {
+    RecordInstance instance = matcher.row();
+    List<Fact> doubtful =
+        others.stream()
+            .filter(other ->
+                matcher.isChange()
+                    || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)))
+            .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
+            .toList();
+    if (!doubtful.isEmpty()) {
+      RecordConflicts.proposeQuarantine(
+          row, doubtful, RecordConflicts.TWO_PATIENTS_CAUSE, proposal);
+    } else if (instance.hasTime()
+        && matcher.isRecurring() == matcher.isChange()
+        && own.stream()
+            .anyMatch(other ->
+                matcher.hasSameSentId(other)
+                    && (matcher.isChange() || matcher.mayBeRedated(other)))) {
+      RecordConflicts.proposeQuarantine(
+          row,
+          List.of(),
+          "was sent with two times, and is effective with both. If it is one record, delete the one with the wrong time; then resolve this item",
+          proposal);
+    }
+  }
+
+  /**
+   * The second id of a record from a chart is unknown, until the revision that stated it is
+   * repeated.
+   */
+  private boolean mayHaveOtherId(RecordInstance known, Fact row) {
+    RecordInstance stated = row.getFiling().getInstance();
+    return !stated.getId().isEmpty()
+        && stated.getRole() == Role.ORIGINAL
+        && known.getId().isEmpty()
+        && known.getSentAt() == 0
+        && entries.readRevisions(List.of(getBaseId(row))).stream()
+            .noneMatch(stored ->
+                stored.getRevision() == row.getRevision()
+                    || stored.getRevision() == row.getFiling().getEarlierReading().getRevision());
   }
 
   /** Retracts records one by one if the prefix also covers another use of the number. */

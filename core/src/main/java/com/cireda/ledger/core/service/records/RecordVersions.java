@@ -108,6 +108,7 @@ final class RecordVersions {
     switch (compareVersions(row, current)) {
       case NEWER -> {
         checkFutureChange(sent);
+        checkRestart(sent);
         addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
       }
       case SAME -> addSame(row, current);
@@ -134,6 +135,26 @@ final class RecordVersions {
           sent,
           List.of(),
           "changes its code at a future time, until which the earlier code applies; resolve this item then",
+          proposal);
+    }
+  }
+
+  /**
+   * An original without a start that follows the end of an equal one is a resend or a new course.
+   */
+  private void checkRestart(Fact sent) {
+    if (sent.getFiling().getInherits() == Inheritance.START
+        && sent.hasValidTo()
+        && !PartialVersions.isChange(sent)
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getCode().equals(sent.getCode())
+                    && stored.hasValidTo()
+                    && stored.getValidTo() < sent.getValidFrom())) {
+      RecordConflicts.proposeQuarantine(
+          sent,
+          List.of(),
+          "was sent again without a start after it ended, and is effective again. If it is a resend, send its end; then resolve this item",
           proposal);
     }
   }
@@ -182,9 +203,18 @@ final class RecordVersions {
           ? Relation.SAME
           : compareNumbers(own.getCurrentAt(), other.getCurrentAt());
     }
+    if (relation != Relation.OLDER
+        && row.getRevision() < highestRevision
+        && hasContent(row, stored -> stored.getRevision() == row.getRevision())
+        && (relation == Relation.NEWER
+            || !hasContent(row, stored -> stored.getRevision() == current.getStoredRevision()))) {
+      // A later version was already stored above this one.
+      return Relation.OLDER;
+    }
     if (relation == Relation.SAME) {
       return comparePatients(row, current);
     }
+
     if (isIncomparable) {
       return compareSendings(row, current, relation);
     }
@@ -374,7 +404,11 @@ final class RecordVersions {
       return row;
     }
     for (Fact stored : listRevisions()) {
-      boolean isShifted = getShift(row) != 0 && releases.isFromFirstRelease(stored);
+      boolean isShifted =
+          (getShift(row) != 0
+                  || (stored.getType() != Fact.Type.MEDICATION_ORDER
+                      && stored.getValidFrom() != row.getValidFrom()))
+              && releases.isFromFirstRelease(stored);
       if (isActive(stored)
           && releases.isFromEarlierRelease(stored)
           && (isShifted

@@ -1,0 +1,47 @@
+package com.cireda.ledger.cli.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a sequence of records leaves effective, however it is delivered. */
+class RecordHistoriesTest {
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  private RecordHistories createHistories(Predicate<RecordHistoryCase> filter) throws IOException {
+    feed.createSource("clinic");
+    return new RecordHistories(
+        feed.cluster.getDirectory(),
+        feed.admin,
+        feed.sourceId,
+        RecordHistoryCase.readAll().stream().filter(filter).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatArriveSeparatelyGiveTheirFacts(boolean isReversed) throws IOException {
+    RecordHistories histories = createHistories(history -> history.isOrderFree() || !isReversed);
+    List<List<String>> steps = histories.listSteps();
+    for (List<String> step : isReversed ? steps.reversed() : steps) {
+      histories.importSteps(List.of(step));
+    }
+    assertThat(histories.findDifferences()).isEmpty();
+
+    histories.importSteps(steps);
+    assertThat(histories.findDifferences()).as("after a repeat").isEmpty();
+  }
+
+  @Test
+  void recordsOfOneBatchGiveTheirFacts() throws IOException {
+    RecordHistories histories = createHistories(_ -> true);
+    histories.importSteps(histories.listSteps());
+
+    assertThat(histories.findDifferences()).isEmpty();
+  }
+}
