@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.transport.Request;
+import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -46,6 +48,26 @@ class LateAttemptTest {
 
     assertThat(postVisit(2, "second", memberId, false)).isNotEqualTo(resend);
     assertThat(readVisits(memberId)).hasSize(1);
+  }
+
+  @Test
+  void resentUnscheduledAccessIsAppliedOnce() throws IOException {
+    ledger.skipChecker();
+    String memberId = ledger.enrollMember("own");
+    String token = ledger.getAdmin().registerDevice(memberId, "late");
+    Request access =
+        Request.of(
+                "POST",
+                Request.formatPath("/v1/devices/%s/access", memberId),
+                token,
+                Map.of("memberId", memberId, "reason", "visit"))
+            .withIdempotencyKey("access");
+
+    try (var transport = new Transport(ledger.getClusterFile().toTransportOptions())) {
+      JsonNode first = transport.execute(access).parseBody(JsonNode.class);
+
+      assertThat(transport.execute(access).parseBody(JsonNode.class)).isEqualTo(first);
+    }
   }
 
   private JsonNode readVisits(String memberId) {

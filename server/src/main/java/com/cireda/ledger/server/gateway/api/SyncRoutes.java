@@ -78,7 +78,8 @@ public final class SyncRoutes {
             new Body(fields.getIdentifier("memberId"), fields.get("reason", Texts::checkReason)));
     return Replies.ofCommit(
         ledger
-            .getSetup()
+            .getRequestServices(request.computeRequestId())
+            .setup()
             .grantUnscheduledAccess(request.getCaller(), body.memberId(), body.reason()));
   }
 
