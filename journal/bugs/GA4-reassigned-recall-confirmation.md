@@ -6,6 +6,7 @@
 
 **Cause.** The earlier token's empty sync was refused before it was recorded.
 
-**Fix.** It is recorded, and then answered with 401.
+**Fix.** It is recorded, and then answered with 401, so that the tablet asks for the new token. The reproduction now shows
+`confirmedAt`, but still fails because it expects 200.
 
 **Test.** `SyncExplanationTest#earlierTokenOfAReassignedDeviceConfirmsItsRecalls`.
