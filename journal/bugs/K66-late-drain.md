@@ -4,8 +4,8 @@
 
 **How it showed.** The node was draining again.
 
-**Cause.** Changes of nodes ignored `Idempotency-Key`.
+**Cause.** Changes of nodes and unscheduled access ignored `Idempotency-Key`.
 
-**Fix.** The topology entry records the request's id in the catalog, also if it changes nothing.
+**Fix.** The topology entry records the request's id in the catalog, also if it changes nothing. Unscheduled access uses the id too.
 
-**Test.** `OperationsTest.neitherALateDrainNorARefusedRemovalChangesANode`.
+**Test.** `OperationsTest.neitherALateDrainNorARefusedRemovalChangesANode`. `LateAttemptTest.resentUnscheduledAccessIsAppliedOnce`.
