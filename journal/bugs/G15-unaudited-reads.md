@@ -9,3 +9,6 @@
 **Fix.** Such reads record the members of their answer before they return (W6), which costs one more log entry.
 
 **Test.** `AccessRecordTest#readsThatNameNoMemberAreInTheTrailsOfTheMembersThatTheyShow`.
+
+**Still open.** Reads of rule previews, archived messages and identity changes are only in the global trail. Only the last has a test.
+Expected to fail: `AccessRecordTest#listingOfIdentityChangesIsInTheTrailsOfTheirMembers`.

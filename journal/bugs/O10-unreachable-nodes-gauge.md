@@ -9,3 +9,6 @@
 **Fix.** Without a catalog it counts the voters.
 
 **Test.** `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
+
+**Still open.** A node without a quorum answers a user's `GET /v1/status` with 503, because it cannot check for revocation. A fix must not reopen K52.
+Expected to fail: `TwoNodeStatusTest#userReadsTheStatusOfANodeWithoutAQuorum`.

@@ -9,3 +9,6 @@
 **Fix.** Commands refuse when the two differ. Nodes still do not compare their secrets with each other.
 
 **Test.** `ConfigureCommandTest.replacedSecretIsNotOverwritten`.
+
+**Still open.** A node with a different `clusterSecret` becomes ready without a warning.
+Expected to fail: `TwoNodeStatusTest#nodeReportsThatItsClusterSecretDiffers`.

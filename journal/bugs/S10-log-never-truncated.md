@@ -9,3 +9,6 @@
 **Fix.** It needs a majority of the reachable members, and at least two. A partition that has fewer than two running replicas still keeps the log until it is repaired.
 
 **Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`.
+
+**Still open.** A partition with one of three replicas running prevents truncation.
+Expected to fail: `ReportDecisionsTest#logIsTruncatedWhileAPartitionHasOneRunningReplica`.

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.topology.TestNodes;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
+import com.cireda.ledger.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,23 @@ class ReportDecisionsTest {
     assertThat(LogTruncation.findTruncationIndex(four, replicaIds, reports, 2, 1)).isEqualTo(200);
   }
 
+  @Test
+  @KnownIssue("S10")
+  void logIsTruncatedWhileAPartitionHasOneRunningReplica() {
+    Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(5, 1), Set.of(), 1);
+    List<String> stoppedIds = large.getPlacement(0).replicas().subList(0, 2);
+    List<String> nodeIds = large.members().stream().map(Topology.Member::id).toList();
+    List<String> voterIds = nodeIds.stream().filter(id -> !stoppedIds.contains(id)).toList();
+    nodeIds.forEach(id -> reports.recordReport(createReport(id, 300).build()));
+    stoppedIds.forEach(reports::recordFailure);
+
+    assertThat(
+            LogTruncation.findTruncationIndex(
+                large, voterIds, reports, 100 * BUDGET_BYTES, BUDGET_BYTES))
+        .as("truncation index at 100 times the log's budget")
+        .isPositive();
+  }
+
   private long findTruncationIndex(long retainedBytes) {
     return LogTruncation.findTruncationIndex(
         topology, VOTER_IDS, reports, retainedBytes, BUDGET_BYTES);
@@ -177,6 +195,27 @@ class ReportDecisionsTest {
     }
 
     assertThat(reports.getCacheGeneration()).isOne();
+  }
+
+  @Test
+  @KnownIssue("K19")
+  void cachesAreDroppedWhenAReplicaIsLostBeforeItsDigestIsCompared() {
+    var store = StoreReport.newBuilder().setServing(true).putDigests(100, 1);
+    reports.recordReport(
+        createReport("n1", 0).setAppliedIndex(200).putStores(0, store.build()).build());
+    store.putDigests(200, 2);
+    for (String nodeId : List.of("n2", "n3")) {
+      reports.recordReport(
+          createReport(nodeId, 0).setAppliedIndex(200).putStores(0, store.build()).build());
+    }
+    reports.trackSoleServers(topology);
+
+    reports.recordFailure("n1");
+    reports.trackSoleServers(topology);
+
+    assertThat(reports.getCacheGeneration())
+        .as("cache generation after n1 served index 200 without reporting its digest")
+        .isPositive();
   }
 
   /** Runs 80 intervals, each with 100 syncs. */

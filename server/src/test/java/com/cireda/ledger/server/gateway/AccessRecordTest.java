@@ -4,6 +4,7 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -136,6 +137,26 @@ class AccessRecordTest {
             "listMembers",
             "lookUpIdentifiers",
             "listReviews");
+  }
+
+  @Test
+  @KnownIssue("G15")
+  void listingOfIdentityChangesIsInTheTrailsOfTheirMembers() {
+    enrollMembers(List.of("unaudited", "unaudited-twice"));
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'unaudited', 'fromMemberId': 'unaudited-twice', 'intoMemberId': 'unaudited', 'reason': 'Same person'}");
+    String steward = node.putUser("unaudited", "steward");
+
+    for (String path = "/v1/identity/changes"; path != null; ) {
+      path = node.get(path, steward).json().path("next").textValue();
+    }
+
+    assertThat(
+            node.get("/v1/audit?memberId=unaudited&limit=10000", ADMIN)
+                .listTexts("/records", "actor"))
+        .contains("user:unaudited");
   }
 
   @Test

@@ -1,10 +1,12 @@
 package com.cireda.ledger.server.gateway.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -50,6 +52,20 @@ class SyncJsonTest {
         decodeActions(createAction(1, "{\"" + field + "\": " + value + "}"), createAction(2, "{}"));
     assertThat(actions).extracting(Action::getSequence).containsExactly(1L, 2L);
     assertThat(actions).extracting(Action::getInvalidCause).containsExactly(expectedCause, "");
+  }
+
+  @Test
+  @KnownIssue("G20")
+  void unpairedSurrogateInAFieldNameDoesNotFailOtherActions() throws IOException {
+    JsonNode malformed =
+        ((ObjectNode) createAction(1, "{}")).put(String.valueOf(Character.MIN_HIGH_SURROGATE), 1);
+    byte[] body =
+        MAPPER.writeValueAsBytes(Map.of("actions", List.of(malformed, createAction(2, "{}"))));
+
+    assertThatCode(() -> SyncJson.decodeRequest(body)).doesNotThrowAnyException();
+    assertThat(SyncJson.decodeRequest(body).actions())
+        .extracting(Action::getSequence)
+        .containsExactly(1L, 2L);
   }
 
   @Test

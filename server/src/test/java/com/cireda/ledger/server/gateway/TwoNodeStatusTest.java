@@ -1,0 +1,136 @@
+package com.cireda.ledger.server.gateway;
+
+import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.io.rpc.TlsFiles;
+import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.node.Node;
+import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.testing.Polling;
+import com.cireda.ledger.testing.ReservedPort;
+import com.cireda.ledger.testing.TestCertificate;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The status of n2 in an in-process cluster of two nodes whose sole voter is n1. */
+class TwoNodeStatusTest {
+  private static final String SECRET = "cluster-secret-".repeat(4);
+
+  private final List<ReservedPort> ports = new ArrayList<>();
+  private final List<Node> nodes = new ArrayList<>();
+  @TempDir private Path directory;
+  private List<NodeAddress> addresses;
+  private TestCertificate certificate;
+  private HttpClient client;
+
+  @BeforeEach
+  void startVoter() throws Exception {
+    addresses = List.of(reserveAddress("n1"), reserveAddress("n2"));
+    certificate = TestCertificate.create(directory);
+    client = HttpClient.newBuilder().sslContext(certificate.createClientContext()).build();
+    startNode(addresses.getFirst(), SECRET);
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    client.shutdownNow();
+    for (Node node : nodes.reversed()) {
+      node.close();
+    }
+    ports.forEach(ReservedPort::close);
+  }
+
+  @Test
+  @KnownIssue("OA6")
+  void nodeReportsThatItsClusterSecretDiffers() throws Exception {
+    startNode(addresses.getLast(), "other-" + SECRET);
+
+    String status = waitForStatus(body -> isReady(body) || body.contains("clusterSecret"));
+
+    assertThat(status).contains("clusterSecret");
+  }
+
+  @Test
+  @KnownIssue("O10")
+  void userReadsTheStatusOfANodeWithoutAQuorum() throws Exception {
+    startNode(addresses.getLast(), SECRET);
+    var _ = waitForStatus(TwoNodeStatusTest::isReady);
+    var user = HttpRequest.BodyPublishers.ofString("{\"userId\": \"ann\", \"role\": \"admin\"}");
+    String token =
+        TestNode.parseJson(sendRequest(createRequest("/v1/users", ADMIN).POST(user)).body())
+            .required("token")
+            .asText();
+    nodes.removeFirst().close();
+
+    HttpResponse<String> response = sendRequest(createRequest("/v1/status", token));
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+  }
+
+  private static boolean isReady(String status) {
+    return TestNode.parseJson(status).path("ready").asBoolean();
+  }
+
+  private String waitForStatus(Predicate<String> condition) {
+    try {
+      return new Polling(Duration.ofMillis(50), Duration.ofMinutes(2))
+          .waitForValue(
+              "n2 has started",
+              () -> sendRequest(createRequest("/v1/status", ADMIN)).body(),
+              condition);
+    } catch (AssertionError e) {
+      // KnownIssue would accept an AssertionError as the expected failure.
+      throw new IllegalStateException("n2 did not start", e);
+    }
+  }
+
+  private HttpRequest.Builder createRequest(String path, String token) {
+    return HttpRequest.newBuilder(URI.create(addresses.getLast().toUrl() + path))
+        .timeout(Duration.ofMinutes(1))
+        .header("Authorization", "Bearer " + token);
+  }
+
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request) {
+    return client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  private void startNode(NodeAddress address, String secret) throws Exception {
+    var tls = new TlsFiles(certificate.certFile(), certificate.certFile(), certificate.keyFile());
+    nodes.add(
+        Node.start(
+            NodeConfig.withDefaults(
+                    address,
+                    directory.resolve(address.id()),
+                    addresses,
+                    List.of("n1"),
+                    tls,
+                    secret,
+                    ADMIN)
+                .withSetting("partitionCount", 1)
+                .withSetting("historyId", new UUID(1, 1).toString())));
+  }
+
+  private NodeAddress reserveAddress(String nodeId) throws IOException {
+    return new NodeAddress(nodeId, "z1", "127.0.0.1", reservePort(), reservePort(), reservePort());
+  }
+
+  private int reservePort() throws IOException {
+    ports.add(new ReservedPort());
+    return ports.getLast().getNumber();
+  }
+}
