@@ -351,6 +351,40 @@ class TabletTest {
     assertThat(ledger.savedActions).contains(action.withSequence(2));
   }
 
+  @Test
+  @KnownIssue("T5")
+  void theOutboxOmitsTheActionsOfAnEarlierClinician() throws Exception {
+    recordDecisions(1);
+    syncAsClinician("c-1");
+    syncAsClinician("c-2");
+
+    assertThat(tablet.getOutbox()).isEmpty();
+  }
+
+  /** Syncs with a gateway that applies the action with sequence 1 and names {@code clinicianId}. */
+  private void syncAsClinician(String clinicianId) throws Exception {
+    var gatewayUrl =
+        stubs.startGateway((request, body) ->
+            StubCodec.sendReply(
+                request,
+                200,
+                Wire.SyncReply.newBuilder()
+                    .setSystemTime(StubCodec.toMicros(StubLedger.START))
+                    .setClinicianId(clinicianId)
+                    .setAcknowledgedThrough(1)
+                    .setFirstSequence(1)
+                    .setDecidedCount(StubCodec.decodeRequest(request, body).actions().size())
+                    .build()));
+    try (var clinicianTransport =
+        new Transport(TransportOptions.of(List.of(gatewayUrl), stubs.caFile))) {
+      tablet = openTablet(clinicianTransport);
+      var failure = tablet.sync().failure();
+      if (failure != null) {
+        throw new IllegalStateException("sync as " + clinicianId + " failed: " + failure);
+      }
+    }
+  }
+
   private static Action createOtherAction(long sequence) {
     return new Action(
         sequence, "m-1", "p-1", "m-1:other", 1, "accept", StubLedger.START, null, null, null);
