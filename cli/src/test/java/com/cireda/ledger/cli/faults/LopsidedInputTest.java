@@ -35,7 +35,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 
 /** Legal input of extreme shapes on three nodes with 1 GiB heaps, while another tablet syncs. */
-@Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 @Tag("slow")
 class LopsidedInputTest {

@@ -197,6 +197,7 @@ class DemographicsTest {
     var report = createUpdate("a", addDeath(other, 3));
     var first = ledger.sendStatement("key", "ehr", report);
     ledger.putMember("a", other);
+    assertThat(ledger.readDemographics("a")).isEqualTo(other);
     assertThat(first.value().getFirst().status()).isEqualTo(Status.CONTRADICTED);
     assertThat(ledger.sendStatement("key", "ehr", report)).isEqualTo(first);
   }

@@ -123,10 +123,6 @@ final class FactGenerator {
         .setCode(concept.code)
         .setNegated(random.nextInt(12) == 0)
         .setValidFrom(now - TimeUnit.HOURS.toMicros(random.nextInt(-24, 45 * 24)));
-    if (fact.getSourceId().equals("claims")) {
-      // Equal content for another patient would move the claim, which the model does not do.
-      fact.setValidFrom(fact.getValidFrom() - Math.floorMod(fact.getPatientId().hashCode(), 1000));
-    }
     if (random.nextInt(6) == 0) {
       LocalDate day = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(fact.getValidFrom()));
       boolean hasDay = random.nextBoolean();
