@@ -10,3 +10,5 @@
 local times.
 
 **Test:** `RecordFilingTest.aCorrectionInARepeatedHourThatSeemsToPrecedeItsOriginalIsQuarantined`; `OpenFilingIssuesTest`.
+
+**Expected-to-fail test of the open part:** `OpenFilingIssuesTest.aCorrectionAfterATimeZoneChangeIsAppliedOrFlagged`. A changed source time zone shifts revisions, so a correction can lose to its original.

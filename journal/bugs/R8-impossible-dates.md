@@ -13,3 +13,5 @@ directly over HTTP may still be dated in the future.
 
 **Test:** `RecordHistoriesTest`, `DelimitedValuesTest` and `FeedCasesTest.preservesOrFlagsAlert`. The property test also found
 that a duration from a start in 1900 ended an order, and that a claim without a type hid a locally coded drug.
+
+**Expected-to-fail test of the open part:** `OpenFilingIssuesTest.aFutureResultSentOverHttpIsRefusedOrFlagged`.

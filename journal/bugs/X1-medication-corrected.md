@@ -9,3 +9,5 @@
 **Fix:** The state directory remembers each order's Medication, and a change flags the order's patient. Orders that were imported elsewhere, or by an earlier release, are not known. The order cannot be corrected in place, since its revision has not changed.
 
 **Test:** `FhirReferenceTest.aMedicationThatChangesWithoutItsOrderFlagsThePatient`.
+
+**Expected-to-fail test of the open part:** `OpenFilingIssuesTest.aMedicationChangeFromAnotherStateDirectoryIsAppliedOrFlagged`.

@@ -10,3 +10,5 @@
 still compare the numbers.
 
 **Test:** `RecordHistoriesTest`, "versionId orders versions whose times are missing or equal".
+
+**Expected-to-fail test of the open part:** `OpenFilingIssuesTest.aHigherVersionIdWithoutATimeIsAppliedOrFlaggedInAClaimsSource`.

@@ -1,10 +1,19 @@
 package com.cireda.ledger.cli.feed;
 
+import static com.cireda.ledger.cli.feed.LoadingInputs.createMedication;
+import static com.cireda.ledger.cli.feed.LoadingInputs.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -67,5 +76,69 @@ class OpenFilingIssuesTest {
         "02 ORU a OBR 3=2 7=202511020110 / OBX 2=NM 3=K 5=6.8 11=F");
 
     assertThat(feed.readQuarantine()).isNotEmpty();
+  }
+
+  @Test
+  @KnownIssue("K33")
+  void aCorrectionAfterATimeZoneChangeIsAppliedOrFlagged() throws IOException {
+    feed.admin.putSource(feed.sourceId, new Source("lab", null, "linked", "America/Chicago"));
+    importRecords("010900 ORU a OBR 3=1 7=20260228 22=202603010900 / OBX 2=NM 3=K 5=4.1 11=F");
+    feed.admin.putSource(feed.sourceId, new Source("lab", null, "linked", "America/New_York"));
+    importRecords("010930 ORU a OBR 3=1 7=20260228 22=202603010930 / OBX 2=NM 3=K 5=6.8 11=C");
+
+    assertAppliedOrFlagged("value", "6.8");
+  }
+
+  @Test
+  @KnownIssue("X5")
+  void aHigherVersionIdWithoutATimeIsAppliedOrFlaggedInAClaimsSource() throws IOException {
+    feed.createSource("claims");
+    importRecords(
+        "Observation a 'status':'final','valueInteger':4,'issued':'2026-03-02T00:00:00Z','meta':{'versionId':'1'}",
+        "Observation a 'status':'corrected','valueInteger':7,'meta':{'versionId':'2'}");
+
+    assertAppliedOrFlagged("value", "7");
+  }
+
+  @Test
+  @KnownIssue("X1")
+  void aMedicationChangeFromAnotherStateDirectoryIsAppliedOrFlagged() throws IOException {
+    String amlodipineCode = "197361";
+    String metforminCode = "860975";
+    feed.importText(
+            "order.ndjson", createMedication(amlodipineCode) + createOrder("1", "@a", "active"))
+        .requireSuccess();
+    Path correctionFile = feed.writeFile("correction.ndjson", createMedication(metforminCode));
+    feed.runCommand(
+        "import", "--state-dir", correctionFile.resolveSibling("other-state"), correctionFile);
+
+    assertAppliedOrFlagged("code", metforminCode);
+  }
+
+  @Test
+  @KnownIssue("R8")
+  void aFutureResultSentOverHttpIsRefusedOrFlagged() throws IOException {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    Observation futureResult =
+        Observation.builder(feed.sourceId, "future", 1)
+            .type("lab")
+            .code("L", "K")
+            .value(4.1, null)
+            .validFrom("2099-03-01")
+            .build();
+    ApiException refusal =
+        catchThrowableOfType(
+            ApiException.class,
+            () -> client.sendBatch(ObservationBatch.of(List.of(futureResult), null)));
+
+    assertThat(refusal != null || !feed.readQuarantine().isEmpty())
+        .as("the row with validFrom 2099-03-01 is refused or quarantined")
+        .isTrue();
+  }
+
+  private void assertAppliedOrFlagged(String field, String expectedValue) {
+    if (feed.readQuarantine().isEmpty()) {
+      assertThat(feed.readFactField("@a", field)).containsExactly(expectedValue);
+    }
   }
 }
