@@ -95,7 +95,10 @@ enum ValueSet {
   /** A workload's other RxNorm, NDC and LOINC codes must be real ones that no rule reads. */
   static boolean isUnclassified(Fact fact) {
     if (fact.isEvent()) {
-      return !SYSTEM_NAMES.containsKey(fact.system());
+      // A SNOMED CT identifier has 6 to 18 digits.
+      return !SYSTEM_NAMES.containsKey(fact.system())
+          || ("SNOMED".equals(SYSTEM_NAMES.get(fact.system()))
+              && !fact.code().matches("[1-9]\\d{5,17}"));
     }
     return (fact.isMedication() || fact.isTest() || fact.type().equals("allergy"))
         && !List.of("RxNorm", "NDC", "LOINC").contains(SYSTEM_NAMES.getOrDefault(fact.system(), ""))
