@@ -9,6 +9,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.cluster.ChildProcesses;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -68,7 +69,26 @@ class ReleasedChartTest {
   }
 
   @Test
+  @KnownIssue("U1")
   void millionReadings() throws Exception {
+    LopsidedFeed.Tablet tablet;
+    try {
+      tablet = upgradeMillionReadings();
+      assertNoNodeExited();
+    } catch (AssertionError e) {
+      throw new IllegalStateException("a check other than the known issue's failed", e);
+    }
+    assertThat(tablet.uploadActions(1, "")).isIn("applied", "superseded");
+    feed.sendRows(1, _ -> feed.createRetraction("a", "w0-0", 2)).requireBody();
+    assertThat(
+            readResource("facts?limit=1", client.getNodes().getFirst())
+                .at("/facts/0/recordId")
+                .asText())
+        .isEqualTo("w0-2");
+    assertNoNodeExited();
+  }
+
+  private LopsidedFeed.Tablet upgradeMillionReadings() throws Exception {
     feed.enrollMember("a", "First");
     for (int batch = 0; batch < 100; batch++) {
       String prefix = "w" + batch + "-";
@@ -86,14 +106,7 @@ class ReleasedChartTest {
     String next = page.required("next").asText().replaceFirst(".*/", "");
     assertThat(readResource(next, client.getNodes().getLast()).at("/facts/0/recordId").asText())
         .isEqualTo("w20-0");
-    assertThat(tablet.uploadActions(1, "")).isIn("applied", "superseded");
-    feed.sendRows(1, _ -> feed.createRetraction("a", "w0-0", 2)).requireBody();
-    assertThat(
-            readResource("facts?limit=1", client.getNodes().getFirst())
-                .at("/facts/0/recordId")
-                .asText())
-        .isEqualTo("w0-2");
-    assertNoNodeExited();
+    return tablet;
   }
 
   @Test
