@@ -2,6 +2,7 @@ package com.cireda.ledger.io.rpc;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -51,5 +52,15 @@ public final class Futures {
   public static String describeFailure(Throwable failure) {
     Throwable cause = getRootCause(failure);
     return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+  }
+
+  /** Sleeps, and reports an interrupt as {@link #awaitResult} does. */
+  public static void sleepFor(Duration duration) throws InterruptedIOException {
+    try {
+      Thread.sleep(duration);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted during a delay of " + duration);
+    }
   }
 }

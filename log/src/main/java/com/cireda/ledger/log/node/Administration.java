@@ -96,12 +96,7 @@ final class Administration {
 
   /** Returns false if the deadline has passed. */
   private static boolean sleepBeforeRetry(long deadlineNanos) throws InterruptedIOException {
-    try {
-      Thread.sleep(RETRY_DELAY);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for the voters");
-    }
+    Futures.sleepFor(RETRY_DELAY);
     return deadlineNanos - System.nanoTime() > 0;
   }
 }

@@ -24,6 +24,7 @@ import com.cireda.ledger.log.voter.Voter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -181,9 +182,13 @@ public final class RatisLog implements ReplicatedLog {
 
   @Override
   public void handOverLeadership() throws IOException {
+    handOverLeadership(config.submitTimeout());
+  }
+
+  private void handOverLeadership(Duration timeout) throws IOException {
     RaftSession session = voter.getSession();
     if (session != null) {
-      session.getLeadership().handOver();
+      session.getLeadership().handOver(timeout);
     }
   }
 
@@ -200,7 +205,8 @@ public final class RatisLog implements ReplicatedLog {
   @Override
   public void close() {
     try {
-      handOverLeadership();
+      // The others elect a leader in less time than a second attempt takes.
+      handOverLeadership(Duration.ZERO);
     } catch (IOException e) {
       LOG.info("Stopping without transferring leadership: {}", e.getMessage());
     }

@@ -131,17 +131,45 @@ public final class Leadership {
     return reply.isSuccess();
   }
 
-  public void handOver() throws IOException {
+  /**
+   * Transfers leadership until another voter leads, and starts no attempt after {@code timeout}. An
+   * attempt fails if the successor is slow, and this voter can win the election that follows.
+   */
+  public void handOver(Duration timeout) throws IOException {
     if (!division.getInfo().isLeader() || division.getRaftConf().getAllPeers().size() == 1) {
       return;
     }
-    String successor =
-        chooseSuccessor(nodeId -> true)
-            .orElseThrow(() -> new IOException("no other voter is ready to lead"));
-    RaftClientReply reply = Futures.awaitResult(transferTo(successor));
-    if (!reply.isSuccess() && division.getInfo().isLeader()) {
-      throw new IOException("handover to " + successor + " failed", reply.getException());
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    String outcome = attemptTransfer();
+    while (!hasOtherLeader()
+        && division.getInfo().isAlive()
+        && deadlineNanos - System.nanoTime() > 0) {
+      // Ratis refuses submissions during an attempt, so they need time between two.
+      Futures.sleepFor(electionTimeout);
+      if (division.getInfo().isLeader()) {
+        outcome = attemptTransfer();
+      }
     }
+    if (division.getInfo().isLeader()) {
+      throw new IOException("the handover of leadership failed: " + outcome);
+    }
+  }
+
+  /** Returns a description of the outcome. */
+  private String attemptTransfer() throws IOException {
+    Optional<String> successor = chooseSuccessor(_ -> true);
+    if (successor.isEmpty()) {
+      return "no other voter is ready to lead";
+    }
+    RaftClientReply reply = Futures.awaitResult(transferTo(successor.get()));
+    return reply.isSuccess()
+        ? successor.get() + " took over and lost the next election"
+        : Futures.describeFailure(reply.getException());
+  }
+
+  private boolean hasOtherLeader() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId != null && !leaderId.equals(division.getId());
   }
 
   /** One thread calls this periodically. */

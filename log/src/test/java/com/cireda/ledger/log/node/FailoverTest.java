@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -113,6 +114,30 @@ class FailoverTest {
               cluster.getLog(0).submitBarrier().join().systemTimeMicros(), ChronoUnit.MICROS);
       assertThat(systemTime)
           .isBetween(Instant.now().minusSeconds(600), Instant.now().plusSeconds(600));
+    }
+  }
+
+  @Test
+  void handoverIsRepeatedAfterAnAttemptTimesOut() throws Exception {
+    String injectionPoint = "RaftServerImpl.startLeaderElection";
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      ReplicatedLog leader = cluster.getLog(cluster.findLeader());
+      long term = leader.getStatus().term();
+      long faultEndNanos = System.nanoTime() + Duration.ofMillis(1_500).toNanos();
+      CodeInjectionForTesting.put(
+          injectionPoint,
+          (_, _, _) -> {
+            if (faultEndNanos - System.nanoTime() > 0) {
+              throw new IllegalStateException("injected failure of the successor");
+            }
+            return true;
+          });
+
+      leader.handOverLeadership();
+
+      TestCluster.waitUntil("a new term begins", () -> leader.getStatus().term() > term);
+    } finally {
+      CodeInjectionForTesting.remove(injectionPoint);
     }
   }
 
