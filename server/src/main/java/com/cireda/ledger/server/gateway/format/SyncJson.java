@@ -7,6 +7,7 @@ import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.OutputBuffer;
+import com.cireda.ledger.server.gateway.json.SurrogateEscapes;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
@@ -24,7 +25,7 @@ public final class SyncJson {
   private SyncJson() {}
 
   public static SyncService.Request decodeRequest(byte[] body) {
-    return JsonReader.decode(body, SyncJson::readRequest);
+    return JsonReader.decode(SurrogateEscapes.replaceInFieldNames(body), SyncJson::readRequest);
   }
 
   public static void writeReply(

@@ -1,12 +1,12 @@
 package com.cireda.ledger.server.gateway.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.server.gateway.json.Texts;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -55,7 +55,6 @@ class SyncJsonTest {
   }
 
   @Test
-  @KnownIssue("G20")
   void unpairedSurrogateInAFieldNameDoesNotFailOtherActions() throws IOException {
     JsonNode malformed =
         ((ObjectNode) createAction(1, "{}")).put(String.valueOf(Character.MIN_HIGH_SURROGATE), 1);
@@ -66,6 +65,19 @@ class SyncJsonTest {
     assertThat(SyncJson.decodeRequest(body).actions())
         .extracting(Action::getSequence)
         .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void replacesOnlyUnpairedSurrogatesAndOnlyInFieldNames() {
+    String body =
+        """
+        {"actions": [{"sequence": 1, "#ud800" : 1, "#udc00#"": 2, "#ud83d#ud83d#ude00": 3, "##ud800": "#ud800"}]}
+        """
+            .replace('#', '\\');
+    assertThat(
+            SyncJson.decodeRequest(body.getBytes(UTF_8)).actions().getFirst().getExtraFieldsList())
+        .map(field -> field.getName() + "=" + field.getValue())
+        .containsExactly("?ud800=1", "?udc00\"=2", "?ud83d😀=3", "\\ud800=?");
   }
 
   @Test
