@@ -27,7 +27,6 @@ import com.cireda.ledger.core.view.ActionView;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -152,6 +151,10 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
         catalog.getPartition(memberId), Table.EVENTS, Keys.encode(memberId, systemTime));
   }
 
+  Read planVersionRead(VersionId id) {
+    return new Read.Get(catalog.getPartition(id.memberId()), Table.VERSIONS, id.encodeKey());
+  }
+
   /** Plans a read of the rows that {@code id} has after {@code afterTime} in a time-keyed table. */
   Read.Scan planHistoryScan(Table table, String id, long afterTime, int limit, boolean reverse) {
     byte[] from = Keys.encode(id, afterTime + 1);
@@ -227,12 +230,8 @@ public record Snapshot(Cluster cluster, Catalog catalog, long index, long asOf) 
 
   /** As {@link #readVersions}, on demand and in the order of {@code ids}. */
   public Iterator<RecommendationVersion> streamVersions(List<VersionId> ids) {
-    var reads = new ArrayList<Read>(ids.size());
-    for (VersionId id : ids) {
-      reads.add(new Read.Get(catalog.getPartition(id.memberId()), Table.VERSIONS, id.encodeKey()));
-    }
     return Iterators.transform(
-        streamRows(reads),
+        streamRows(ids.stream().map(this::planVersionRead).toList()),
         rows -> Messages.parse(RecommendationVersion.parser(), rows.getFirst().value()));
   }
 }

@@ -16,9 +16,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.PackageView;
 import com.cireda.ledger.core.view.SyncReply;
-import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
-import com.google.common.collect.PeekingIterator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the reply to a committed sync from its events. For one thread at a time. */
 final class SyncAssembly {
-  /** Of the stored states and versions in one reply. A clinician's packages have about 50 KB. */
-  private static final int MAX_PACKAGE_BYTES = 12 << 20;
-
   private final Snapshot snapshot;
   private final String deviceId;
   private final Assignments assignments;
@@ -146,31 +141,23 @@ final class SyncAssembly {
         visitsOmittedFrom);
   }
 
-  /** Assembles the soonest packages up to the size limit. {@code versions} has the unread ones. */
+  /** Assembles the packages that fit the reply. {@code versions} has the unread versions. */
   private List<PackageView> assemblePackages(Iterator<RecommendationVersion> versions) {
     snapshot.catalog().getDirectory().prefetchMembers(events.keySet());
     var assembler = new AdviceAssembler(snapshot);
     var packages = new ArrayList<PackageView>(events.size());
-    var readVersions = new HashMap<VersionId, RecommendationVersion>();
-    PeekingIterator<VersionId> unreadIds = Iterators.peekingIterator(unreadVersionIds.iterator());
-    long byteCount = 0;
-    for (var entry : events.entrySet()) {
-      FlatEvent event = entry.getValue();
+    var budget = new PackageBudget(snapshot, unreadVersionIds, versions);
+    events.forEach((memberId, event) -> {
       if (!event.hasPackage()) {
-        continue;
+        return;
       }
-      if (byteCount >= MAX_PACKAGE_BYTES) {
-        visitsOmittedFrom = OptionalLong.of(event.parsePackage().getVisits(0).getStart());
-        break;
+      if (budget.tryAddPackage(memberId, event.countHeadBytes())) {
+        packages.add(assembler.assemblePackage(memberId, event, clinicianId, budget.getVersions()));
+      } else {
+        long start = event.parsePackage().getVisits(0).getStart();
+        visitsOmittedFrom = OptionalLong.of(Math.min(start, visitsOmittedFrom.orElse(start)));
       }
-      byteCount += event.countHeadBytes();
-      while (unreadIds.hasNext() && unreadIds.peek().memberId().equals(entry.getKey())) {
-        RecommendationVersion version = versions.next();
-        byteCount += version.getSerializedSize();
-        readVersions.put(unreadIds.next(), version);
-      }
-      packages.add(assembler.assemblePackage(entry.getKey(), event, clinicianId, readVersions));
-    }
+    });
     return packages;
   }
 
