@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
@@ -209,6 +210,7 @@ final class FixtureCoverage {
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);
       case EVENTS -> List.of(FlatEvent.parseMessage(value.toByteArray()));
+      case ABRIDGED_EVENTS -> parseMessage(AbridgedEvent.parser(), value);
       case VERSIONS -> parseMessage(RecommendationVersion.parser(), value);
       case WITHDRAWALS -> parseMessage(Withdrawal.parser(), value);
       case PROFILES -> parseMessage(Member.parser(), value);

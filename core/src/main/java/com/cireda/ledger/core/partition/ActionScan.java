@@ -1,8 +1,8 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.model.AbridgedEvent;
 import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
-import com.cireda.ledger.core.model.RecommendationState;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -12,6 +12,8 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +32,9 @@ final class ActionScan {
   /** The cost of unpacking one action, as bytes read. */
   private static final int ACTION_COST_BYTES = 256;
 
+  /** Past this, an event that has an abridged copy is not read. */
+  private static final int MAX_UNABRIDGED_EVENT_BYTES = 8 << 20;
+
   private static final ScanLimit EVENT_BATCH = new ScanLimit(64, 1 << 20);
 
   private final KeyValueReader reader;
@@ -37,6 +42,7 @@ final class ActionScan {
   private final Predicate<RecommendationVersion> filter;
   private final Map<VersionId, Boolean> isSelectedByVersion = new HashMap<>();
   private long remainingBytes;
+  private long eventBytes;
 
   ActionScan(
       KeyValueReader reader,
@@ -54,22 +60,58 @@ final class ActionScan {
    */
   void visitActions(long beforeTime, BiConsumer<MemberEvent, DecidedAction> visitor) {
     long earliestTime = findEarliestTime();
-    for (long endTime = beforeTime; endTime > earliestTime && remainingBytes > 0; ) {
-      List<Row> rows =
-          reader.scan(
-              Table.EVENTS,
-              Keys.encode(memberId, earliestTime),
-              Keys.encode(memberId, endTime),
-              EVENT_BATCH,
-              true);
-      endTime = 0;
-      for (Row row : rows) {
-        remainingBytes -= row.value().length;
-        MemberEvent event = FlatEvent.parseMessage(row.value());
-        visitEvent(event, visitor);
-        endTime = Math.min(event.getSystemTime(), findLastDecisionTime(event) + 1);
-      }
+    long endTime = beforeTime;
+    while (endTime > earliestTime
+        && remainingBytes > 0
+        && eventBytes < MAX_UNABRIDGED_EVENT_BYTES) {
+      endTime = visitEvents(earliestTime, endTime, visitor);
     }
+    if (endTime <= earliestTime) {
+      return;
+    }
+    PeekingIterator<AbridgedEvent> copies =
+        Iterators.peekingIterator(
+            AbridgedEvents.scanCopies(reader, memberId, earliestTime, endTime).iterator());
+    while (endTime > earliestTime && remainingBytes > 0) {
+      long startTime = copies.hasNext() ? copies.peek().getSystemTime() + 1 : earliestTime;
+      endTime =
+          startTime < endTime
+              ? visitEvents(startTime, endTime, visitor)
+              : Math.min(endTime, visitCopy(copies.next(), visitor));
+    }
+  }
+
+  /** Visits a batch of the newest events in the range, and returns the end time of the next. */
+  private long visitEvents(
+      long startTime, long endTime, BiConsumer<MemberEvent, DecidedAction> visitor) {
+    long nextEndTime = startTime;
+    for (Row row :
+        reader.scan(
+            Table.EVENTS,
+            Keys.encode(memberId, startTime),
+            Keys.encode(memberId, endTime),
+            EVENT_BATCH,
+            true)) {
+      remainingBytes -= row.value().length;
+      eventBytes += row.value().length;
+      MemberEvent event = FlatEvent.parseMessage(row.value());
+      visitEvent(event, ActionBatches.unpackActions(memberId, event), visitor);
+      nextEndTime =
+          Math.min(
+              event.getSystemTime(), FlatState.of(event.getState()).findLastDecisionTime() + 1);
+    }
+    return nextEndTime;
+  }
+
+  /** Returns the end time of the next batch. */
+  private long visitCopy(AbridgedEvent copy, BiConsumer<MemberEvent, DecidedAction> visitor) {
+    remainingBytes -= copy.getSerializedSize();
+    var event =
+        MemberEvent.newBuilder()
+            .setSystemTime(copy.getSystemTime())
+            .setDeviceId(copy.getDeviceId());
+    visitEvent(event.build(), copy.getActionsList(), visitor);
+    return copy.getPreviousDecisionTime() + 1;
   }
 
   RecommendationVersion readVersion(VersionId id) {
@@ -97,8 +139,11 @@ final class ActionScan {
     return earliestTime;
   }
 
-  private void visitEvent(MemberEvent event, BiConsumer<MemberEvent, DecidedAction> visitor) {
-    for (DecidedAction decided : ActionBatches.unpackActions(memberId, event).reversed()) {
+  private void visitEvent(
+      MemberEvent event,
+      List<DecidedAction> actions,
+      BiConsumer<MemberEvent, DecidedAction> visitor) {
+    for (DecidedAction decided : actions.reversed()) {
       remainingBytes -= ACTION_COST_BYTES;
       if (decided.getVerdict().getReason() == Verdict.Reason.APPLIED
           && isSelectedByVersion.computeIfAbsent(
@@ -106,14 +151,5 @@ final class ActionScan {
         visitor.accept(event, decided);
       }
     }
-  }
-
-  private static long findLastDecisionTime(MemberEvent event) {
-    long lastTime = 0;
-    for (RecommendationState state : event.getState().getRecommendationsList()) {
-      lastTime = Math.max(lastTime, state.getDecision().getSystemTime());
-      lastTime = Math.max(lastTime, state.getPreviousDecision().getSystemTime());
-    }
-    return lastTime;
   }
 }

@@ -32,7 +32,8 @@ final class SyncApplication {
       byte[] event,
       int headLength,
       boolean issuesPackage,
-      List<Verdict> verdicts) {}
+      List<Verdict> verdicts,
+      long previousDecisionTime) {}
 
   private final MemberStore store;
   private final Heads heads;
@@ -113,6 +114,7 @@ final class SyncApplication {
 
   private Outcome decideMember(
       FlatMemberSync sync, Heads.Head head, @Nullable FlatState state, boolean mayRead) {
+    long previousDecisionTime = state == null ? 0 : state.findLastDecisionTime();
     List<Verdict> verdicts =
         new Revalidation(
                 deviceId,
@@ -129,7 +131,14 @@ final class SyncApplication {
     next.writeHead(event);
     int headLength = event.getLength();
     FlatEvent.writeTail(verdicts, sync.packedActions(), event);
-    return new Outcome(sync, head, event.toByteArray(), headLength, next.hasPackage(), verdicts);
+    return new Outcome(
+        sync,
+        head,
+        event.toByteArray(),
+        headLength,
+        next.hasPackage(),
+        verdicts,
+        previousDecisionTime);
   }
 
   private @Nullable FlatEvent findEvent(byte[] memberKey, long systemTime, boolean mayRead) {
@@ -154,6 +163,7 @@ final class SyncApplication {
             Table.EVENTS,
             Keys.append(sync.memberKey(), context.systemTime()),
             sync.toStoredRow(outcome.event()));
+    AbridgedEvents.putCopy(sync, outcome.event(), outcome.previousDecisionTime(), context);
     for (Verdict verdict : outcome.verdicts()) {
       if (verdict.getReasonValue() != Verdict.Reason.APPLIED_VALUE) {
         raiseReviews(sync, outcome.verdicts());

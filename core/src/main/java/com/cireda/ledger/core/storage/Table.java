@@ -8,6 +8,8 @@ public enum Table {
   RECORDS(2),
   /** Member and system time to {@code MemberEvent}. */
   EVENTS(3),
+  /** Member and system time to an {@code AbridgedEvent}, for the events that are mostly text. */
+  ABRIDGED_EVENTS(30),
   /** Member, rule and version to {@code RecommendationVersion}. */
   VERSIONS(4),
   /** Member, rule and version to {@code Withdrawal}. */

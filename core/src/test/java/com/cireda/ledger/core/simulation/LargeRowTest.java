@@ -32,10 +32,10 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -128,6 +128,19 @@ class LargeRowTest {
   }
 
   @Test
+  void largePackagesDoNotDisplaceTheOrdinaryOnesOfLaterVisits() {
+    enlargeEvidence();
+    ingestFact("m14", Fact.Type.ALLERGY, 3, "");
+    SyncReply reply = syncDevice(List.of(), List.of());
+    assertThat(reply.packages())
+        .map(view -> view.advice().member().getMemberId())
+        .hasSize(13)
+        .endsWith("m11", "m14");
+    assertThat(reply.visitsOmittedFrom())
+        .hasValue(packages.get(12).issued().getVisits(0).getStart());
+  }
+
+  @Test
   void resendStreamsTheSavedActionsAndKeepsNoneOfTheirContent() {
     List<Action> saved = saveLargeActions();
     List<Action> resent =
@@ -208,7 +221,6 @@ class LargeRowTest {
 
   /** Apply runs the same scan for a retraction, while the partition's other members wait. */
   @Test
-  @KnownIssue("K49")
   void findingAMembersActionsReadsLittleMoreThanItSelects() {
     for (int sequence = 1; sequence <= 32; sequence++) {
       syncDevice(List.of(createLargeAction(sequence, packages.getFirst())), List.of());
@@ -240,6 +252,33 @@ class LargeRowTest {
       maxScannedBytes = Math.max(maxScannedBytes, scannedBytes.get());
     }
     assertThat(maxScannedBytes).isLessThan(16 << 20);
+  }
+
+  @Test
+  void retractionRaisesEveryAppliedActionAmongLargeAndSmallEvents() {
+    var appliedSequences = new ArrayList<Long>();
+    for (long sequence = 1; sequence <= 64; sequence++) {
+      Action.Builder action =
+          random.nextBoolean()
+              ? createLargeAction(sequence, packages.getFirst()).toBuilder()
+              : createAction(sequence, packages.getFirst());
+      if (random.nextInt(3) == 0) {
+        action.setInvalidCause("invalid");
+      } else {
+        appliedSequences.add(sequence);
+      }
+      syncDevice(List.of(action.build()), List.of());
+    }
+    ingestFact(createFact("m0", Fact.Type.ALLERGY, 2).setStatus(Fact.Status.RETRACTED));
+    syncDevice(List.of(), List.of());
+
+    assertThat(
+            ledger
+                .getReviews()
+                .listReviews(ROOT, "m0", true, new PageRequest(OptionalLong.empty(), "", 200))
+                .items())
+        .map(item -> ((ExplainedReview) item).review().action().action().getSequence())
+        .isEqualTo(appliedSequences);
   }
 
   private static long countBytes(List<?> rows) {
@@ -290,21 +329,25 @@ class LargeRowTest {
   }
 
   private void ingestFact(String patientId, Fact.Type type, int revision, String display) {
-    Fact fact =
-        Fact.newBuilder()
-            .setSourceId("clinic")
-            .setPatientId(patientId)
-            .setRecordId(patientId + type)
-            .setRevision(revision)
-            .setType(type)
-            .setDisplay(display)
-            .setSystem("urn:drugs")
-            .setCode("1")
-            .setValidFrom(START_TIME)
-            .build();
+    ingestFact(createFact(patientId, type, revision).setDisplay(display));
+  }
+
+  private static Fact.Builder createFact(String patientId, Fact.Type type, int revision) {
+    return Fact.newBuilder()
+        .setSourceId("clinic")
+        .setPatientId(patientId)
+        .setRecordId(patientId + type)
+        .setRevision(revision)
+        .setType(type)
+        .setSystem("urn:drugs")
+        .setCode("1")
+        .setValidFrom(START_TIME);
+  }
+
+  private void ingestFact(Fact.Builder fact) {
     var batch =
         new IngestionService.Batch(
-            "clinic", List.of(fact), OptionalLong.empty(), List.of(), List.of());
+            "clinic", List.of(fact.build()), OptionalLong.empty(), List.of(), List.of());
     ledger.getIngestion().ingestBatch(clinic, "clinic", _ -> batch);
   }
 }

@@ -1,0 +1,61 @@
+package com.cireda.ledger.core.partition;
+
+import com.cireda.ledger.core.model.AbridgedEvent;
+import com.cireda.ledger.core.model.DecidedAction;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
+
+/** Copies of large events without their long texts, which an {@link ActionScan} reads instead. */
+final class AbridgedEvents {
+  private static final int MIN_ACTION_BYTES = 4 << 10;
+
+  private AbridgedEvents() {}
+
+  /**
+   * Stores a copy of {@code row}, the event of {@code sync}, if that is less than half as large.
+   */
+  static void putCopy(
+      FlatMemberSync sync, byte[] row, long previousDecisionTime, ApplyContext context) {
+    if (sync.packedActions().getLength() < MIN_ACTION_BYTES
+        || context.environment().engineVersion() < 3) {
+      return;
+    }
+    MemberEvent event = FlatEvent.parseMessage(row);
+    var copy =
+        AbridgedEvent.newBuilder()
+            .setSystemTime(event.getSystemTime())
+            .setDeviceId(event.getDeviceId())
+            .setPreviousDecisionTime(previousDecisionTime);
+    for (DecidedAction decided :
+        ActionBatches.unpackActions(
+            Keys.decodeId(sync.memberKey()),
+            event,
+            verdict -> verdict.getReason() == Verdict.Reason.APPLIED)) {
+      copy.addActions(
+          decided.toBuilder().setAction(ActionReviews.abridgeText(decided.getAction())));
+    }
+    byte[] value = copy.build().toByteArray();
+    if (value.length < row.length / 2) {
+      context
+          .writer()
+          .put(Table.ABRIDGED_EVENTS, Keys.append(sync.memberKey(), event.getSystemTime()), value);
+    }
+  }
+
+  /** Iterates, newest first, over the copies with a system time in {@code [fromTime, toTime)}. */
+  static Iterable<AbridgedEvent> scanCopies(
+      KeyValueReader reader, String memberId, long fromTime, long toTime) {
+    return RowScanner.parseRows(
+        AbridgedEvent.parser(),
+        RowScanner.scanRows(
+            reader,
+            Table.ABRIDGED_EVENTS,
+            Keys.encode(memberId, fromTime),
+            Keys.encode(memberId, toTime),
+            true));
+  }
+}
