@@ -76,9 +76,7 @@ class ApiContractTest {
     // drug tables.
     assertThat(node.openApi.operations)
         .filteredOn(operation ->
-            !operation
-                .path()
-                .matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch|growth).*"))
+            !operation.path().matches("/cds.*|/v1/terminology|/v1/admin/(nodes|backups|vouch).*"))
         .isSubsetOf(node.openApi.succeededOperations);
   }
 
@@ -179,7 +177,14 @@ class ApiContractTest {
   }
 
   private void checkReviews() {
-    assertThat(node.get("/v1/reviews/count", ADMIN).json().get("openCount").asLong()).isPositive();
+    JsonNode count = node.get("/v1/reviews/count", ADMIN).json();
+    int listedCount = 0;
+    for (String path = "/v1/reviews"; path != null; ) {
+      JsonNode page = node.get(path, ADMIN).json();
+      listedCount += page.required("items").size();
+      path = page.path("next").textValue();
+    }
+    assertThat(count.required("openCount").asInt()).isPositive().isEqualTo(listedCount);
     String reviewId = node.get("/v1/reviews?memberId=contract", ADMIN).getText("/items/0/reviewId");
     node.post(
         "/v1/reviews/" + reviewId + "/resolution", ADMIN, "{'note': 'Called the prescriber'}");
@@ -360,6 +365,7 @@ class ApiContractTest {
                 node.post("/v1/admin/clock", ADMIN, "{'advance': 'PT1H'}").getText("/systemTime")))
         .isAfter(before.plus(Duration.ofHours(1)));
     node.post("/v1/admin/compact", ADMIN, "");
+    node.post("/v1/admin/growth", ADMIN, "");
     assertThat(node.get("/v1/status", ADMIN).getText("/leaderId")).isEqualTo("n1");
     node.get("/health", null);
     assertThat(node.send("HEAD", "/metrics", null, null).status()).isEqualTo(200);
