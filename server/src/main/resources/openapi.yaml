@@ -1622,6 +1622,12 @@ components:
       properties:
         messageId: {$ref: "#/components/schemas/Id"}
         content: {type: string, minLength: 1, description: At most 1 MiB.}
+        patientIds:
+          description: The patients that it concerns. A read of the message appears in the audit trails of their members.
+          type: array
+          maxItems: 10000
+          writeOnly: true
+          items: {$ref: "#/components/schemas/Id"}
         systemTime: {type: string, format: date-time, readOnly: true}
     ArchivedMessagePage:
       type: object
@@ -1796,7 +1802,7 @@ components:
         notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/Notice"}}
         visitsOmittedFrom:
           $ref: "#/components/schemas/Time"
-          description: Present if the caseload exceeds 2,000 visits. The packages lack visits that start at this time or later.
+          description: Present if the caseload exceeds 2,000 visits or 12 MiB of stored recommendations. The packages lack some or all of the visits that start at this time or later.
     Recall:
       type: object
       allOf: [{$ref: "#/components/schemas/HeldPackage"}]

@@ -91,6 +91,29 @@ class ImportSafetyTest {
   }
 
   @Test
+  void readOfAnArchivedMessageIsInItsMembersTrail() throws IOException {
+    String patientId = feed.sourceId + "-archived";
+    feed.createSource("lab");
+    feed.importText(
+            "schedule.hl7",
+            createMessage(
+                    "ORU^R01",
+                    1,
+                    "PID|1||"
+                        + patientId
+                        + "||Doe^Ann||19500101|F\rOBR|1||o|1|||202603050900\rOBX|1|NM|2823-3^^LN||4|mmol/L|||||F")
+                + createMessage("SIU^S12", 2, "SCH|1\rPID|1||" + patientId))
+        .requireSuccess();
+
+    assertThat(feed.readJson("/v1/sources/@/archived-messages").findValuesAsText("content"))
+        .hasSize(1);
+    assertThat(
+            feed.readJson("/v1/audit?limit=10000&memberId=" + patientId)
+                .findValuesAsText("operation"))
+        .contains("listArchivedMessages");
+  }
+
+  @Test
   void anAcknowledgedMessageWithoutFactsIsArchivedOnce() throws IOException {
     var loader =
         new TextLoader(

@@ -304,7 +304,9 @@ final class FixtureWorkload {
         Stream.of("replayed", "resolved", "open")
             .map(id -> new QuarantineItem(id, "weights.csv", 2, "no date", "csv", "a,b"))
             .toList();
-    var archived = List.of(new ObservationBatch.ArchivedMessage("schedule", "MSH|^~\\&|"));
+    var archived =
+        List.of(
+            new ObservationBatch.ArchivedMessage("schedule", "MSH|^~\\&|", List.of("scheduled")));
     client.sendBatch("home", new ObservationBatch(List.of(), null, items, null, archived));
     client.sendBatch("home", new ObservationBatch(List.of(), null, null, List.of("replayed")));
     admin.post("/v1/sources/home/quarantine/resolved/resolution", Map.of("reason", "a total row"));
@@ -372,7 +374,9 @@ final class FixtureWorkload {
                 sequence -> Json.MAPPER.<ObjectNode>valueToTree(acceptance.withSequence(sequence)))
             .map(action -> action.put("note", "n".repeat(16_000)))
             .toList();
-    client.postAs("busy", "/v1/devices/busy/sync", Map.of("packages", "none", "actions", actions));
+    for (List<ObjectNode> batch : List.of(actions.subList(0, 1), actions.subList(1, 70))) {
+      client.postAs("busy", "/v1/devices/busy/sync", Map.of("packages", "none", "actions", batch));
+    }
     admin.mergeMembers(new Merge("merge-2", "decided", "inheriting", "same person"));
     client.sendFacts("lab", Observation.ofRetraction("decided", "egfr-decided", 2));
     waitUntilEvaluated("inheriting");

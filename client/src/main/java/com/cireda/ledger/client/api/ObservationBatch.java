@@ -12,9 +12,16 @@ public record ObservationBatch(
     @Nullable List<String> resolve,
     @Nullable List<ArchivedMessage> archive) {
   /**
-   * A message that states no fact. It is stored once per {@code messageId}, and no rule reads it.
+   * A message that states no fact. It is stored once per {@code messageId}, and no rule reads it. A
+   * read of it appears in the audit trails of the members of {@code patientIds}.
    */
-  public record ArchivedMessage(String messageId, String content) {}
+  public record ArchivedMessage(
+      String messageId, String content, @Nullable List<String> patientIds) {
+    /** Creates a message that concerns no patient. */
+    public ArchivedMessage(String messageId, String content) {
+      this(messageId, content, null);
+    }
+  }
 
   /** Creates a batch that archives nothing. */
   public ObservationBatch(

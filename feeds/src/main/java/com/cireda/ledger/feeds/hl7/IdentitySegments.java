@@ -53,13 +53,25 @@ final class IdentitySegments {
         toNullable(segment.getAuthority(field, 0)));
   }
 
+  private static List<PatientNumber> listNumbers(Hl7Segment segment) {
+    List<PatientNumber> numbers = new ArrayList<>(listOtherIds(segment));
+    if (!segment.getText(getIdField(segment)).isEmpty()) {
+      numbers.addFirst(readNumber(segment));
+    }
+    return numbers;
+  }
+
+  /** Names the patients of a message that is only archived, without a lookup that could fail it. */
+  static void addPossiblePatients(List<Hl7Segment> segments, Translation translation) {
+    for (Hl7Segment segment : listPatientSegments(segments)) {
+      listNumbers(segment).forEach(number -> translation.addPossiblePatient(number.patientId()));
+    }
+  }
+
   /** Names the patients of a message that is not loaded, and changes none of them. */
   static void addLookups(List<Hl7Segment> segments, Translation translation) {
     for (Hl7Segment segment : listPatientSegments(segments)) {
-      List<PatientNumber> numbers = new ArrayList<>(listOtherIds(segment));
-      if (!segment.getText(getIdField(segment)).isEmpty()) {
-        numbers.addFirst(readNumber(segment));
-      }
+      List<PatientNumber> numbers = listNumbers(segment);
       if (numbers.isEmpty()) {
         translation.markUnknownPatients();
         continue;

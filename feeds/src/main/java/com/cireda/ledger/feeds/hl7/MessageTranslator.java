@@ -159,6 +159,7 @@ final class MessageTranslator {
     if (!isClinical && ADMINISTRATIVE_TYPES.matcher(type + "^" + event).matches()) {
       if (!hasSegment(segments, "ZWM")) {
         context.translation.addUnsupported(type + "^" + event);
+        IdentitySegments.addPossiblePatients(segments, context.translation);
       }
       return;
     }

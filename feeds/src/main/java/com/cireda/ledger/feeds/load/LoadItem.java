@@ -57,8 +57,7 @@ record LoadItem(
     String content = record.content().get();
     String cause = String.join("; ", translation.getErrors());
     List<String> namedIds = translation.listPatientIds();
-    List<String> patientIds =
-        namedIds.stream().filter(LoadItem::isValidPatientId).limit(PATIENT_COUNT_MAX).toList();
+    List<String> patientIds = selectValidIds(namedIds);
     boolean namesPatients = !patientIds.isEmpty();
     boolean isPartial = translation.hasUnknownPatients() || patientIds.size() < namedIds.size();
     Observation.Namespace namespace = translation.getNamespace();
@@ -76,6 +75,10 @@ record LoadItem(
             : null,
         (namesPatients && isPartial) ? Boolean.TRUE : null,
         namespace == null ? null : namespace.name());
+  }
+
+  private static List<String> selectValidIds(List<String> patientIds) {
+    return patientIds.stream().filter(LoadItem::isValidPatientId).limit(PATIENT_COUNT_MAX).toList();
   }
 
   private static boolean isValidPatientId(String id) {
@@ -110,7 +113,8 @@ record LoadItem(
       parts.add(
           new ArchivedMessage(
               String.format(Locale.ROOT, "%s-%03d", digest, parts.size()),
-              content.substring(start, end)));
+              content.substring(start, end),
+              selectValidIds(translation.listPatientIds())));
     }
     return parts;
   }

@@ -4,7 +4,6 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -140,7 +139,6 @@ class AccessRecordTest {
   }
 
   @Test
-  @KnownIssue("G15")
   void listingOfIdentityChangesIsInTheTrailsOfTheirMembers() {
     enrollMembers(List.of("unaudited", "unaudited-twice"));
     node.post(
@@ -157,6 +155,45 @@ class AccessRecordTest {
             node.get("/v1/audit?memberId=unaudited&limit=10000", ADMIN)
                 .listTexts("/records", "actor"))
         .contains("user:unaudited");
+  }
+
+  @Test
+  void previewsAndArchivedMessagesAreInTheTrailsOfTheMembersThatTheyShow() {
+    var patient = new TestPatient(node, "previewed");
+    new TestTablet(node, patient).downloadPayload();
+    enrollMembers(List.of("previewed-twice"));
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'previewed', 'fromMemberId': 'previewed-twice', 'intoMemberId': 'previewed', 'reason': 'Same person'}");
+    node.post(
+        "/v1/sources/previewed-lab/observations",
+        patient.labToken,
+        "{'observations': [], 'archive': [{'messageId': 'm', 'content': 'Seen today', 'patientIds': ['previewed']}]}");
+    String admin = node.putUser("previewed", "admin");
+
+    node.get("/v1/sources/previewed-lab/archived-messages", admin);
+    node.post(
+        "/v1/identity/splits/preview",
+        admin,
+        "{'changeId': 'previewed-split', 'memberId': 'previewed', 'intoMemberId': 'previewed-twice', 'reason': 'Twins', 'identifiers': [{'sourceId': 'previewed-lab', 'patientId': 'previewed'}]}");
+    String bundle =
+        node.get("/v1/rules/bundled", ADMIN)
+            .getText("/bundle")
+            .replace("id: metformin-renal", "id: renamed");
+    for (String path = "/v1/rules/preview"; path != null; ) {
+      path = node.send("POST", path, admin, bundle).json().path("next").textValue();
+    }
+
+    assertThat(
+            node.get("/v1/audit?memberId=previewed&limit=10000", ADMIN).json().required("records"))
+        .filteredOn(record -> record.path("actor").asText().equals("user:previewed"))
+        .map(record -> record.path("operation").asText())
+        .containsExactly("listArchivedMessages", "previewChange", "previewRules");
+    assertThat(
+            node.get("/v1/audit?memberId=previewed-twice&limit=10000", ADMIN)
+                .listTexts("/records", "operation"))
+        .contains("previewChange");
   }
 
   @Test

@@ -77,6 +77,10 @@ public final class IdentityService {
     IdentityPlan plan = IdentityPlan.of(snapshot, requested);
     IdentityChange next = plan.change().toBuilder().setSystemTime(snapshot.asOf() + 1).build();
     Member existing = snapshot.findMember(requested.getIntoMemberId());
+    transactions.auditMembers(
+        user,
+        "previewChange",
+        existing == null ? Stream.empty() : Stream.of(existing.getMemberId()));
     Member.Builder target = plan.into().toBuilder();
     if (snapshot.getEnvironment().engineVersion() < 3) {
       // Earlier engine versions moved no demographics, and a preview as of then keeps its answer.
@@ -121,6 +125,11 @@ public final class IdentityService {
             .catalog()
             .getDirectory()
             .listChanges(prefix, page.cursor(), snapshot.asOf(), page.limit());
+    transactions.auditMembers(
+        user,
+        "listChanges",
+        changes.stream()
+            .flatMap(change -> Stream.of(change.getFromMemberId(), change.getIntoMemberId())));
     return Page.ofIds(snapshot.asOf(), changes, page.limit(), IdentityChange::getChangeId);
   }
 

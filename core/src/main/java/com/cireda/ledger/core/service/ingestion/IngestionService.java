@@ -111,11 +111,22 @@ public final class IngestionService {
     Snapshot snapshot =
         transactions.beginAuditedRead(principal, page.asOf(), "listArchivedMessages", "", sourceId);
     snapshot.getSource(sourceId);
-    return Pager.ofAllPartitions(snapshot, Table.ARCHIVED_MESSAGES, Keys.encode(sourceId))
-        .readPage(
-            page,
-            rows ->
-                Messages.parseAll(ArchivedMessage.parser(), rows).stream().map(List::of).toList());
+    Page<ArchivedMessage> messages =
+        Pager.ofAllPartitions(snapshot, Table.ARCHIVED_MESSAGES, Keys.encode(sourceId))
+            .readPage(
+                page,
+                rows ->
+                    Messages.parseAll(ArchivedMessage.parser(), rows).stream()
+                        .map(List::of)
+                        .toList());
+    transactions.auditMembers(
+        principal,
+        "listArchivedMessages",
+        messages.items().stream()
+            .flatMap(message -> message.getPatientIdsList().stream())
+            .distinct()
+            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
+    return messages;
   }
 
   /** Closes a quarantine item without replaying it. */

@@ -159,7 +159,11 @@ public final class RuleService {
   /** Lists the recommendations that {@code text} would issue, reissue or withdraw. */
   public Page<RuleChange> previewBundle(Principal admin, String text, PageRequest page) {
     Snapshot snapshot = transactions.beginAuditedRead(admin, page.asOf(), "previewRules", "", "");
-    return new RulePreview(snapshot, compileBundle(snapshot, text)).readPage(page);
+    Page<RuleChange> changes =
+        new RulePreview(snapshot, compileBundle(snapshot, text)).readPage(page);
+    transactions.auditMembers(
+        admin, "previewRules", changes.items().stream().map(RuleChange::memberId));
+    return changes;
   }
 
   private static void checkNoLostUpdate(

@@ -96,6 +96,7 @@ public final class ObservationJson {
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
       switch (field) {
+        case "patientIds" -> readPatientIds(reader, message::addPatientIds);
         case "messageId" -> message.setMessageId(Texts.checkIdentifier(reader.getString()));
         case "content" ->
             message.setContent(Texts.checkText(reader.getString(), MAX_CONTENT_BYTES));
@@ -105,6 +106,12 @@ public final class ObservationJson {
     reader.requireField(!message.getMessageId().isEmpty(), "messageId");
     reader.requireField(!message.getContent().isEmpty(), "content");
     return message.build();
+  }
+
+  private static void readPatientIds(JsonReader reader, Consumer<String> consumer)
+      throws IOException {
+    reader.readArray(
+        MAX_ROW_COUNT, () -> consumer.accept(Texts.checkIdentifier(reader.getString())));
   }
 
   private static QuarantineItem readQuarantined(JsonReader reader) throws IOException {
@@ -117,9 +124,7 @@ public final class ObservationJson {
         case "line" -> item.setLine(reader.getLong(0, Long.MAX_VALUE));
         case "cause" -> item.setCause(Texts.checkNote(reader.getString()));
         case "format" -> item.setFormat(Texts.checkLabel(reader.getString()));
-        case "patientIds" ->
-            reader.readArray(
-                MAX_ROW_COUNT, () -> item.addPatientIds(Texts.checkIdentifier(reader.getString())));
+        case "patientIds" -> readPatientIds(reader, item::addPatientIds);
         case "holdsWatermark" -> item.setHoldsWatermark(reader.getBoolean());
         case "namespace" -> item.setNamespace(Texts.checkLabel(reader.getString()));
         case "types" ->
