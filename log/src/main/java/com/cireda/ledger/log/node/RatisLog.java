@@ -210,6 +210,7 @@ public final class RatisLog implements ReplicatedLog {
     } catch (IOException e) {
       LOG.info("Stopping without transferring leadership: {}", e.getMessage());
     }
+    voter.prepareStop();
     stop(voter::closeGracefully);
   }
 

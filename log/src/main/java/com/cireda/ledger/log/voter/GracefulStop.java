@@ -1,6 +1,7 @@
 package com.cireda.ledger.log.voter;
 
 import com.cireda.ledger.io.file.ChecksummedFile;
+import com.cireda.ledger.io.rpc.Futures;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.StatusReport;
@@ -8,10 +9,12 @@ import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -98,16 +101,39 @@ final class GracefulStop {
     Files.deleteIfExists(file);
   }
 
+  /** Waits, while polls continue, until a third voter that has just died counts as down. */
+  void awaitVoterStates() throws InterruptedIOException {
+    long stopNanos = System.nanoTime();
+    while (System.nanoTime() - stopNanos < 2 * MIN_DOWNTIME_NANOS
+        && !listOtherVoters().stream().allMatch(report -> report.requestedNanos() - stopNanos > 0)
+        && listOtherVoters().stream().noneMatch(report -> report.status().getStopping())
+        && findWitness()
+            .filter(witness -> stopNanos - witness.receivedNanos() < MIN_DOWNTIME_NANOS)
+            .filter(witness -> !isOnlyRunningPeer(witness))
+            .isPresent()) {
+      view.pollSoon();
+      Futures.sleepFor(ClusterView.STEP);
+    }
+  }
+
+  /** No report need be current, because closing the transport fails the polls in flight. */
+  private List<StatusReport> listOtherVoters() {
+    return view.listLastReports().stream()
+        .filter(report -> !report.status().getNodeId().equals(selfId))
+        .filter(report -> report.status().getRecovered())
+        .toList();
+  }
+
+  private Optional<StatusReport> findWitness() {
+    return Protos.listMembers(view.getKnownVoters().getVoterSet()).size()
+            == LogConfig.MIN_REPLICATED_VOTER_COUNT
+        ? listOtherVoters().stream().max(Comparator.comparingLong(StatusReport::receivedNanos))
+        : Optional.empty();
+  }
+
   void writeRecord(long syncedIndex) throws IOException {
-    // No report need be current, because closing the transport fails the polls in flight.
-    Optional<StatusReport> witness =
-        view.listLastReports().stream()
-            .filter(report -> !report.status().getNodeId().equals(selfId))
-            .filter(report -> report.status().getRecovered())
-            .max(Comparator.comparingLong(StatusReport::receivedNanos));
-    if (witness.isPresent()
-        && Protos.listMembers(view.getKnownVoters().getVoterSet()).size()
-            == LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+    Optional<StatusReport> witness = findWitness();
+    if (witness.isPresent()) {
       ChecksummedFile.writeFile(
           file,
           CleanStop.newBuilder()

@@ -174,9 +174,11 @@ public final class LogDirectory implements AutoCloseable {
         "Moved this node's copy of the log to {}; delete it when the cluster is healthy", target);
   }
 
+  /** The copy is named by its content, so a repair that fails and repeats keeps only one. */
   void keepDamagedFile(Path file) throws IOException {
-    Files.copy(
-        file, Files.createDirectory(createAsidePath(Reason.DAMAGED)).resolve(file.getFileName()));
+    byte[] content = Files.readAllBytes(file);
+    String name = "%s.%08x".formatted(file.getFileName(), Arrays.hashCode(content));
+    Files.write(Files.createDirectories(getDirectory(Reason.DAMAGED)).resolve(name), content);
   }
 
   /** Returns the whole log that was last set aside as damaged, if there is one. */
@@ -208,6 +210,12 @@ public final class LogDirectory implements AutoCloseable {
   private void adoptHistory(HistoryId history) throws IOException {
     if (!HistoryFile.readRelatedHistory(root, history).equals(history)) {
       Files.deleteIfExists(getVotersFile());
+      // The successor must neither count these copies as a lost log, nor use one as its own.
+      if (DurableFiles.exists(getDirectory(Reason.DAMAGED))) {
+        Files.move(
+            getDirectory(Reason.DAMAGED),
+            DurableFiles.findUnusedPath(getDirectory(Reason.SUPERSEDED), "damaged"));
+      }
       if (hasRaftDirectory()) {
         moveRaftDirectoryAside(Reason.SUPERSEDED);
       }

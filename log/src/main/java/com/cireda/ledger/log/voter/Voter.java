@@ -62,6 +62,7 @@ public final class Voter implements AutoCloseable {
   private volatile @Nullable RaftSession session;
   private volatile @Nullable String waitReason;
   private volatile boolean vouched;
+  private volatile boolean isStopping;
   private volatile boolean startedAsSoleVoter;
   private volatile long retainedBytes;
   private volatile long lastReplicationNanos = System.nanoTime() - REPLICATION_TIMEOUT_NANOS;
@@ -128,6 +129,7 @@ public final class Voter implements AutoCloseable {
         .setClockMicros(view.getClock().readLocalMicros())
         .setVoters(view.getKnownVoters().getVoterSet())
         .setCommitMark(commitMark)
+        .setStopping(isStopping)
         .setIncomplete(
             !status.getRecovered()
                 && (directory.isMarkedIncomplete()
@@ -267,6 +269,18 @@ public final class Voter implements AutoCloseable {
     }
     gate = new VoteGate();
     recoveryStartNanos = System.nanoTime();
+  }
+
+  /** Precedes {@link #closeGracefully}, while the transport is open. */
+  public void prepareStop() {
+    isStopping = true;
+    try {
+      if (gate.isRecovered()) {
+        gracefulStop.awaitVoterStates();
+      }
+    } catch (InterruptedIOException e) {
+      LOG.info("Stopping without the current states of the other voters: {}", e.getMessage());
+    }
   }
 
   /** Stops for good, after the transport has closed, and records that for the next process. */

@@ -81,6 +81,24 @@ class DamagedFileTest {
     }
   }
 
+  @Test
+  void repairThatFailsRepeatedlyKeepsOneCopyOfTheSegment() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 50);
+      cluster.crashNodes(0);
+      ReturningVoterTest.appendTornEntry(cluster, 0);
+      Path obstacle = Path.of(cluster.findFile(0, "log_inprogress_\\d+") + ".pending", "child");
+      Files.createDirectories(obstacle);
+      cluster.startNodes(0);
+      cluster.waitUntilWaitingFor(0, "the log's storage to work again");
+
+      Files.delete(obstacle);
+
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+      assertThat(DurableFiles.listFiles(cluster.getDirectory(0).resolve("damaged"))).hasSize(1);
+    }
+  }
+
   /** A directory can be opened, and each read of it fails. */
   @ParameterizedTest
   @ValueSource(strings = {"raft-meta", "log_inprogress_\\d+"})

@@ -23,6 +23,8 @@ import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.RaftConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
   @TempDir Path directory;
@@ -101,10 +103,18 @@ class MembershipTest {
     }
   }
 
-  @Test
-  void successorHistoryStopsTheSoleVoterAndStartsFromItsState() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successorHistoryStopsTheSoleVoterAndStartsFromItsState(boolean hadTornEntry)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 1)) {
       cluster.startNodes(0);
+      if (hadTornEntry) {
+        cluster.getLog(0).submitBarrier().join();
+        cluster.crashNodes(0);
+        ReturningVoterTest.appendTornEntry(cluster, 0);
+        cluster.startNodes(0);
+      }
       long index = cluster.getLog(0).submit(createIncrement("cursor", 0)).join().index();
       LogState state = cluster.getLog(0).exportState(index);
 

@@ -153,13 +153,14 @@ class ReturningVoterTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
   @Tag("slow")
-  void voterThatStoppedBesideADeadOneRejoinsAfterTheLease() throws Exception {
+  void voterThatStoppedBesideADeadOneRejoinsAfterTheLease(int deadSeconds) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      cluster.crashNodes(0);
       Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
-      Thread.sleep(Duration.ofSeconds(3));
+      cluster.crashNodes(0);
+      Thread.sleep(Duration.ofSeconds(deadSeconds));
       cluster.stopNode(1);
       Thread.sleep(Duration.ofSeconds(46));
 
@@ -363,7 +364,7 @@ class ReturningVoterTest {
   }
 
   /** A length and a few bytes, followed by the zeros of preallocated space. */
-  private static void appendTornEntry(TestCluster cluster, int node) throws IOException {
+  static void appendTornEntry(TestCluster cluster, int node) throws IOException {
     Files.write(
         cluster.findFile(node, "log_inprogress_\\d+"),
         Arrays.copyOf(new byte[] {100, 1, 2, 3}, 4_096),
