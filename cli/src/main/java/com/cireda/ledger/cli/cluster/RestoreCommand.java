@@ -52,8 +52,8 @@ final class RestoreCommand implements Callable<Integer> {
   @Option(
       names = "--keep-tokens",
       description =
-          "Also keeps the tokens and signing keys of --definition. Those revoked after the backup"
-              + " are then valid until they are revoked again.")
+          "Also keeps the tokens and signing keys of --definition. Those ended after the backup, by a"
+              + " revocation, a change of role or a reassignment, are valid until that is repeated.")
   private boolean keepsTokens;
 
   @Option(names = "--nodes", paramLabel = "N", description = "Node count on this machine.")
@@ -117,7 +117,7 @@ final class RestoreCommand implements Callable<Integer> {
             : "Copy each node's directory to its host and run: cireda node --config node.json");
     output.println(
         keepsTokens
-            ? "Then repeat every revocation that was made after the backup."
+            ? "Then repeat every revocation, change of role, reassignment and key rotation that was made after the backup."
             : "Then register each device, source and user again, which returns its new token.");
   }
 

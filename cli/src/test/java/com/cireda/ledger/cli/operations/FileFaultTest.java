@@ -39,6 +39,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Order(SharedCluster.BEFORE_START)
 class FileFaultTest {
   private static final long SEED = Long.getLong("faults.seed", 1);
+  private static final int FIRST_ROUND = Integer.getInteger("faults.firstRound", 0);
   private static final int ROUND_COUNT = Integer.getInteger("faults.roundCount", 4);
   private static final Duration CALL_FAULT_DURATION = Duration.ofSeconds(3);
   private static final List<String> FILE_REGEXES =
@@ -80,7 +81,7 @@ class FileFaultTest {
     FILE_REGEXES.forEach(regex ->
         Stream.of(FileFault.values()).forEach(fault -> rounds.add(new Round(regex, fault))));
     Collections.shuffle(rounds, random);
-    for (Round round : rounds.stream().limit(ROUND_COUNT).toList()) {
+    for (Round round : rounds.stream().skip(FIRST_ROUND).limit(ROUND_COUNT).toList()) {
       runRound(round);
     }
   }
