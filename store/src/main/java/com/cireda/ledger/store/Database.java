@@ -73,6 +73,7 @@ final class Database implements AutoCloseable {
   private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
   private volatile @Nullable StoreException failure;
   private volatile boolean isEdited;
+  private volatile boolean hasForeignWrite;
 
   Database(
       RocksDB database,
@@ -278,6 +279,7 @@ final class Database implements AutoCloseable {
     byte[] stored = get(StoreKeys.SEQUENCE);
     if (stored != null && Longs.fromByteArray(stored) < getSequence()) {
       isEdited = true;
+      hasForeignWrite = true;
     }
     if (!isEdited) {
       openRecord.writeRecord();
@@ -288,9 +290,14 @@ final class Database implements AutoCloseable {
     return isEdited;
   }
 
+  boolean hasForeignWrite() {
+    return hasForeignWrite;
+  }
+
   void markVerified() {
     if (isEdited) {
       openRecord.writeRecord();
+      hasForeignWrite = false;
       isEdited = false;
     }
   }
@@ -300,7 +307,7 @@ final class Database implements AutoCloseable {
     runNativeCall(() -> {
       try (WriteBatch batch = new WriteBatch(encoded)) {
         long sequence = database.getLatestSequenceNumber() + batch.count() + 1;
-        batch.put(StoreKeys.SEQUENCE, Longs.toByteArray(isEdited ? -1 : sequence));
+        batch.put(StoreKeys.SEQUENCE, Longs.toByteArray(hasForeignWrite ? -1 : sequence));
         database.write(writeOptions, batch);
       }
       return null;

@@ -99,9 +99,14 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return buffer.getState();
   }
 
-  /** Returns whether another program has written to the store since {@link #markVerified}. */
+  /** Returns whether another program has opened the store since {@link #markVerified}. */
   public boolean isEdited() {
     return database.isEdited();
+  }
+
+  /** Returns whether that program is known to have written rows, and not only read them. */
+  public boolean hasForeignWrite() {
+    return database.hasForeignWrite();
   }
 
   /** Records that the content equals that of another replica. */

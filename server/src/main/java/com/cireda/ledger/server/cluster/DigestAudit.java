@@ -10,6 +10,7 @@ import com.cireda.ledger.server.scrub.Finding;
 import com.cireda.ledger.server.scrub.ScrubTarget;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.server.transport.wire.ServedDigest;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -108,17 +109,21 @@ public final class DigestAudit {
               "its digest or content differs from the majority's"));
     }
     boolean wasDisputed = audit.isDisputed;
-    audit.isDisputed = finding != Finding.NO_DIFFERENCE;
+    // Read first, so that the served digest has been compared with the whole replay.
+    boolean isCaughtUp = replica.isCaughtUp();
+    ServedDigest served = replica.getDigests().getServedDigest();
+    audit.isDisputed =
+        finding != Finding.NO_DIFFERENCE
+            || (served.getContradicted() && !audit.votes.hasAgreementFrom(served.getCommitIndex()));
     if (audit.isDisputed) {
       divergenceCount += wasDisputed ? 0 : 1;
       return VerificationState.DISPUTED;
     }
-    if (replica.getStore().isEdited() && !peerIds.isEmpty()) {
+    if (peerIds.isEmpty() ? replica.getStore().hasForeignWrite() : replica.getStore().isEdited()) {
       // The digest does not cover the edit, so only the scrubber can confirm this store.
       return VerificationState.UNCONFIRMED;
     }
-    audit.isConfirmed =
-        audit.isConfirmed || (replica.isCaughtUp() && canConfirm(replica, audit, peerIds));
+    audit.isConfirmed = audit.isConfirmed || (isCaughtUp && canConfirm(replica, audit, peerIds));
     if (audit.isConfirmed) {
       return VerificationState.CONFIRMED;
     }

@@ -10,6 +10,7 @@ import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Decides how much of the log may be discarded. */
 public final class LogTruncation {
@@ -22,15 +23,39 @@ public final class LogTruncation {
    */
   static final long MAX_ENTRY_COUNT = Math.max(1 << 18, Runtime.getRuntime().maxMemory() >> 12);
 
+  /** Beyond this, a log that cannot be truncated takes no more requests. */
+  private static final long FULL_ENTRY_COUNT = 3 * MAX_ENTRY_COUNT;
+
   private LogTruncation() {}
+
+  /** Whether a partition has too few open replicas for any entry to be discarded. */
+  public static boolean lacksReplicas(Topology topology, Reports reports) {
+    return IntStream.range(0, topology.placements().size())
+        .anyMatch(partition -> {
+          Placement placement = topology.getPlacement(partition);
+          return placement.replicas().stream().filter(id -> reports.isOpen(id, partition)).count()
+              < countRequiredReplicas(placement);
+        });
+  }
+
+  public static boolean isFull(LogStatus status) {
+    return countEntries(status) > FULL_ENTRY_COUNT;
+  }
+
+  private static long countEntries(LogStatus status) {
+    return status.firstRetainedIndex() == 0
+        ? 0
+        : status.committedIndex() - status.firstRetainedIndex();
+  }
+
+  /** One of two suffices, or the log would grow without bound while the other is down. */
+  private static int countRequiredReplicas(Placement placement) {
+    return placement.replicas().size() == 2 ? 1 : placement.countMajority();
+  }
 
   /** Returns how much of {@code budgetBytes} the log uses, by its size or its entry count. */
   public static long measureUsedBytes(LogStatus status, long budgetBytes) {
-    long entryCount =
-        status.firstRetainedIndex() == 0
-            ? 0
-            : status.committedIndex() - status.firstRetainedIndex();
-    return measureUsedBytes(status.retainedBytes(), entryCount, budgetBytes);
+    return measureUsedBytes(status.retainedBytes(), countEntries(status), budgetBytes);
   }
 
   static long measureUsedBytes(long retainedBytes, long entryCount, long budgetBytes) {
@@ -74,8 +99,7 @@ public final class LogTruncation {
   }
 
   private static long findMajorityIndex(Placement placement, int storeId, Reports reports) {
-    // One of two suffices, or the log would grow without bound while the other is down.
-    int requiredCount = placement.replicas().size() == 2 ? 1 : placement.countMajority();
+    int requiredCount = countRequiredReplicas(placement);
     if (storeId == Replica.CATALOG_ID) {
       // Every node has the catalog, and the log continues while most of them are down.
       int reachableCount = (int) placement.replicas().stream().filter(reports::isReachable).count();

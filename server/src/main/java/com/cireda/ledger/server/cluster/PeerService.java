@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.cluster;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.server.replica.LocalReader;
 import com.cireda.ledger.server.scrub.Scrubber;
@@ -7,6 +8,7 @@ import com.cireda.ledger.server.transport.ReadCodec;
 import com.cireda.ledger.server.transport.wire.PeerRequest;
 import com.cireda.ledger.server.transport.wire.ReadBatch;
 import com.cireda.ledger.server.transport.wire.SyncRowBatch;
+import com.cireda.ledger.server.transport.wire.UserToken;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Answers the requests of other nodes, off the I/O thread where they can block. */
 public final class PeerService implements AutoCloseable {
@@ -28,6 +31,7 @@ public final class PeerService implements AutoCloseable {
   private final Consumer<SyncRowBatch> syncRows;
   private final CheckpointServer checkpoints;
   private final Scrubber scrubber;
+  private final Function<UserToken, Credential> authenticator;
 
   // A checkpoint blocks in native code for a whole flush, which would hold a carrier thread.
   private final ExecutorService fileThreads =
@@ -38,8 +42,9 @@ public final class PeerService implements AutoCloseable {
       LocalReader reader,
       Consumer<SyncRowBatch> syncRows,
       CheckpointServer checkpoints,
-      Scrubber scrubber) {
-
+      Scrubber scrubber,
+      Function<UserToken, Credential> authenticator) {
+    this.authenticator = authenticator;
     this.reader = reader;
     this.syncRows = syncRows;
     this.checkpoints = checkpoints;
@@ -64,6 +69,10 @@ public final class PeerService implements AutoCloseable {
       case SCRUB ->
           CompletableFuture.completedFuture(
               scrubber.handleRequest(request.getScrub()).toByteArray());
+      case USER_TOKEN ->
+          runAsync(
+              Thread::startVirtualThread,
+              () -> authenticator.apply(request.getUserToken()).toByteArray());
       case SYNC_ROWS -> {
         syncRows.accept(request.getSyncRows());
         yield CompletableFuture.completedFuture(new byte[0]);

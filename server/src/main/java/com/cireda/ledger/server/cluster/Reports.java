@@ -5,19 +5,20 @@ import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The latest report of every node, this one included. */
 public final class Reports implements Liveness {
   private static final Duration MAX_REPORT_AGE = Duration.ofSeconds(1);
+
+  /** Above the time that a restart takes. */
+  private static final Duration URGENT_DEAD_NODE_TIMEOUT = Duration.ofSeconds(30);
 
   /**
    * What is known of one node.
@@ -26,12 +27,15 @@ public final class Reports implements Liveness {
    */
   private record Contact(NodeReport report, boolean connected, long silentSinceNanos) {}
 
+  private record ReplicaId(String nodeId, int partition) {}
+
   private final Map<String, Contact> contacts = new ConcurrentHashMap<>();
   private final AtomicLong divergenceCount = new AtomicLong();
-  private final AtomicLong lostSoleServerCount = new AtomicLong();
-  private final Map<Integer, String> soleServerIdsByStoreId = new HashMap<>();
+  private final AtomicLong lostServerCount = new AtomicLong();
+  private final Set<ReplicaId> servers = new HashSet<>();
   private final Duration deadNodeTimeout;
   private final LongSupplier nanoClock;
+  private volatile boolean isRepairUrgent;
 
   public Reports(Duration deadNodeTimeout, LongSupplier nanoClock) {
     this.deadNodeTimeout = deadNodeTimeout;
@@ -52,30 +56,36 @@ public final class Reports implements Liveness {
     return divergenceCount.get();
   }
 
-  /** Also rises when a replica that served alone is lost, since it cannot report a divergence. */
+  /**
+   * Also rises when a replica is lost, since nobody has compared the digest of its last answers.
+   */
   public long getCacheGeneration() {
-    return divergenceCount.get() + lostSoleServerCount.get();
+    return divergenceCount.get() + lostServerCount.get();
   }
 
-  /** Notes the replicas that serve with no other to compare digests with. For one thread. */
-  public void trackSoleServers(Topology topology) {
-    if (soleServerIdsByStoreId.values().removeIf(nodeId -> !isReachable(nodeId))) {
-      lostSoleServerCount.incrementAndGet();
+  /** Follows each replica that has served until it is closed or unreachable. For one thread. */
+  public void trackServers(Topology topology) {
+    if (servers.removeIf(server -> !isOpen(server.nodeId(), server.partition()))) {
+      lostServerCount.incrementAndGet();
     }
-    IntStream.range(0, topology.placements().size())
-        .forEach(storeId -> {
-          List<String> serverIds =
-              topology.getPlacement(storeId).replicas().stream()
-                  .filter(id -> isServing(id, storeId))
-                  .toList();
-          String formerId =
-              serverIds.size() == 1
-                  ? soleServerIdsByStoreId.put(storeId, serverIds.getFirst())
-                  : serverIds.isEmpty() ? null : soleServerIdsByStoreId.remove(storeId);
-          if (formerId != null && !serverIds.contains(formerId)) {
-            lostSoleServerCount.incrementAndGet();
-          }
-        });
+    for (int partition = 0; partition < topology.placements().size(); partition++) {
+      for (String nodeId : topology.getPlacement(partition).listHolders()) {
+        if (isServing(nodeId, partition)) {
+          servers.add(new ReplicaId(nodeId, partition));
+        }
+      }
+    }
+  }
+
+  /** Shortens the dead-node timeout while the log outgrows its budget for lack of replicas. */
+  public void setRepairUrgent(boolean isUrgent) {
+    isRepairUrgent = isUrgent;
+  }
+
+  /** Whether the node is reachable and has the store open. */
+  boolean isOpen(String nodeId, int storeId) {
+    NodeReport report = findCurrent(nodeId);
+    return report != null && report.containsStores(storeId);
   }
 
   void recordFailure(String nodeId) {
@@ -129,7 +139,9 @@ public final class Reports implements Liveness {
   @Override
   public boolean isDead(String nodeId) {
     Contact contact = contacts.get(nodeId);
-    return contact != null && getSilenceNanos(contact) > deadNodeTimeout.toNanos();
+    long silenceNanos = contact == null ? 0 : getSilenceNanos(contact);
+    return silenceNanos > deadNodeTimeout.toNanos()
+        || (isRepairUrgent && silenceNanos > URGENT_DEAD_NODE_TIMEOUT.toNanos());
   }
 
   @Override

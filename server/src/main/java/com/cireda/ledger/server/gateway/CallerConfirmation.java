@@ -17,7 +17,9 @@ record CallerConfirmation(AccessService access, NodeRuntime runtime) {
   /** As {@link AccessService#authenticatePrincipal}. */
   Credential authenticatePrincipal(Principal caller) {
     try {
-      return access.authenticatePrincipal(caller);
+      return needsPeer(caller)
+          ? runtime.authenticateAtPeer(caller)
+          : access.authenticatePrincipal(caller);
     } catch (LedgerException e) {
       throw describeFailure(caller, e);
     }
@@ -37,14 +39,21 @@ record CallerConfirmation(AccessService access, NodeRuntime runtime) {
 
   void confirmCaller(Principal caller) {
     try {
-      // Waiting for the log here would take the slots of the health checks.
-      if (!runtime.isReady() && !caller.equals(Principal.ROOT)) {
-        throw new LedgerException(LedgerException.Code.UNAVAILABLE, "it is not ready");
+      if (needsPeer(caller)) {
+        var _ = runtime.authenticateAtPeer(caller);
+      } else {
+        access.confirmPrincipal(caller);
       }
-      access.confirmPrincipal(caller);
     } catch (LedgerException e) {
       throw describeFailure(caller, e);
     }
+  }
+
+  /** Waiting for the log on a node that is not ready would take the slots of the health checks. */
+  private boolean needsPeer(Principal caller) {
+    return caller.kind() == Credential.Kind.USER
+        && !caller.equals(Principal.ROOT)
+        && !runtime.isReady();
   }
 
   private RuntimeException describeFailure(Principal caller, LedgerException failure) {

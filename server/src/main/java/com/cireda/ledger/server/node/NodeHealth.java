@@ -6,6 +6,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.replica.LocalReplicas;
@@ -45,12 +46,19 @@ final class NodeHealth {
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
   private final Reports reports;
+  private final long secretFingerprint;
 
   // Once the node has started, other nodes answer for a replica that fails, so it stays ready.
   private volatile boolean started;
   private volatile boolean ready;
 
-  NodeHealth(String nodeId, ReplicatedLog log, LocalReplicas replicas, Reports reports) {
+  NodeHealth(
+      String nodeId,
+      ReplicatedLog log,
+      LocalReplicas replicas,
+      Reports reports,
+      long secretFingerprint) {
+    this.secretFingerprint = secretFingerprint;
     this.nodeId = nodeId;
     this.log = log;
     this.replicas = replicas;
@@ -87,10 +95,15 @@ final class NodeHealth {
             && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
             && !isCutOff()
-            && isMember();
+            && isMember()
+            && listClusterWaitReasons().isEmpty();
     if (ready != wasReady) {
       LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
     }
+  }
+
+  private List<String> listClusterWaitReasons() {
+    return ClusterConditions.listWaitReasons(replicas.getTopology(), reports, secretFingerprint);
   }
 
   /** Unlike an election, this is no reason for a client to wait: the other nodes can serve it. */
@@ -148,7 +161,7 @@ final class NodeHealth {
   }
 
   private List<String> listClusterProblems(Topology topology, List<NodeStatus.Member> members) {
-    var problems = new ArrayList<String>();
+    var problems = new ArrayList<>(listClusterWaitReasons());
     if (!isMember()) {
       problems.add(
           topology.version() == 0 ? "the first topology" : "this node to be added to the cluster");

@@ -1,12 +1,16 @@
 package com.cireda.ledger.server.node;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.Health;
+import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.backup.RestoredData;
@@ -24,6 +28,7 @@ import com.cireda.ledger.server.cluster.ReadRouter;
 import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -47,6 +52,7 @@ import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.store.StorageEngine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -78,6 +84,9 @@ final class NodeServices implements NodeRuntime {
   private final RecomputeDriver recomputation;
   private final Backups backups;
   private final NodeHealth health;
+  private final PeerAuthenticator peerAuthenticator;
+  private final long logBudgetBytes;
+  private final long secretFingerprint;
   private final GrowthPreparation growth;
   private final ExecutorService compactionThread;
   private volatile Supplier<Duration> syncWaitSource = () -> Duration.ZERO;
@@ -135,12 +144,23 @@ final class NodeServices implements NodeRuntime {
     audit = new DigestAudit(nodeId, reports, scrubber);
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
-    health = new NodeHealth(nodeId, log, replicas, reports);
+    logBudgetBytes = (long) config.logRetentionMiB() << 20;
+    secretFingerprint =
+        Longs.fromByteArray(
+            new ClusterSecret(config.clusterSecret()).deriveBytes("fingerprint", ""));
+    health = new NodeHealth(nodeId, log, replicas, reports, secretFingerprint);
+    peerAuthenticator = new PeerAuthenticator(log.getMonitor(), transport, secretFingerprint);
     growth = new GrowthPreparation(log, replicas, compactionThread);
+    AccessService access = new Ledger(cluster).getAccess();
     var checkpoints = new CheckpointServer(replicas, directory);
     var peers =
         resources.add(
-            new PeerService(new LocalReader(replicas), syncRows::addBatch, checkpoints, scrubber));
+            new PeerService(
+                new LocalReader(replicas),
+                syncRows::addBatch,
+                checkpoints,
+                scrubber,
+                token -> PeerAuthenticator.answerRequest(access, token)));
     transport.listen(peers::handleRequest);
 
     var exchange = resources.add(new ReportExchange(nodeId, log, replicas, reports));
@@ -159,6 +179,7 @@ final class NodeServices implements NodeRuntime {
     tasks.schedulePeriodicTask("supervisor", Duration.ofMillis(50), supervisor::reconcileReplicas);
     tasks.schedulePeriodicTask(
         "reports", Duration.ofMillis(100), () -> exchangeReports(exchange, syncs));
+    tasks.schedulePeriodicTask("digests", Duration.ofMillis(50), supervisor::recordServedDigests);
     tasks.schedulePeriodicTask("recompute", Duration.ofMillis(50), recomputation::drainMembers);
     tasks.schedulePeriodicTask("controller", Duration.ofMillis(200), controller::reconcileTopology);
     tasks.schedulePeriodicTask("scrubber", Scrubber.STEP_DELAY, scrubber::runStep);
@@ -187,13 +208,20 @@ final class NodeServices implements NodeRuntime {
 
   private void exchangeReports(ReportExchange exchange, SyncSubmitter syncs) {
     exchange.collectReports();
-    reports.trackSoleServers(replicas.getTopology());
+    reports.trackServers(replicas.getTopology());
+    LogStatus logStatus = log.getStatus();
+    boolean lacksReplicas = LogTruncation.lacksReplicas(replicas.getTopology(), reports);
+    reports.setRepairUrgent(
+        lacksReplicas
+            && LogTruncation.measureUsedBytes(logStatus, logBudgetBytes) > logBudgetBytes);
     audit.auditReplicas(replicas);
     health.updateReadiness(exchange.measureDispatchLagNanos());
     exchange.publishReport(
         syncs
             .drainCounts(NodeReport.newBuilder())
             .setReady(health.isReady())
+            .setSecretFingerprint(secretFingerprint)
+            .setLogFull(lacksReplicas && LogTruncation.isFull(logStatus))
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
             .setPreparedRulesIndex(rulePreparation.getPreparedIndex())
             .setDivergenceCount(audit.getDivergenceCount())
@@ -230,14 +258,13 @@ final class NodeServices implements NodeRuntime {
 
   private void truncateLog() {
     if (replicas.isCaughtUp()) {
-      long budgetBytes = (long) config.logRetentionMiB() << 20;
       log.truncateThrough(
           LogTruncation.findTruncationIndex(
               replicas.getTopology(),
               log.getStatus().voters().stream().map(Peer::nodeId).toList(),
               reports,
-              LogTruncation.measureUsedBytes(log.getStatus(), budgetBytes),
-              budgetBytes));
+              LogTruncation.measureUsedBytes(log.getStatus(), logBudgetBytes),
+              logBudgetBytes));
     }
   }
 
@@ -266,6 +293,16 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isReady() {
     return health.isReady();
+  }
+
+  @Override
+  public Credential authenticateAtPeer(Principal user) {
+    return peerAuthenticator.authenticateUser(
+        user,
+        Stream.concat(
+                replicas.getTopology().members().stream().map(Topology.Member::address),
+                config.initialNodes().stream())
+            .toList());
   }
 
   @Override

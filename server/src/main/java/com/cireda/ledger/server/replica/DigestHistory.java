@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.replica;
 
+import com.cireda.ledger.server.transport.wire.ServedDigest;
 import com.cireda.ledger.store.StoreState;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,13 +17,37 @@ public final class DigestHistory {
 
   private final TreeMap<Long, Long> intervalEnds = new TreeMap<>();
   private volatile StoreState latest;
+  private volatile ServedDigest served = ServedDigest.getDefaultInstance();
 
   public DigestHistory(StoreState initial) {
     latest = initial;
   }
 
+  /** Called before the replay, with the digest that the store had when it last served. */
+  void setServedDigest(ServedDigest digest) {
+    served = digest;
+  }
+
+  public ServedDigest getServedDigest() {
+    return served;
+  }
+
+  ServedDigest describeLatest() {
+    StoreState state = latest;
+    return ServedDigest.newBuilder()
+        .setCommitIndex(state.commitIndex())
+        .setSystemTime(state.position().systemTime())
+        .setDigest(state.digest())
+        .build();
+  }
+
   /** Called by the applying thread after each commit. */
   public void recordDigest(StoreState state) {
+    // After a vouch for a shorter log, the index can belong to another entry.
+    if (state.commitIndex() == served.getCommitIndex()
+        && state.position().systemTime() == served.getSystemTime()) {
+      served = served.toBuilder().setContradicted(state.digest() != served.getDigest()).build();
+    }
     if (getInterval(state) != getInterval(latest)) {
       synchronized (this) {
         intervalEnds.put(latest.commitIndex(), latest.digest());

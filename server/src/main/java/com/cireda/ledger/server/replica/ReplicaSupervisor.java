@@ -35,6 +35,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
   private final LocalReplicas replicas;
   private final ApplyContext context;
   private final StoreRecovery recovery;
+  private final ServedDigests servedDigests;
   private final ExecutorService catchUpThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("catch-up-", 0).daemon().factory());
   private boolean hasOpenedStores;
@@ -50,7 +51,13 @@ public final class ReplicaSupervisor implements AutoCloseable {
     this.log = log;
     this.replicas = replicas;
     this.context = context;
-    recovery = new StoreRecovery(log, directory, checkpoints);
+    servedDigests = directory.readServedDigests();
+    recovery = new StoreRecovery(log, directory, checkpoints, servedDigests);
+  }
+
+  /** Stores the digests that the next replay must reach. One thread calls this periodically. */
+  public void recordServedDigests() throws IOException {
+    servedDigests.recordDigests(replicas.listReplicas());
   }
 
   /** Makes one pass. Throws {@link ExecutionException} while the log has no quorum. */
@@ -203,10 +210,17 @@ public final class ReplicaSupervisor implements AutoCloseable {
   }
 
   private String describeWait(int storeId) {
+    Replica replica = replicas.findReplica(storeId);
+    if (replica != null && replica.getStore().hasForeignWrite()) {
+      return "another replica's content, or a restore: another program has written to the store";
+    }
+    if (replica != null && replica.getDigests().getServedDigest().getContradicted()) {
+      return "another replica: the replay differs from what this node had served; deleting stores/%s while it is stopped accepts that"
+          .formatted(ServedDigests.FILE_NAME);
+    }
     if (isDisputed(storeId)) {
       return "a majority: the digest differs from another replica's";
     }
-    Replica replica = replicas.findReplica(storeId);
     return replica != null && replica.isCaughtUp()
         ? "another replica to confirm the digest"
         : recovery.describeStatus(storeId);

@@ -108,6 +108,10 @@ public final class StoreDirectory {
     syncPath(root);
   }
 
+  ServedDigests readServedDigests() {
+    return new ServedDigests(root);
+  }
+
   public long getUsableBytes() throws IOException {
     return Files.getFileStore(root).getUsableSpace();
   }

@@ -30,6 +30,7 @@ final class StoreRecovery implements AutoCloseable {
   private final ReplicatedLog log;
   private final StoreDirectory directory;
   private final CheckpointSource checkpoints;
+  private final ServedDigests servedDigests;
   private final Map<Integer, Fault> faults = new ConcurrentHashMap<>();
   private final Map<Integer, Integer> deviceErrorCounts = new ConcurrentHashMap<>();
   private final Set<Integer> copying = ConcurrentHashMap.newKeySet();
@@ -37,7 +38,12 @@ final class StoreRecovery implements AutoCloseable {
   private final ExecutorService copier =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("copier").daemon().factory());
 
-  StoreRecovery(ReplicatedLog log, StoreDirectory directory, CheckpointSource checkpoints) {
+  StoreRecovery(
+      ReplicatedLog log,
+      StoreDirectory directory,
+      CheckpointSource checkpoints,
+      ServedDigests servedDigests) {
+    this.servedDigests = servedDigests;
     this.log = log;
     this.directory = directory;
     this.checkpoints = checkpoints;
@@ -150,7 +156,9 @@ final class StoreRecovery implements AutoCloseable {
       store = openedAhead.remove(storeId);
       store = store == null ? directory.openOrCreate(storeId) : store;
       requireEntryOfLog(store.getState().position(), headIndex);
-      return factory.apply(store);
+      T replica = factory.apply(store);
+      replica.getDigests().setServedDigest(servedDigests.getDigest(storeId));
+      return replica;
     } catch (IOException | LogTruncatedException | RuntimeException e) {
       if (store != null) {
         store.close();

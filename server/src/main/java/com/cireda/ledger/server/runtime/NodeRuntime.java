@@ -1,6 +1,8 @@
 package com.cireda.ledger.server.runtime;
 
+import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.backup.Backups;
 import com.cireda.ledger.server.cluster.BackgroundBudget;
 import com.cireda.ledger.server.cluster.Membership;
@@ -22,6 +24,9 @@ public interface NodeRuntime {
 
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
+
+  /** Lets a ready node check a user's token against every acknowledged revocation. Blocks. */
+  Credential authenticateAtPeer(Principal user);
 
   /** Whether its link, disk or replicas are far slower than the others'. Does not block. */
   boolean isDegraded();

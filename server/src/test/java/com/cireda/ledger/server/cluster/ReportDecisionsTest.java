@@ -8,7 +8,6 @@ import com.cireda.ledger.server.topology.TestNodes;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
-import com.cireda.ledger.testing.KnownIssue;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +95,7 @@ class ReportDecisionsTest {
   }
 
   @Test
-  @KnownIssue("S10")
-  void logIsTruncatedWhileAPartitionHasOneRunningReplica() {
+  void partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated() {
     Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(5, 1), Set.of(), 1);
     List<String> stoppedIds = large.getPlacement(0).replicas().subList(0, 2);
     List<String> nodeIds = large.members().stream().map(Topology.Member::id).toList();
@@ -105,11 +103,42 @@ class ReportDecisionsTest {
     nodeIds.forEach(id -> reports.recordReport(createReport(id, 300).build()));
     stoppedIds.forEach(reports::recordFailure);
 
-    assertThat(
-            LogTruncation.findTruncationIndex(
-                large, voterIds, reports, 100 * BUDGET_BYTES, BUDGET_BYTES))
-        .as("truncation index at 100 times the log's budget")
-        .isPositive();
+    nowNanos += Duration.ofSeconds(31).toNanos();
+    voterIds.forEach(id -> reports.recordReport(createReport(id, 300).build()));
+    assertThat(LogTruncation.lacksReplicas(large, reports)).isTrue();
+    assertThat(PlacementPlanner.planNext(large, Set.of(), reports)).isEqualTo(large);
+
+    reports.setRepairUrgent(true);
+    Topology copying = PlacementPlanner.planNext(large, Set.of(), reports);
+    Topology repaired = PlacementPlanner.planNext(copying, Set.of(), reports);
+
+    assertThat(LogTruncation.lacksReplicas(repaired, reports)).isFalse();
+    assertThat(LogTruncation.findTruncationIndex(repaired, voterIds, reports, 2, 1)).isEqualTo(300);
+  }
+
+  @Test
+  void requestsAreRefusedWhileAReachableVoterHasAFullLog() {
+    reports.recordReport(createReport("n2", 0).setLogFull(true).build());
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 0))
+        .singleElement()
+        .asString()
+        .contains("the log is full");
+
+    reports.recordFailure("n2");
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 0)).isEmpty();
+  }
+
+  @Test
+  void onlyTheClusterSecretOfMostNodesServes() {
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
+    reports.recordReport(createReport("n2", 0).setSecretFingerprint(2).build());
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).isEmpty();
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).hasSize(1);
+
+    reports.recordReport(createReport("n3", 0).setSecretFingerprint(2).build());
+    reports.recordFailure("n3");
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).hasSize(1);
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).isEmpty();
   }
 
   private long findTruncationIndex(long retainedBytes) {
@@ -186,19 +215,22 @@ class ReportDecisionsTest {
   }
 
   @Test
-  void cachesAreDroppedOnlyWhenAReplicaThatServedAloneIsLost() {
+  void cachesAreDroppedOnceForAClosedReplicaAndNotDuringAnElection() {
     VOTER_IDS.forEach(id -> reports.recordReport(createReport(id, 0).build()));
-    for (String nodeId : VOTER_IDS) {
-      assertThat(reports.getCacheGeneration()).isZero();
-      reports.recordFailure(nodeId);
-      reports.trackSoleServers(topology);
-    }
+    reports.trackServers(topology);
+    reports.recordReport(
+        createReport("n1", 0).putStores(0, StoreReport.getDefaultInstance()).build());
+    reports.trackServers(topology);
+    assertThat(reports.getCacheGeneration()).isZero();
+
+    reports.recordReport(createReport("n1", 0).removeStores(0).build());
+    reports.trackServers(topology);
+    reports.trackServers(topology);
 
     assertThat(reports.getCacheGeneration()).isOne();
   }
 
   @Test
-  @KnownIssue("K19")
   void cachesAreDroppedWhenAReplicaIsLostBeforeItsDigestIsCompared() {
     var store = StoreReport.newBuilder().setServing(true).putDigests(100, 1);
     reports.recordReport(
@@ -208,10 +240,10 @@ class ReportDecisionsTest {
       reports.recordReport(
           createReport(nodeId, 0).setAppliedIndex(200).putStores(0, store.build()).build());
     }
-    reports.trackSoleServers(topology);
+    reports.trackServers(topology);
 
     reports.recordFailure("n1");
-    reports.trackSoleServers(topology);
+    reports.trackServers(topology);
 
     assertThat(reports.getCacheGeneration())
         .as("cache generation after n1 served index 200 without reporting its digest")

@@ -120,6 +120,51 @@ class SupervisionSimulationTest {
     writeEntry();
     healCluster();
     stopNode("n1");
+    deleteAuditRows(/* leavesEvidence= */ false);
+
+    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
+  }
+
+  @Test
+  void replayThatContradictsWhatTheNodeServedDoesNotAnswerAlone() throws Exception {
+    startCluster(0);
+    nodes
+        .get("n1")
+        .replicas
+        .findPartition(0)
+        .getStore()
+        .createCheckpoint(directory.resolve("flushed"));
+    writeEntry();
+    healCluster();
+    nodes.get("n1").supervisor.recordServedDigests();
+    NODE_IDS.forEach(this::stopNode);
+    StoreDirectory.deleteRecursively(directory.resolve("n1/partition-0"));
+    Files.move(directory.resolve("flushed"), directory.resolve("n1/partition-0"));
+    divergedId = "n1";
+    misreadSlice = ByteBuffer.wrap(encodeSlice(expectedActors.getLast()));
+
+    assertThat(restartAndReadActors()).isEmpty();
+    assertThat(nodes.get("n1").supervisor.listProblems())
+        .singleElement()
+        .asString()
+        .contains("the replay differs");
+    stopNode("n1");
+    assertThat(restartAndReadActors()).as("the answer after the wrong rows were flushed").isEmpty();
+    healCluster();
+  }
+
+  @Test
+  void onlyReplicaThatAnotherProgramHasWrittenDoesNotAnswer() throws Exception {
+    createTopology(1);
+    writeEntry();
+    assertThat(restartAndReadActors()).contains(expectedActors);
+    stopNode("n1");
+    deleteAuditRows(/* leavesEvidence= */ true);
+
+    assertThat(restartAndReadActors()).isEmpty();
+  }
+
+  private void deleteAuditRows(boolean leavesEvidence) throws Exception {
     Path store = directory.resolve("n1/partition-0");
     var descriptors = new ArrayList<ColumnFamilyDescriptor>();
     try (var configOptions = new ConfigOptions();
@@ -129,21 +174,26 @@ class SupervisionSimulationTest {
           RocksDB.open(options, store.toString(), descriptors, new ArrayList<>())) {
         database.deleteRange(
             new byte[] {(byte) Table.AUDIT.getId()}, new byte[] {(byte) (Table.AUDIT.getId() + 1)});
-        // Without the stored sequence number nothing shows the edit, as after a wrong compaction.
-        database.delete(/* key= */ new byte[] {0, 3});
+        if (!leavesEvidence) {
+          // Without these two records nothing shows the edit, as after a wrong compaction.
+          database.delete(/* key= */ new byte[] {0, 3});
+          Files.delete(store.resolve("opened"));
+        }
       }
     }
-    Files.delete(store.resolve("opened"));
-
-    assertThat(restartAndReadActors().orElse(expectedActors)).isEqualTo(expectedActors);
   }
 
   private void startCluster(int seed) throws Exception {
     random = new Random(seed);
-    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
-    var topology = PlacementPlanner.planInitial(TestNodes.createAddresses(3, 3), Set.of(), 1);
-    log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));
+    createTopology(NODE_IDS.size());
     healCluster();
+  }
+
+  private void createTopology(int nodeCount) throws Exception {
+    engine = new StorageEngine(64 << 20, 64, Supplier::get, directory);
+    var topology =
+        PlacementPlanner.planInitial(TestNodes.createAddresses(nodeCount, 3), Set.of(), 1);
+    log.appendEntry(new byte[0], EntryControls.encode(topology.withVersion(1)));
   }
 
   private Optional<List<String>> restartAndReadActors() throws Exception {
@@ -152,6 +202,7 @@ class SupervisionSimulationTest {
       node.supervisor.reconcileReplicas();
       POLLING.waitUntil("n1 is idle", () -> node.isIdle(log.getLastIndex()));
       exchangeReports("n1");
+      node.supervisor.recordServedDigests();
     }
     return node.readActors(log.getLastIndex());
   }

@@ -56,7 +56,14 @@ class CallerConfirmationTest {
             access,
             Reflection.newProxy(
                 NodeRuntime.class,
-                (_, method, _) -> method.getName().equals("isReady") ? isReady : status));
+                (_, method, _) ->
+                    switch (method.getName()) {
+                      case "isReady" -> isReady;
+                      case "authenticateAtPeer" ->
+                          throw new LedgerException(
+                              LedgerException.Code.UNAVAILABLE, "no ready node");
+                      default -> status;
+                    }));
     confirmation.confirmCaller(Principal.ROOT);
     assertThatThrownBy(
             () -> confirmation.confirmCaller(new Principal(Credential.Kind.USER, "ann", 1)))

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The status of n2 in an in-process cluster of two nodes whose sole voter is n1. */
 class TwoNodeStatusTest {
   private static final String SECRET = "cluster-secret-".repeat(4);
+  private static final Polling POLLING = new Polling(Duration.ofMillis(50), Duration.ofMinutes(2));
 
   private final List<ReservedPort> ports = new ArrayList<>();
   private final List<Node> nodes = new ArrayList<>();
@@ -56,30 +58,63 @@ class TwoNodeStatusTest {
   }
 
   @Test
-  @KnownIssue("OA6")
   void nodeReportsThatItsClusterSecretDiffers() throws Exception {
     startNode(addresses.getLast(), "other-" + SECRET);
 
     String status = waitForStatus(body -> isReady(body) || body.contains("clusterSecret"));
 
     assertThat(status).contains("clusterSecret");
+    assertThat(isReady(status)).isFalse();
+  }
+
+  @Test
+  void nodeWithoutACatalogGivesItsStatusToAUserUntilTheRevocation() throws Exception {
+    startNode(addresses.getLast(), SECRET);
+    String token = registerUser();
+    nodes.removeLast().close();
+    Path lockFile = directory.resolve("n2/stores/catalog/LOCK");
+    Files.delete(lockFile);
+    Files.createDirectory(lockFile);
+    startNode(addresses.getLast(), SECRET);
+
+    assertThat(isReady(waitForResponse(createRequest("/v1/status", token), 200))).isFalse();
+
+    waitForResponse(
+        createRequest("/", ADMIN)
+            .uri(URI.create(addresses.getFirst().toUrl() + "/v1/credentials/revocations"))
+            .POST(HttpRequest.BodyPublishers.ofString("{\"kind\": \"user\", \"id\": \"ann\"}")),
+        200);
+    assertThat(sendRequest(createRequest("/v1/status", token)).statusCode()).isNotEqualTo(200);
+    waitForResponse(createRequest("/v1/status", token), 401);
   }
 
   @Test
   @KnownIssue("O10")
   void userReadsTheStatusOfANodeWithoutAQuorum() throws Exception {
     startNode(addresses.getLast(), SECRET);
-    var _ = waitForStatus(TwoNodeStatusTest::isReady);
-    var user = HttpRequest.BodyPublishers.ofString("{\"userId\": \"ann\", \"role\": \"admin\"}");
-    String token =
-        TestNode.parseJson(sendRequest(createRequest("/v1/users", ADMIN).POST(user)).body())
-            .required("token")
-            .asText();
+    String token = registerUser();
     nodes.removeFirst().close();
 
     HttpResponse<String> response = sendRequest(createRequest("/v1/status", token));
 
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+  }
+
+  private String registerUser() {
+    var _ = waitForStatus(TwoNodeStatusTest::isReady);
+    var user = HttpRequest.BodyPublishers.ofString("{\"userId\": \"ann\", \"role\": \"admin\"}");
+    return TestNode.parseJson(sendRequest(createRequest("/v1/users", ADMIN).POST(user)).body())
+        .required("token")
+        .asText();
+  }
+
+  private String waitForResponse(HttpRequest.Builder request, int statusCode) {
+    return POLLING
+        .waitForValue(
+            "the status code is " + statusCode,
+            () -> sendRequest(request),
+            response -> response.statusCode() == statusCode)
+        .body();
   }
 
   private static boolean isReady(String status) {
@@ -88,11 +123,10 @@ class TwoNodeStatusTest {
 
   private String waitForStatus(Predicate<String> condition) {
     try {
-      return new Polling(Duration.ofMillis(50), Duration.ofMinutes(2))
-          .waitForValue(
-              "n2 has started",
-              () -> sendRequest(createRequest("/v1/status", ADMIN)).body(),
-              condition);
+      return POLLING.waitForValue(
+          "n2 has started",
+          () -> sendRequest(createRequest("/v1/status", ADMIN)).body(),
+          condition);
     } catch (AssertionError e) {
       // KnownIssue would accept an AssertionError as the expected failure.
       throw new IllegalStateException("n2 did not start", e);

@@ -1,0 +1,65 @@
+package com.cireda.ledger.server.node;
+
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.log.NodeMonitor;
+import com.cireda.ledger.server.config.NodeAddress;
+import com.cireda.ledger.server.transport.PeerTransport;
+import com.cireda.ledger.server.transport.wire.NodeReport;
+import com.cireda.ledger.server.transport.wire.PeerRequest;
+import com.cireda.ledger.server.transport.wire.UserToken;
+import java.io.IOException;
+import java.util.List;
+
+/** Lets a ready node check a user's token for a node whose own catalog may lack a revocation. */
+record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secretFingerprint) {
+  /** Answers a peer. A revoked or unknown token gets a revoked credential. */
+  static Credential answerRequest(AccessService access, UserToken token) {
+    var user = new Principal(Credential.Kind.USER, token.getUserId(), token.getGeneration());
+    try {
+      access.confirmPrincipal(user);
+      return access.authenticatePrincipal(user);
+    } catch (LedgerException e) {
+      if (e.getCode() != LedgerException.Code.UNAUTHENTICATED) {
+        throw e;
+      }
+      return Credential.newBuilder().setRevoked(true).build();
+    }
+  }
+
+  /** Asks the first of {@code nodes} that is ready and has this node's cluster secret. */
+  Credential authenticateUser(Principal user, List<NodeAddress> nodes) {
+    var token = UserToken.newBuilder().setUserId(user.id()).setGeneration(user.generation());
+    try {
+      Credential credential =
+          Futures.awaitResult(
+              transport.sendRequest(
+                  findReadyNode(nodes),
+                  PeerRequest.newBuilder().setUserToken(token),
+                  Credential::parseFrom));
+      if (!user.matchesCredential(credential)) {
+        throw new LedgerException(
+            LedgerException.Code.UNAUTHENTICATED, "the token is revoked or unknown");
+      }
+      return credential;
+    } catch (IOException e) {
+      throw new LedgerException(LedgerException.Code.UNAVAILABLE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private NodeAddress findReadyNode(List<NodeAddress> nodes) throws IOException {
+    for (NodeAddress node : nodes) {
+      NodeMonitor.Attachment attachment = monitor.findAttachment(node.id());
+      if (attachment != null) {
+        NodeReport report = NodeReport.parseFrom(attachment.content());
+        if (report.getReady() && report.getSecretFingerprint() == secretFingerprint) {
+          return node;
+        }
+      }
+    }
+    throw new IOException("it reaches no ready node");
+  }
+}
