@@ -1,11 +1,18 @@
-# K16: A replica serves unconfirmed while no other can (open)
+# K16: A replica serves a wrong replay while no other can (partly open; the rest has no fix)
 
 **Who found it.** A model tester.
 
 **How it showed.** A replay of an entry that was altered under a valid checksum changed an as-of answer.
 
-**Cause.** With no other replica there is no digest to compare.
+**Cause.** With no other replica there was no digest to compare.
 
-**Fix.** None. Waiting for a second replica would break the promise that one suffices, in every double failure, for a fault outside A1.
+**Fix.** Every 50 ms a node writes the digests of its serving stores to `stores/digests`, without a sync. A replay that reaches that commit with
+another digest is in dispute until a peer agrees with it, also after further restarts. The cost: without a peer, that store waits for an operator.
+A write per commit was rejected, because it puts a system call that can block into every apply.
 
-**Test.** Expected to fail: `SupervisionSimulationTest.wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable`.
+**What has no fix.** An entry that this replica had not applied before, or whose record a power loss or those 50 ms omitted. The node then holds one
+copy of the entry and one result. A run in which that result is wrong equals, for the node, a run in which it is right, and in which one replica must
+suffice. The fault is outside assumption A1.
+
+**Test.** `SupervisionSimulationTest.replayThatContradictsWhatTheNodeServedDoesNotAnswerAlone`.
+Expected to fail: `wrongReplayDoesNotAnswerWhileNoOtherReplicaIsReachable`.

@@ -6,9 +6,8 @@
 
 **Cause.** Only that replica's report of its divergence dropped the caches.
 
-**Fix.** They are also dropped when a replica that served a partition alone is lost. One that diverges beside serving peers and dies before the next exchange of digests stays undetected.
+**Fix.** They are dropped whenever a replica that has served is closed or unreachable, since its last answers always follow its last reported digest.
+A first fix covered only a replica that served alone. The cost, which was not measured: the version caches are empty after each loss of a node and each move of a replica.
 
-**Test.** `ReportDecisionsTest.cachesAreDroppedOnlyWhenAReplicaThatServedAloneIsLost`.
-
-**Still open.** Caches are kept when a replica is lost before its latest digest is compared. The test checks the cache generation, not cached content.
-Expected to fail: `ReportDecisionsTest#cachesAreDroppedWhenAReplicaIsLostBeforeItsDigestIsCompared`.
+**Test.** `ReportDecisionsTest.cachesAreDroppedWhenAReplicaIsLostBeforeItsDigestIsCompared` and `cachesAreDroppedOnceForAClosedReplicaAndNotDuringAnElection`.
+They check the cache generation, not cached content.

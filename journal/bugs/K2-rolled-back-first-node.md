@@ -1,4 +1,4 @@
-# K2: A rolled-back first node serves its old history (partly open)
+# K2: A rolled-back first node serves its old history (partly open; the rest has no fix)
 
 **Who found it.** A model tester.
 
@@ -6,6 +6,15 @@
 
 **Cause.** The copy had no record of the growth.
 
-**Fix.** `nodes add` now makes the sole voter record the growth before any configuration changes, so a copy from then on never serves. For an earlier copy that no other node reaches, no fix exists: its files, and the messages that it receives, equal those of a one-node cluster that restarts, which must serve. Any program therefore behaves alike in both cases, unless a one-node cluster depends on something outside its machine.
+**Fix.** `nodes add` makes the sole voter record the growth before any configuration changes, so a copy from then on never serves.
+
+**Why an earlier copy has no fix.** Stop a one-node cluster, and copy its disk and configuration. Compare two runs:
+
+1. The node is started again. It must serve, with no other node and no operator.
+2. The cluster grows. Later the copy is started, and no node of the grown cluster reaches it.
+
+The process reads the same files and receives the same messages in both. The clock is no help, since the stop in run 1 can be of any length.
+So it serves in run 2 too. Only a dependence on something outside its machine, or an operator's word at every start, would separate them, and either
+ends the promise that a one-node cluster restarts by itself.
 
 **Test.** `GrowthTest.soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart`. Expected to fail: `isolatedCopyOfTheFirstNodeFromBeforeTheGrowthDoesNotServe`.

@@ -1,14 +1,17 @@
-# O10: A node without a catalog counted no unreachable nodes
+# O10: A node that was not ready refused a user's status request (partly open; the rest has no fix)
 
 **Who found it.** A model tester.
 
-**How it showed.** `cireda_unreachable_nodes` was 0 on a voter that had restarted beside a dead one.
+**How it showed.** A voter that had restarted beside a dead one answered a user's `GET /v1/status` with 503, and its `cireda_unreachable_nodes` was 0.
 
-**Cause.** It counted the members, which the catalog lists.
+**Cause.** Both the users and the members are in the catalog, which was closed. [K52](K52-lagging-revocation.md)'s fix then refused users on every node that was not ready.
 
-**Fix.** Without a catalog it counts the voters.
+**Fix.** Without a catalog the gauge counts the voters. A node that is not ready lets a ready one check the token against the log, so users get its status while it replays,
+copies its catalog or waits to be added.
 
-**Test.** `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
+**Why a node that reaches no ready one has no fix.** Cut a node off, and compare a run in which the others then acknowledge a revocation with one in which they do not.
+The node sees the same in both, so it answers the valid token only if it answers the revoked one, which is K52. A lease moves the refusal but does not remove it. Acknowledging a
+revocation only once every node has it would make one dead node prevent all revocations. So the user gets 503 with `waitingFor`, and `adminToken`, which the log cannot revoke, gets the status.
 
-**Still open.** A node without a quorum answers a user's `GET /v1/status` with 503, because it cannot check for revocation. A fix must not reopen K52.
+**Test.** `TwoNodeStatusTest#nodeWithoutACatalogGivesItsStatusToAUserUntilTheRevocation`, `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
 Expected to fail: `TwoNodeStatusTest#userReadsTheStatusOfANodeWithoutAQuorum`.

@@ -4,11 +4,13 @@
 
 **How it showed.** A survivor ran out of memory.
 
-**Cause.** Truncation needed a majority of all members for the catalog.
+**Cause.** Truncation needed a majority of all members for the catalog. It also needs two replicas of each partition, and nothing bounded the log while one had fewer.
 
-**Fix.** It needs a majority of the reachable members, and at least two. A partition that has fewer than two running replicas still keeps the log until it is repaired.
+**Fix.** The catalog needs a majority of the reachable members, and at least two. If a partition lacks replicas and the log exceeds its budget, a node counts
+as dead after 30 s, so the partition is copied and truncation resumes. If the log reaches three times its entry budget first, no node is ready until the partition has its replicas.
+That costs availability, but no node crashes. Idle ticks still add about 3 KB of heap a second until then.
 
-**Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`.
+Truncating through what a single replica has flushed was rejected: an old disk on that node would then lose acknowledged writes.
 
-**Still open.** A partition with one of three replicas running prevents truncation.
-Expected to fail: `ReportDecisionsTest#logIsTruncatedWhileAPartitionHasOneRunningReplica`.
+**Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`, `partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated`
+and `requestsAreRefusedWhileAReachableVoterHasAFullLog`.
