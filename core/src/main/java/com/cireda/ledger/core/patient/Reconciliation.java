@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.SourcePatient.DeathStatus;
 import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ public final class Reconciliation {
   private static final int MAX_ACCEPTED_COUNT = 8;
   private static final int MAX_CORRECTION_COUNT = 16;
   private static final List<DemographicField> FIELDS = List.of(DemographicField.values());
+  private static final int VITAL_STATUS_INDEX = FIELDS.size();
 
   /** The member's past, which stands in for the statements that earlier releases did not keep. */
   public interface History {
@@ -91,37 +93,72 @@ public final class Reconciliation {
     return statement.statedAt().orElse(Long.MAX_VALUE) < known.getUpdatedAt();
   }
 
+  public boolean hasLatestVitalStatus() {
+    return statement.vitalStatus() != VitalStatus.UNCHANGED && isLatest(VITAL_STATUS_INDEX);
+  }
+
   /** Returns whether the statement denies a death that it cannot reverse. */
   public boolean applyStatement(long systemTime) {
     boolean disputesDeath = false;
     if (!isOutdated()) {
-      Demographics before = known.getCurrent();
       // Records that precede a correction may still arrive, or be imported again.
       addAccepted(member.build());
-      mergeFields(systemTime);
+    }
+    mergeFields(systemTime);
+    if (hasLatestVitalStatus()) {
       long statedAt = statement.statedAt().orElse(systemTime);
       if (statement.vitalStatus() == VitalStatus.DECEASED) {
         // An undated death is not later than its first report.
         reportDeath(Math.min(statedAt, systemTime), systemTime);
-      } else if (statement.vitalStatus() != VitalStatus.UNCHANGED) {
+      } else {
         disputesDeath = reverseDeath(statedAt, systemTime);
       }
-      if (statement.purpose() == Purpose.UPDATE
-          || before.getDeceasedAt() != known.getCurrent().getDeceasedAt()) {
-        // A time in the future would outrank every later correction.
-        known.setUpdatedAt(
-            Math.clamp(statement.statedAt().orElse(known.getUpdatedAt()), 1, systemTime));
-      }
+      recordUpdate(VITAL_STATUS_INDEX, systemTime);
+    }
+    if (statement.purpose() == Purpose.UPDATE && !isOutdated()) {
+      initializeUpdateTimes();
+      known.setUpdatedAt(computeUpdateTime(known.getUpdatedAt(), systemTime));
     }
     addAccepted(stated);
     return disputesDeath;
   }
 
+  /** A later statement outranks this one only in the fields that it has. */
+  private boolean isLatest(int fieldIndex) {
+    return known.getFieldUpdatedAtCount() == 0
+        ? !isOutdated()
+        : statement.statedAt().orElse(Long.MAX_VALUE) >= known.getFieldUpdatedAt(fieldIndex);
+  }
+
+  private void recordUpdate(int fieldIndex, long systemTime) {
+    initializeUpdateTimes();
+    known.setFieldUpdatedAt(
+        fieldIndex, computeUpdateTime(known.getFieldUpdatedAt(fieldIndex), systemTime));
+  }
+
+  private void initializeUpdateTimes() {
+    if (known.getFieldUpdatedAtCount() == 0) {
+      known.addAllFieldUpdatedAt(Collections.nCopies(VITAL_STATUS_INDEX + 1, known.getUpdatedAt()));
+    }
+  }
+
+  /** A time in the future would outrank every later correction. */
+  private long computeUpdateTime(long previous, long systemTime) {
+    return Math.clamp(statement.statedAt().orElse(previous), 1, systemTime);
+  }
+
   private void mergeFields(long systemTime) {
+    Demographics before = member.build();
     var correction = SourcePatient.Correction.newBuilder().setSystemTime(systemTime);
     for (DemographicField field : FIELDS) {
-      if (field.isStated(stated) && mergeField(field)) {
-        field.setValue(correction.getValuesBuilder(), field.getValue(stated));
+      if (field.isStated(stated) && isLatest(FIELDS.indexOf(field))) {
+        if (mergeField(field)) {
+          addAccepted(before);
+          field.setValue(correction.getValuesBuilder(), field.getValue(stated));
+        }
+        if (statement.purpose() == Purpose.UPDATE) {
+          recordUpdate(FIELDS.indexOf(field), systemTime);
+        }
       }
     }
     if (correction.hasValues()) {
@@ -199,8 +236,10 @@ public final class Reconciliation {
           member,
           otherPatients.get().filter(other -> !DeathReports.mayBeOverruled(other, history)));
     }
-    if (known.getCurrent().hasDeceasedAt()) {
-      known.setDeathChangedAt(DeathReports.isEffective(known) ? systemTime : 0);
+    if (DeathReports.isEffective(known)) {
+      known.setDeathChangedAt(systemTime).setDeathReversedAt(systemTime);
+    } else if (known.getCurrent().hasDeceasedAt()) {
+      known.clearDeathChangedAt();
     }
     known.clearDeathStatus().getCurrentBuilder().clearDeceasedAt();
     return denies && member.hasDeceasedAt();

@@ -22,8 +22,8 @@ public final class RefusedFacts {
 
   /**
    * Returns {@code moved}, a part of the chart of {@code holder}, with the facts that it refused
-   * before {@code systemTime} in place of their markers. If they exceed the limits of one
-   * identifier, the markers stay.
+   * before {@code systemTime} in place of their markers, oldest first. Past the limits of one
+   * identifier, the rest stay quarantined and every marker stays.
    */
   public static StoredChart restoreFacts(
       KeyValueReader reader, String holder, StoredChart moved, long systemTime) {
@@ -52,7 +52,7 @@ public final class RefusedFacts {
           byteCount += row.value().length;
           if (restored.addFacts(fact).getFactsCount() > ChartLimits.MAX_IDENTIFIER_FACT_COUNT
               || byteCount > ChartLimits.MAX_IDENTIFIER_BYTES) {
-            return moved;
+            return replaceMarkers(moved, Set.of(), restored.build());
           }
           replacedMarkers.add(Map.entry(createMarker(fact), refusedAt));
         }

@@ -23,12 +23,14 @@ import com.cireda.ledger.core.simulation.ReferenceModel.SyncRecord;
 import com.cireda.ledger.core.view.ActionView;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.FactView;
+import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.RecommendationView;
 import com.cireda.ledger.core.view.RecommendationView.Disposition;
 import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
 import com.cireda.ledger.core.view.Trace;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -304,12 +306,19 @@ record AnswerChecks(Coverage coverage) {
                 .anyMatch(held ->
                     issued.equals(
                         model.findPackage(sync.deviceId(), held.memberId(), held.packageId())));
-    long recallTime = findFirstTime(syncs.stream().filter(holdsPackage)).orElse(Long.MAX_VALUE);
+    Predicate<SyncRecord> followsRecall =
+        sync ->
+            Streams.findLast(
+                    syncs.stream()
+                        .filter(holdsPackage)
+                        .filter(recall -> recall.time() < sync.time()))
+                .filter(recall -> listHeldIds(recall).containsAll(listHeldIds(sync)))
+                .isPresent();
     Stream<SyncRecord> confirmations =
         syncs.stream()
             .filter(holdsPackage.negate())
             .filter(sync ->
-                sync.time() > recallTime
+                followsRecall.test(sync)
                     || model.actions.stream().anyMatch(saved -> saved.time() == sync.time())
                     || sync.request().held().stream()
                         .anyMatch(
@@ -320,6 +329,10 @@ record AnswerChecks(Coverage coverage) {
         issued.time(),
         findFirstTime(syncs.stream()),
         findFirstTime(confirmations));
+  }
+
+  private static List<String> listHeldIds(SyncRecord sync) {
+    return sync.request().held().stream().map(HeldPackage::packageId).toList();
   }
 
   private static OptionalLong findFirstTime(Stream<SyncRecord> syncs) {

@@ -91,6 +91,10 @@ final class IdentityLedger {
         false);
   }
 
+  void editMember(String memberId, Demographics demographics) {
+    applyPatch(Member.newBuilder().setMemberId(memberId).setDemographics(demographics), false);
+  }
+
   void removeDeath(String memberId) {
     applyPatch(Member.newBuilder().setMemberId(memberId), true);
   }

@@ -13,6 +13,8 @@ import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.simulation.MemberModel.IssuedPackage;
 import com.cireda.ledger.core.simulation.MemberModel.SavedAction;
 import com.cireda.ledger.core.simulation.MemberModel.Version;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -59,6 +61,13 @@ final class ReferenceModel {
 
   /** The same, less what it had from members merged into it. */
   private final Map<MemberModel, Set<Identifier>> ownIdentifiers = new HashMap<>();
+
+  /** What a split's new target owns of the member that it started from. */
+  private final Map<MemberModel, Set<Identifier>> inheritedIdentifiers = new HashMap<>();
+
+  /** For each merged member, the own identifiers of those that were then merged into it. */
+  private final Map<MemberModel, Map<MemberModel, Set<Identifier>>> ownIdentifiersAtMerge =
+      new HashMap<>();
 
   /** {@code packageIds} are opaque, and are learned from replies, by member and system time. */
   ReferenceModel(Map<List<Object>, String> packageIds) {
@@ -126,7 +135,9 @@ final class ReferenceModel {
     MemberModel into =
         members.computeIfAbsent(request.getIntoMemberId(), id -> new MemberModel(id, facts));
     if (into.demographics == null) {
-      into.demographics = findOrigin(from, request.getIdentifiersList()).demographics;
+      MemberModel origin = findOrigin(from, request.getIdentifiersList());
+      into.demographics = origin.demographics;
+      inheritedIdentifiers.put(into, origin == from ? Set.of() : ownIdentifiers.get(origin));
     }
     List<Identifier> moved = isMerge ? List.copyOf(from.identifiers) : request.getIdentifiersList();
     var change =
@@ -168,9 +179,17 @@ final class ReferenceModel {
       var own = new HashSet<>(moved);
       broughtIdentifiers.forEach((member, brought) -> {
         if (member.mergedInto.equals(from.memberId)) {
-          own.removeAll(brought);
+          own.removeAll(
+              Sets.difference(
+                  brought, ownIdentifiersAtMerge.get(member).getOrDefault(from, Set.of())));
         }
       });
+      own.addAll(
+          Sets.intersection(inheritedIdentifiers.getOrDefault(from, Set.of()), Set.copyOf(moved)));
+      ownIdentifiersAtMerge.put(
+          from,
+          Map.copyOf(
+              Maps.filterKeys(ownIdentifiers, member -> listMergeChain(member).getLast() == from)));
       ownIdentifiers.put(from, own);
       broughtIdentifiers.put(from, Set.copyOf(moved));
     }

@@ -11,14 +11,12 @@ import com.cireda.ledger.core.partition.MovedFactsRead;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartWriter;
 import com.cireda.ledger.core.timeline.StoredChart;
-import com.cireda.ledger.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class RefusedFactsTest {
   private final InMemoryStore store = new InMemoryStore();
 
   @Test
-  @KnownIssue("K64")
   void refusedFactsPastTheIdentifierLimitMoveInASplit() {
     appendFact(1, "kept", ChartLimits.MAX_BYTES);
     appendFact(2, "moved", ChartLimits.MAX_IDENTIFIER_BYTES / 2);

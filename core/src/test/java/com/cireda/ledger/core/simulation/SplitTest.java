@@ -220,6 +220,91 @@ class SplitTest {
     assertThat(ledger.sendUpdate("ehr", "c", withBirthDate("1959-03-04"))).isEqualTo(Status.LINKED);
   }
 
+  @Test
+  void deathReportedBesideAnotherPersonsCanBeReversedAfterTheSplit() {
+    ledger.putMember("a", addDeath(MARY, 9));
+    ledger.mergeMember("b", "a");
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.restoreMember("b");
+
+    assertThat(ledger.sendUpdate("ehr", "b", MARY)).isEqualTo(Status.LINKED);
+    assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+  }
+
+  @Test
+  void reportThatSucceedsAReversedOneLeavesInASplit() {
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 7));
+    ledger.putMember("b", addDeath(MARY, 9));
+    ledger.mergeMember("c", "b");
+    ledger.sendUpdate("lab", "c", DECEASED);
+    ledger.mergeMember("b", "a");
+    ledger.restoreMember("b");
+    ledger.sendUpdate("ehr", "a", MARY);
+
+    ledger.restoreMember("c");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  @Test
+  void deathReversedTwiceDuringAMergeStaysReversed() {
+    ledger.putMember("a", addDeath(MARY, 9));
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.mergeMember("b", "a");
+    List.of(MARY, DECEASED, MARY).forEach(stated -> ledger.sendUpdate("ehr", "b", stated));
+
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+  }
+
+  @Test
+  void undoneMergeKeepsTheDateOfDeath() {
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.sendUpdate("lab", "b", addDeath(MARY, 9));
+    ledger.mergeMember("b", "a");
+
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+  }
+
+  @Test
+  void survivorTakesNoDeathThatPrecedesItsBirth() {
+    ledger.putMember("a", withBirthDate("1990-03-04"));
+    ledger.putMember("b", MARY.toBuilder().setDeceasedAt(HOUR).build());
+
+    ledger.mergeMember("b", "a");
+
+    assertThat(ledger.readDemographics("a").hasDeceasedAt()).isFalse();
+  }
+
+  @Test
+  void visitOfASplitsTargetFollowsItThroughAnotherSplit() {
+    ledger.mergeMember("a", "b");
+    ledger.splitMember("b", listIdentifiers("a"), "first");
+    addVisit("first");
+    ledger.mergeMember("first", "c");
+
+    ledger.splitMember("c", listIdentifiers("a"), "second");
+
+    assertThat(readCaseload()).containsExactly("second");
+  }
+
+  @Test
+  void memberKeepsItsIdentifiersWhenASplitReversesAMerge() {
+    addVisit("a");
+    ledger.mergeMember("a", "c");
+    ledger.mergeMember("c", "b");
+    ledger.restoreMember("a");
+    ledger.splitMember("b", listIdentifiers("c"), "a");
+    ledger.mergeMember("a", "b");
+
+    ledger.splitMember("b", listIdentifiers("a"), "new");
+
+    assertThat(readCaseload()).containsExactly("new");
+  }
+
   /** Omits the date of death, about which two sources may disagree. */
   private static List<Object> describePerson(IdentityLedger target, String patientId) {
     Demographics demographics = target.readDemographics(target.readHolder(patientId));
@@ -259,6 +344,25 @@ class SplitTest {
     syncDevice(device, new HeldPackage("a", trace.packages().getFirst().packageId()));
     syncDevice(device);
     assertThat(readTrace(changeId).listUncorrectedDevices()).isEmpty();
+  }
+
+  @Test
+  void abandonedSyncDoesNotConfirmAnAbandonedRecall() {
+    addVisit("a");
+    ledger.mergeMember("b", "a");
+    Principal device = ledger.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    syncDevice(device);
+    syncDevice(device);
+    String changeId = ledger.restoreMember("b");
+    List<HeldPackage> issued =
+        readTrace(changeId).packages().stream()
+            .map(traced -> new HeldPackage("a", traced.packageId()))
+            .toList();
+
+    syncDevice(device, issued.getLast());
+    syncDevice(device, issued.getFirst());
+
+    assertThat(readTrace(changeId).listUncorrectedDevices()).containsExactly("tablet");
   }
 
   @Test

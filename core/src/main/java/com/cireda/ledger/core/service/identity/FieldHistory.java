@@ -7,6 +7,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.service.Snapshot;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -24,11 +25,20 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
   private String findRetainedValue(DemographicField field) {
     Iterator<MemberVersion> versions =
         new MemberHistory(snapshot, member.getMemberId()).streamVersions().iterator();
+    var remaining = new HashSet<>(retained);
     MemberVersion version = versions.next();
     while (versions.hasNext()) {
       MemberVersion previous = versions.next();
-      if (isRetainedWrite(field, version, previous)) {
-        break;
+      Member written = version.member();
+      if (!field.hasEqualValues(written.getDemographics(), previous.member().getDemographics())) {
+        if (written.getIdentifiersCount() < previous.member().getIdentifiersCount()) {
+          // This split restored an earlier value. What it reverted stays so if its author returns.
+          previous.member().getIdentifiersList().stream()
+              .filter(identifier -> !written.getIdentifiersList().contains(identifier))
+              .forEach(remaining::remove);
+        } else if (isRetainedWrite(field, version, previous, remaining)) {
+          break;
+        }
       }
       version = previous;
     }
@@ -36,19 +46,16 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
   }
 
   private boolean isRetainedWrite(
-      DemographicField field, MemberVersion version, MemberVersion earlier) {
-    Member previous = earlier.member();
+      DemographicField field,
+      MemberVersion version,
+      MemberVersion earlier,
+      Set<Identifier> remaining) {
     Demographics written = version.member().getDemographics();
-    // A split that took identifiers away only restored an earlier value.
-    if (field.hasEqualValues(written, previous.getDemographics())
-        || version.member().getIdentifiersCount() < previous.getIdentifiersCount()) {
-      return false;
-    }
     return listPatients(version.member().getIdentifiersList()).stream()
             .noneMatch(patient ->
-                !retained.contains(patient.getIdentifier())
+                !remaining.contains(patient.getIdentifier())
                     && isAuthor(patient, field, version, earlier))
-        || listPatients(List.copyOf(retained)).stream()
+        || listPatients(List.copyOf(remaining)).stream()
             .anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), written));
   }
 
@@ -65,8 +72,7 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
             : 0;
     Demographics written = version.member().getDemographics();
     // Filling in a blank is no correction, and releases before 0.3.0 recorded none. Their author
-    // has
-    // accepted the replaced value, because it spoke while the member had it.
+    // has accepted the replaced value, because it spoke while the member had it.
     boolean isUnrecorded =
         !field.isStated(replaced)
             || version.systemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3);

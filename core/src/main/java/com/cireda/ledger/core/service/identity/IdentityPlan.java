@@ -182,6 +182,12 @@ public record IdentityPlan(
     Member.Builder survivor = into.toBuilder();
     if (from.getDemographics().hasDeceasedAt() && !into.getDemographics().hasDeceasedAt()) {
       survivor.getDemographicsBuilder().setDeceasedAt(from.getDemographics().getDeceasedAt());
+      // A death that precedes the survivor's birth is another person's.
+      if (LifeDates.findNewError(
+              into.getDemographics(), survivor.getDemographics(), snapshot.asOf())
+          .isPresent()) {
+        survivor.setDemographics(into.getDemographics());
+      }
     }
     return new IdentityPlan(
         snapshot,

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashSet;
@@ -60,19 +61,42 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
 
   /**
    * Returns the identifiers that the member had when it was merged away, less those that it had
-   * from other merged members.
+   * from other merged members. A split's new target owns those of the member that it started from.
    */
   Set<Identifier> findOwnIdentifiers() {
     MemberVersion last = findLastUnmerged();
     var identifiers = new HashSet<>(last.member().getIdentifiersList());
     for (String mergedId : last.member().getMergedFromList()) {
-      new MemberHistory(snapshot.rewindTo(last.systemTime()), mergedId)
-          .findLastUnmerged()
-          .member()
-          .getIdentifiersList()
-          .forEach(identifiers::remove);
+      MemberVersion merged =
+          new MemberHistory(snapshot.rewindTo(last.systemTime()), mergedId).findLastUnmerged();
+      var brought = new HashSet<>(merged.member().getIdentifiersList());
+      // Splits can reverse which of two members is merged into the other.
+      if (getDirectory().resolveMerges(memberId, merged.systemTime()).equals(mergedId)) {
+        brought.removeAll(
+            new MemberHistory(snapshot.rewindTo(merged.systemTime()), memberId)
+                .findOwnIdentifiers());
+      }
+      identifiers.removeAll(brought);
+    }
+    if (last.member().getMergedFromCount() > 0) {
+      identifiers.addAll(
+          Sets.intersection(
+              findInheritedIdentifiers(), Set.copyOf(last.member().getIdentifiersList())));
     }
     return identifiers;
+  }
+
+  private Set<Identifier> findInheritedIdentifiers() {
+    MemberVersion first = Streams.findLast(streamVersions()).orElseThrow();
+    List<Set<Identifier>> candidates =
+        first.member().getMergedFromList().stream()
+            .map(id ->
+                new MemberHistory(snapshot.rewindTo(first.systemTime()), id).findOwnIdentifiers())
+            .toList();
+    return first.member().getIdentifiersList().stream()
+        .flatMap(identifier -> candidates.stream().filter(own -> own.contains(identifier)))
+        .findFirst()
+        .orElse(Set.of());
   }
 
   /** Returns the member's death, unless a source, a merge or a split gave it that. */
@@ -87,10 +111,11 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     Member previous = snapshot.rewindTo(writtenAt - 1).findMember(memberId);
     boolean isReported =
         getDirectory().getSourcePatients().listStored(written.getIdentifiersList()).stream()
-            .filter(patient -> patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT)
             .anyMatch(patient ->
-                DeathReports.hasEqualDeaths(patient.getCurrent(), current)
-                    || patient.getDeathChangedAt() >= writtenAt);
+                patient.getDeathReversedAt() >= writtenAt
+                    || (patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT
+                        && (DeathReports.hasEqualDeaths(patient.getCurrent(), current)
+                            || patient.getDeathChangedAt() >= writtenAt)));
     return isReported
             || (previous != null && previous.getIdentityVersion() != written.getIdentityVersion())
         ? OptionalLong.empty()

@@ -38,7 +38,7 @@ final class PatientPlan {
   private final String sourceId;
   private final PatientService.Options options;
   private final Map<String, SourcePatient> storedPatients = new HashMap<>();
-  private final Map<String, SourcePatient> changedPatients = new LinkedHashMap<>();
+  private final Map<Identifier, SourcePatient> changedPatients = new LinkedHashMap<>();
   private final Map<String, String> newLinks = new HashMap<>();
   private final Set<String> readMemberIds = new HashSet<>();
   private final Set<Identifier> readIdentifiers = new HashSet<>();
@@ -221,7 +221,9 @@ final class PatientPlan {
           describeContradiction(statement, patientId, fields.get()));
     }
     boolean isOutdated = reconciliation.isOutdated();
-    if (!isOutdated && statement.withdrawsDeath() && known.getCurrent().hasDeceasedAt()) {
+    if (reconciliation.hasLatestVitalStatus()
+        && statement.withdrawsDeath()
+        && known.getCurrent().hasDeceasedAt()) {
       withdrawRetiredReports(known, demographics);
     }
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
@@ -231,6 +233,16 @@ final class PatientPlan {
     if (dateError.isPresent()) {
       return new PatientOutcome(
           patientId, Status.CONTRADICTED, "patient '" + patientId + "': " + dateError.get());
+    }
+    if (statement.withdrawsDeath()
+        && demographics.hasDeceasedAt()
+        && !DeathReports.hasEqualDeaths(stored, demographics.build())) {
+      // The death now rests on the other reports.
+      streamOtherPatients(member, identifier)
+          .filter(other -> other.getDeathStatus() == SourcePatient.DeathStatus.REDUNDANT)
+          .forEach(other ->
+              changedPatients.put(
+                  other.getIdentifier(), other.toBuilder().clearDeathStatus().build()));
     }
     addIdentifiers(statement, known, isOutdated);
     if (member == null) {
@@ -327,17 +339,19 @@ final class PatientPlan {
             return getPatient(other.getPatientId());
           }
           readIdentifiers.add(other);
-          return snapshot
-              .catalog()
-              .getDirectory()
-              .getSourcePatients()
-              .get(other.getSourceId(), other.getPatientId());
+          return changedPatients.getOrDefault(
+              other,
+              snapshot
+                  .catalog()
+                  .getDirectory()
+                  .getSourcePatients()
+                  .get(other.getSourceId(), other.getPatientId()));
         });
   }
 
   private SourcePatient getPatient(String patientId) {
     return changedPatients.getOrDefault(
-        patientId,
+        toIdentifier(patientId),
         storedPatients.computeIfAbsent(
             patientId,
             _ -> snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId)));
@@ -345,7 +359,7 @@ final class PatientPlan {
 
   private void putPatient(SourcePatient patient) {
     if (!patient.equals(getPatient(patient.getIdentifier().getPatientId()))) {
-      changedPatients.put(patient.getIdentifier().getPatientId(), patient);
+      changedPatients.put(patient.getIdentifier(), patient);
     }
   }
 

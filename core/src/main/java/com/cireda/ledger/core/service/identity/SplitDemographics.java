@@ -10,6 +10,8 @@ import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.DemographicMatch;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ final class SplitDemographics {
 
   /** The merged-away member whose demographics the target starts from. */
   private final @Nullable Member origin;
+
+  /** The identifiers on whose reports a death rests after the split. */
+  private final Set<Identifier> effectiveReports = new HashSet<>();
 
   private final Demographics keptDemographics;
   private final Demographics targetDemographics;
@@ -72,20 +78,29 @@ final class SplitDemographics {
   /** Lists every moved patient, and the kept ones that change, as they will be. */
   List<SourcePatient> listPatients() {
     var patients = new ArrayList<SourcePatient>();
+    SetMultimap<Identifier, Demographics> formerDescriptions = collectFormerDescriptions();
     for (SourcePatient patient : moved) {
       SourcePatient.Builder updated = removeAccepted(patient, keptDemographics, targetDemographics);
-      if (isRecentReport(patient)
-          && patient.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED) {
+      if (effectiveReports.contains(patient.getIdentifier())
+          || (isRecentReport(patient)
+              && patient.getDeathStatus() == SourcePatient.DeathStatus.OVERRULED)) {
         updated.clearDeathStatus();
       }
       // Otherwise the next statement is checked as a first one.
       boolean isChecked =
           !patient.getMemberId().isEmpty()
-              && !DemographicMatch.of(patient.getCurrent(), targetDemographics).isContradiction();
+              && Stream.concat(
+                      Stream.of(targetDemographics),
+                      formerDescriptions.get(patient.getIdentifier()).stream())
+                  .anyMatch(description ->
+                      !DemographicMatch.of(patient.getCurrent(), description).isContradiction());
       patients.add((isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build());
     }
     for (SourcePatient patient : kept) {
       SourcePatient.Builder staying = removeAccepted(patient, targetDemographics, keptDemographics);
+      if (effectiveReports.contains(patient.getIdentifier())) {
+        staying.clearDeathStatus();
+      }
       String checkedId =
           snapshot.catalog().getDirectory().resolveMerges(patient.getMemberId(), snapshot.asOf());
       SourcePatient updated =
@@ -95,6 +110,27 @@ final class SplitDemographics {
       }
     }
     return patients;
+  }
+
+  /**
+   * Collects those of the members that follow the target. A source may still state one that a
+   * steward has since edited.
+   */
+  private SetMultimap<Identifier, Demographics> collectFormerDescriptions() {
+    SetMultimap<Identifier, Demographics> descriptions = HashMultimap.create();
+    for (Placement placement : placements) {
+      if (placement.survivorId().equals(change.getIntoMemberId())) {
+        MemberHistory history = getHistory(placement.member());
+        List<Demographics> former =
+            history
+                .streamVersions()
+                .map(version -> version.member().getDemographics())
+                .distinct()
+                .toList();
+        history.findOwnIdentifiers().forEach(id -> descriptions.putAll(id, former));
+      }
+    }
+    return descriptions;
   }
 
   /** Stops accepting the {@code other} person's description, which the shared member had. */
@@ -126,11 +162,11 @@ final class SplitDemographics {
     boolean hadDeath =
         from.getDemographics().hasDeceasedAt()
             || (origin != null && origin.getDemographics().hasDeceasedAt());
-    DeathReports.applyEarliest(
+    applyReports(
         target,
         moved.stream()
-            .filter(patient -> isRecentReport(patient) || (hadDeath && isValidReport(patient)))
-            .map(patient -> patient.toBuilder().clearDeathStatus()));
+            .filter(patient -> isRecentReport(patient) || (hadDeath && isValidReport(patient))),
+        origin == null ? Demographics.getDefaultInstance() : origin.getDemographics());
     if (hadDeath && !target.hasDeceasedAt()) {
       streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
     }
@@ -150,9 +186,29 @@ final class SplitDemographics {
                 .anyMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared)))) {
       remaining.clearDeceasedAt();
       streamStewardDeaths(false).min().ifPresent(remaining::setDeceasedAt);
-      DeathReports.applyEarliest(remaining, kept.stream().filter(this::isValidReport));
+      applyReports(remaining, kept.stream().filter(this::isValidReport), shared);
     }
     return remaining.build();
+  }
+
+  /**
+   * Gives a living {@code person} the {@code former} death if it is reported, else the earliest.
+   */
+  private void applyReports(
+      Demographics.Builder person, Stream<SourcePatient> patients, Demographics former) {
+    if (person.hasDeceasedAt()) {
+      return;
+    }
+    List<SourcePatient> reports =
+        patients.filter(patient -> patient.getCurrent().hasDeceasedAt()).toList();
+    reports.forEach(report -> effectiveReports.add(report.getIdentifier()));
+    reports.stream()
+        .map(SourcePatient::getCurrent)
+        .min(
+            Comparator.comparing(
+                    (Demographics stated) -> !DeathReports.hasEqualDeaths(stated, former))
+                .thenComparingLong(Demographics::getDeceasedAt))
+        .ifPresent(stated -> person.setDeceasedAt(stated.getDeceasedAt()));
   }
 
   /** Removes what other people's identifiers gave it, and a death that rests on reports. */

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives a link change's trace from history, so it needs no index and never changes. */
 final class Tracer {
@@ -108,7 +109,7 @@ final class Tracer {
     var unconfirmedByDevice = new LinkedHashMap<String, Set<Issued>>();
     packages.forEach(issued ->
         unconfirmedByDevice.computeIfAbsent(issued.deviceId(), _ -> new HashSet<>()).add(issued));
-    var recalled = new HashSet<Issued>();
+    var heldIdsAtRecall = new HashMap<Issued, Set<String>>();
     var recallTimes = new HashMap<String, OptionalLong>();
     var confirmationTimes = new HashMap<Issued, OptionalLong>();
     for (List<String> deviceIds :
@@ -128,8 +129,8 @@ final class Tracer {
           var heldIds = new HashSet<>(sync.getHeldPackageIdsList());
           for (Issued issued : unconfirmed) {
             if (heldIds.contains(issued.packageId())) {
-              recalled.add(issued);
-            } else if (isSentAfterReceipt(sync, issued, recalled.contains(issued))) {
+              heldIdsAtRecall.put(issued, heldIds);
+            } else if (isSentAfterReceipt(sync, issued, heldIdsAtRecall.get(issued))) {
               confirmationTimes.put(issued, time);
             }
           }
@@ -155,9 +156,10 @@ final class Tracer {
    * A request that the device abandoned can commit at any later time, and lacks the packages that
    * its resend got. So an omission counts only if the request shows that it is newer.
    */
-  private boolean isSentAfterReceipt(DeviceSync sync, Issued issued, boolean isRecalled) {
+  private boolean isSentAfterReceipt(
+      DeviceSync sync, Issued issued, @Nullable Set<String> heldIdsAtRecall) {
     long issuedAt = PackageIds.parseSystemTime(issued.packageId());
-    return isRecalled
+    return (heldIdsAtRecall != null && heldIdsAtRecall.containsAll(sync.getHeldPackageIdsList()))
         || sync.getFirstSequence() != 0
         || sync.getHeldPackageIdsList().stream()
             .anyMatch(id -> PackageIds.parseSystemTime(id) >= issuedAt)

@@ -44,13 +44,21 @@ public final class Members {
   /** The members that are merged away so far, in the order of their merges. */
   private final SequencedMap<String, Merged> mergedMembers = new LinkedHashMap<>();
 
+  /** What a split's new target owns of the member that it started from. */
+  private final Map<String, Set<Identifier>> inheritedIdentifiers = new HashMap<>();
+
   /**
    * What a member brought to its merge.
    *
    * @param own its identifiers less those of members merged into it
    * @param givesDeath whether the survivor was alive, and took this member's death
+   * @param ownByMergedId the same of each member that was then merged into it
    */
-  private record Merged(Set<Identifier> identifiers, Set<Identifier> own, boolean givesDeath) {}
+  private record Merged(
+      Set<Identifier> identifiers,
+      Set<Identifier> own,
+      boolean givesDeath,
+      Map<String, Set<Identifier>> ownByMergedId) {}
 
   private record Enrolment(
       String memberId,
@@ -223,6 +231,9 @@ public final class Members {
                 mergedIds.reversed().stream().filter(id -> getMerged(id).own.contains(identifier)))
             .findFirst()
             .orElse(fromId);
+    if (!originId.equals(fromId) && findPossibleState(request.intoMemberId, time).isEmpty()) {
+      inheritedIdentifiers.put(request.intoMemberId, getMerged(originId).own);
+    }
     MemberState into =
         findPossibleState(request.intoMemberId, time)
             .orElse(
@@ -248,8 +259,23 @@ public final class Members {
       Set<Identifier> own = new HashSet<>(moved);
       mergedIds.stream()
           .filter(memberId -> fromId.equals(getState(memberId, time).mergedInto()))
-          .forEach(memberId -> own.removeAll(getMerged(memberId).identifiers));
-      mergedMembers.put(fromId, new Merged(moved, own, movesDeath));
+          .forEach(memberId ->
+              own.removeIf(identifier ->
+                  getMerged(memberId).identifiers.contains(identifier)
+                      && !getMerged(memberId)
+                          .ownByMergedId
+                          .getOrDefault(fromId, Set.of())
+                          .contains(identifier)
+                      && !inheritedIdentifiers
+                          .getOrDefault(fromId, Set.of())
+                          .contains(identifier)));
+      mergedMembers.put(
+          fromId,
+          new Merged(
+              moved,
+              own,
+              movesDeath,
+              mergedIds.stream().collect(Collectors.toMap(id -> id, id -> getMerged(id).own))));
     } else {
       List<String> followerIds = relocateMembers(request, mergedIds, kept, joined, time);
       movesDeath =

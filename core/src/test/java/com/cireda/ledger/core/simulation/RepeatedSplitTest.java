@@ -1,0 +1,124 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
+import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
+import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
+import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Demographics;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** People are merged and split repeatedly, into their former members and into new ones. */
+class RepeatedSplitTest {
+  private final IdentityLedger ledger = new IdentityLedger();
+  private final List<String> steps = new ArrayList<>();
+  private List<Person> people;
+
+  private final class Person {
+    final String patientId;
+    String memberId;
+    Demographics stated = MARY;
+    Demographics expected = MARY;
+
+    Person(String patientId) {
+      this.patientId = patientId;
+      memberId = patientId;
+      ledger.putMember(patientId, MARY);
+      ledger.sendUpdate("ehr", patientId, MARY);
+    }
+
+    String readHolder() {
+      return ledger.readHolder(patientId);
+    }
+
+    boolean isAlone() {
+      return people.stream().filter(other -> other.readHolder().equals(readHolder())).count() == 1;
+    }
+  }
+
+  @Test
+  void separatedPersonHasTheDemographicsOfTheirOwnWrites() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(31L * seed + 1000L * seed * seed);
+      people = Stream.of("a" + seed, "b" + seed, "c" + seed).map(Person::new).toList();
+      steps.clear();
+      for (int step = 0; step < 28; step++) {
+        runStep(random, step);
+        for (Person person : people) {
+          if (person.isAlone()) {
+            assertThat(ledger.readDemographics(person.readHolder()))
+                .as("%s after %s", person.patientId, steps)
+                .isEqualTo(person.expected);
+          }
+        }
+      }
+    }
+  }
+
+  private void runStep(Random random, int step) {
+    Person person = people.get(random.nextInt(people.size()));
+    switch (random.nextInt(8)) {
+      case 0 -> correctBirthDate(person, 1960 + step + "-03-04");
+      case 1 -> toggleReportedDeath(person, NOW - random.nextInt(1, 3) * HOUR);
+      case 2 -> editMember(person, random, step);
+      case 3, 4 -> mergeHolders(person, people.get(random.nextInt(people.size())));
+      default ->
+          splitPerson(
+              person, random.nextBoolean() ? person.memberId : person.patientId + "-" + step);
+    }
+  }
+
+  private void correctBirthDate(Person person, String birthDate) {
+    steps.add("correct " + person.patientId + " to " + birthDate);
+    person.stated = person.stated.toBuilder().setBirthDate(birthDate).build();
+    person.expected = person.expected.toBuilder().setBirthDate(birthDate).build();
+    ledger.sendUpdate("ehr", person.patientId, person.stated);
+  }
+
+  private void toggleReportedDeath(Person person, long deceasedAt) {
+    if (person.stated.hasDeceasedAt()) {
+      person.stated = person.stated.toBuilder().clearDeceasedAt().build();
+      person.expected = person.expected.toBuilder().clearDeceasedAt().build();
+    } else if (!person.expected.hasDeceasedAt()) {
+      person.stated = person.stated.toBuilder().setDeceasedAt(deceasedAt).build();
+      person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build();
+    }
+    steps.add("report " + person.patientId + " deceased=" + person.stated.hasDeceasedAt());
+    ledger.sendUpdate("ehr", person.patientId, person.stated);
+  }
+
+  /** A steward's edit of a shared member names no person, so it has no expected result. */
+  private void editMember(Person person, Random random, int step) {
+    if (person.isAlone()) {
+      boolean recordsDeath = random.nextBoolean() && !person.expected.hasDeceasedAt();
+      steps.add("edit " + person.patientId + " recordsDeath=" + recordsDeath);
+      Demographics.Builder edited = person.expected.toBuilder();
+      person.expected =
+          (recordsDeath
+                  ? edited.setDeceasedAt(NOW - (10 + step) * HOUR)
+                  : edited.setBirthDate(1930 + step + "-03-04"))
+              .build();
+      ledger.editMember(person.readHolder(), person.expected);
+    }
+  }
+
+  private void mergeHolders(Person from, Person into) {
+    if (!from.readHolder().equals(into.readHolder())) {
+      steps.add("merge " + from.readHolder() + " into " + into.readHolder());
+      ledger.mergeMember(from.readHolder(), into.readHolder());
+    }
+  }
+
+  private void splitPerson(Person person, String targetId) {
+    if (!person.readHolder().equals(person.memberId)) {
+      steps.add("split " + person.patientId + " into " + targetId);
+      ledger.splitMember(person.readHolder(), listIdentifiers(person.patientId), targetId);
+      person.memberId = targetId;
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
+import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
+import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.patient.PatientStatement.Purpose;
+import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class StatementOrderTest {
+  private final IdentityLedger ledger = new IdentityLedger();
+
+  @Test
+  void datedStatementsOfOneSourceGiveOneResultInAnyOrder() {
+    var random = new Random(1);
+    for (int round = 0; round < 400; round++) {
+      var statements = new ArrayList<Function<String, PatientStatement>>();
+      for (int hoursAgo = 4; hoursAgo > 0; hoursAgo--) {
+        statements.add(generateStatement(random, hoursAgo));
+      }
+      Demographics expected = applyStatements("ordered" + round, statements);
+      Collections.shuffle(statements, random);
+
+      assertThat(applyStatements("shuffled" + round, statements))
+          .as("%s", statements.stream().map(statement -> statement.apply("p")).toList())
+          .isEqualTo(expected);
+    }
+  }
+
+  private static Function<String, PatientStatement> generateStatement(Random random, int hoursAgo) {
+    Purpose purpose = random.nextBoolean() ? Purpose.UPDATE : Purpose.REFERENCE;
+    VitalStatus status =
+        List.of(VitalStatus.values()).get(random.nextInt(VitalStatus.values().length));
+    var stated = Demographics.newBuilder().setName(MARY.getName());
+    if (purpose == Purpose.UPDATE && random.nextBoolean()) {
+      stated.setBirthDate(1960 + hoursAgo + "-03-04");
+    }
+    if (status == VitalStatus.DECEASED) {
+      stated.setDeceasedAt(NOW - (hoursAgo + 9) * HOUR);
+    }
+    return patientId ->
+        new PatientStatement(
+            List.of(new PatientStatement.Id(patientId, "")),
+            purpose,
+            stated.build(),
+            status,
+            OptionalLong.of(NOW - hoursAgo * HOUR),
+            List.of());
+  }
+
+  private Demographics applyStatements(
+      String memberId, List<Function<String, PatientStatement>> statements) {
+    ledger.putMember(memberId, MARY);
+    statements.forEach(statement -> ledger.sendStatement(null, "ehr", statement.apply(memberId)));
+    return ledger.readDemographics(memberId);
+  }
+}
