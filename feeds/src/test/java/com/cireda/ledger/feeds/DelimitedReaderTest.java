@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DelimitedReaderTest {
   private static final String CLEAN =
@@ -220,5 +221,52 @@ class DelimitedReaderTest {
             directory.resolve("mapping.yaml"), "layouts:\n  - {name: x, patientId: $P}\n");
     assertThatThrownBy(() -> Mapping.read(file))
         .hasMessageContaining("line 2: facts or patient is required");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a, b, c, d,\ne, f, g, h, i",
+        "Takes:\r\na,b,c,d,e,f,g,h,i\r\n",
+        "Readings\n120,130,125,128,122,131,127,126,124\nstable"
+      })
+  void readsAQuotedFieldWithAsManySeparatorsAsARow(String display) throws IOException {
+    assertThat(translateText(CLEAN.replace("Potassium", '"' + display + '"')).getEffective())
+        .extracting(Observation::patientId)
+        .containsExactly("p-1", "p-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"Amlodipine, 5 mg,2026-03-05\nb,2,vital,X,2,Metformin,2026-03-06\nc,3,vital,X,3,Needle 1/2\",2026-03-07",
+        "\"Amlo\nb,2,vital,X,2,Metformin,2026-03-06\nc,3,vital,X,3,Needle 1/2\",2026-03-07",
+        "\"Amlodipine,2026-03-05\nc,3,vital,X,3,Needle 1/2\",2026-03-07",
+        "\"Amlodipine,2026-03-05\nc,,lab,L,3,Needle, 1/2\",2026-03-07",
+        "\"Amlodipine,2026-03-05\nb,2,vital,X,2,Metformin,unknown"
+      })
+  void refusesAQuoteThatIncludesLaterRows(String rows) {
+    String text =
+        "patientId,recordId,type,system,code,display,validFrom\na,1,lab,L,1," + rows + "\n";
+    assertThatThrownBy(() -> translateText(text))
+        .hasMessageContaining("line 2: a quote is not closed");
+  }
+
+  @Test
+  void readsEachRowUnderTheHeaderBeforeIt() throws IOException {
+    String text =
+        CLEAN
+            + "recordId,patientId,revision,type,system,code,value,validFrom,display\nr-3,p-3,1,lab,LOINC,2823-3,4,2026-03-05,K\n";
+    assertThat(translateText(text).getEffective())
+        .extracting(Observation::patientId)
+        .containsExactly("p-1", "p-2", "p-3");
+  }
+
+  @Test
+  void readsAValidRowAboveTheHeader() throws IOException {
+    String text = "Results,,,,,,,,\np-0,r-0,1,lab,LOINC,2823-3,4,2026-03-05,K\n" + CLEAN;
+    assertThat(translateText(text).getEffective())
+        .extracting(Observation::patientId)
+        .containsExactly("p-0", "p-1", "p-2");
   }
 }

@@ -9,7 +9,6 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -195,7 +194,6 @@ class QuarantineItemTest {
   }
 
   @Test
-  @KnownIssue("LA12")
   void aQuotedNoteWithManySeparatorsIsNoError() throws IOException {
     feed.importText(
             "a.csv",

@@ -2,6 +2,10 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.Translation;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -12,11 +16,14 @@ import java.io.Reader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads delimited text. The header is the first line that fits a layout with some separator. */
@@ -31,11 +38,10 @@ public final class DelimitedReader implements FeedReader {
   private final boolean mayBeTruncated;
 
   private record Table(
-      int headerLine,
-      char separator,
-      List<String> names,
-      Header header,
-      RowTranslator translator) {}
+      char separator, List<String> names, Header header, RowTranslator translator) {}
+
+  /** The start of a text, through its first header. */
+  private record Preamble(List<String> titleLines, Table table) {}
 
   /**
    * Creates a reader for a source in {@code zone}.
@@ -57,18 +63,26 @@ public final class DelimitedReader implements FeedReader {
 
   @Override
   public void readRecords(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
-    readRows(text, findTable(text), consumer);
+    readRows(text, readPreamble(text), consumer);
   }
 
   @Override
   public void readPatients(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
-    Table table = findTable(text);
-    if (table.translator().hasOnlyPatients()) {
-      readRows(text, table, consumer);
+    Preamble preamble = readPreamble(text);
+    if (preamble.table().translator().hasOnlyPatients()) {
+      readRows(
+          text,
+          preamble,
+          record -> {
+            if (record.describesPatient()) {
+              consumer.accept(record);
+            }
+          });
     }
   }
 
-  private Table findTable(BufferedReader text) throws IOException {
+  private Preamble readPreamble(BufferedReader text) throws IOException {
+    List<String> titleLines = new ArrayList<>();
     String closestMiss = "";
     int closestMatchCount = 0;
     for (int lineNumber = 1; lineNumber <= TITLE_LINE_COUNT_MAX + 1; lineNumber++) {
@@ -82,10 +96,10 @@ public final class DelimitedReader implements FeedReader {
       for (char separator : SEPARATORS) {
         List<String> names = splitLine(line, separator);
         for (Mapping.Layout layout : mapping.layouts()) {
-          var header = new Header(names);
-          var translator = new RowTranslator(mapping, layout, header, dates, claimsSource);
+          Table table = bindLayout(layout, separator, names);
+          Header header = table.header();
           if (header.getProblems().isEmpty()) {
-            return new Table(lineNumber, separator, names, header, translator);
+            return new Preamble(titleLines, table);
           }
           if (header.getMatchCount() > closestMatchCount) {
             closestMatchCount = header.getMatchCount();
@@ -95,6 +109,7 @@ public final class DelimitedReader implements FeedReader {
           }
         }
       }
+      titleLines.add(line);
     }
     throw new IOException(
         "no header matches a layout of the mapping (%s)%s. Describe the columns with --mapping; fixed-width files such as CCLF are not supported"
@@ -105,35 +120,59 @@ public final class DelimitedReader implements FeedReader {
                 closestMiss));
   }
 
-  private void readRows(Reader text, Table table, Consumer<FeedRecord> consumer)
+  private Table bindLayout(Mapping.Layout layout, char separator, List<String> names) {
+    var header = new Header(names);
+    return new Table(
+        separator, names, header, new RowTranslator(mapping, layout, header, dates, claimsSource));
+  }
+
+  private Optional<Table> findTable(char separator, List<String> names) {
+    return mapping.layouts().stream()
+        .map(layout -> bindLayout(layout, separator, names))
+        .filter(table -> table.header().getProblems().isEmpty())
+        .findFirst();
+  }
+
+  private void readRows(Reader text, Preamble preamble, Consumer<FeedRecord> consumer)
       throws IOException {
+    Table table = preamble.table();
     char separator = table.separator();
-    List<String> names = table.names();
-    long line = table.headerLine();
+    long line = 1;
+    // Sorting a file moves rows above its header.
+    for (String title : preamble.titleLines()) {
+      List<String> fields = splitLine(title, separator);
+      if (isValidRow(table, fields)) {
+        consumer.accept(createRecord(table, line, fields));
+      }
+      line++;
+    }
+    long headerLine = line;
     try (CsvReader<CsvRecord> rows = createBuilder(separator).ofCsvRecord(text)) {
       for (Iterator<CsvRecord> iterator = rows.iterator(); iterator.hasNext(); ) {
         CsvRecord row = iterator.next();
         boolean suspect =
             mayBeTruncated && table.header().isLastColumnBound() && !iterator.hasNext();
-        line = table.headerLine() + row.getStartingLineNumber();
+        line = headerLine + row.getStartingLineNumber();
         List<String> fields = row.getFields();
-        if (hasSwallowedRow(fields, separator, names.size())) {
+        if (hasSwallowedRow(table, fields)) {
           throw new IOException(
               "line " + line + ": a quote is not closed, so a field includes the rows after it");
         }
-        if (!isBlank(fields) && !fields.equals(names)) {
-          var record =
-              new FeedRecord(
-                  line,
-                  fields.stream().mapToInt(field -> field.length() + FIELD_OVERHEAD_BYTES).sum(),
-                  () -> formatRows(separator, names, fields),
-                  translation -> table.translator().translateRow(fields, translation),
-                  table.translator().hasOnlyPatients());
-          consumer.accept(
-              suspect
-                  ? record.markTruncated("the last row has no line break, so its last field")
-                  : record);
+        if (isBlank(fields) || fields.equals(table.names())) {
+          continue;
         }
+        // Concatenated files may order their columns differently.
+        Optional<Table> nextTable =
+            mayBeHeader(table, fields) ? findTable(separator, fields) : Optional.empty();
+        if (nextTable.isPresent()) {
+          table = nextTable.get();
+          continue;
+        }
+        FeedRecord record = createRecord(table, line, fields);
+        consumer.accept(
+            suspect
+                ? record.markTruncated("the last row has no line break, so its last field")
+                : record);
       }
     } catch (CsvParseException e) {
       throw new IOException(
@@ -145,11 +184,77 @@ public final class DelimitedReader implements FeedReader {
     }
   }
 
-  private static boolean hasSwallowedRow(List<String> fields, char separator, int columnCount) {
+  private static FeedRecord createRecord(Table table, long line, List<String> fields) {
+    return new FeedRecord(
+        line,
+        fields.stream().mapToInt(field -> field.length() + FIELD_OVERHEAD_BYTES).sum(),
+        () -> formatRows(table.separator(), table.names(), fields),
+        translation -> table.translator().translateRow(fields, translation),
+        table.translator().hasOnlyPatients());
+  }
+
+  /** A quick test that excludes each row with a number or a date. */
+  private static boolean mayBeHeader(Table table, List<String> fields) {
     for (String field : fields) {
+      if (!field.isEmpty()
+          && Character.isDigit(field.charAt(0))
+          && !table.names().contains(field)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Uses a new translator, because a translator remembers the rows that it has read. */
+  private boolean isValidRow(Table table, List<String> fields) {
+    if (fields.size() != table.names().size()) {
+      return false;
+    }
+    Table copy = findTable(table.separator(), table.names()).orElseThrow();
+    Translation translation = createRecord(copy, 1, fields).translate();
+    // A title that a spreadsheet padded with separators reads as a patient without demographics.
+    return !translation.getObservations().isEmpty()
+        || translation.getInstructions().stream()
+            .anyMatch(instruction ->
+                instruction instanceof Instruction.Patient(var patient)
+                    && patient.birthDate() != null);
+  }
+
+  /**
+   * An unclosed quote that a later quote or the end of the text closes is valid syntax, so only the
+   * content of the field tells it from text of several lines.
+   */
+  private boolean hasSwallowedRow(Table table, List<String> fields) {
+    int columnCount = table.names().size();
+    for (int index = 0; index < fields.size(); index++) {
+      String field = fields.get(index);
       if (field.length() >= columnCount
           && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-          && field.chars().filter(character -> character == separator).count() >= columnCount - 1) {
+          && CharMatcher.is(table.separator()).countIn(field) >= columnCount - 1
+          && (fields.size() != columnCount || containsRow(table, fields, index))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Whether a line that starts inside the field at {@code fieldIndex} is a valid row, or has all
+   * columns and repeats a value of {@code fields} in its column.
+   */
+  private boolean containsRow(Table table, List<String> fields, int fieldIndex) {
+    List<String> lines = Splitter.onPattern("\r\n?|\n").splitToList(fields.get(fieldIndex));
+    for (int lineIndex = 1; lineIndex < lines.size(); lineIndex++) {
+      List<String> quoted = Splitter.on(table.separator()).splitToList(lines.get(lineIndex));
+      List<String> row = new ArrayList<>(quoted);
+      if (lineIndex == lines.size() - 1) {
+        row.addAll(fields.subList(fieldIndex + 1, fields.size()));
+      }
+      boolean repeatsValue =
+          IntStream.range(0, Math.min(quoted.size(), fields.size()))
+              .anyMatch(index ->
+                  !fields.get(index).isBlank() && fields.get(index).equals(quoted.get(index)));
+      if ((row.size() >= fields.size() && repeatsValue) || isValidRow(table, row)) {
         return true;
       }
     }
