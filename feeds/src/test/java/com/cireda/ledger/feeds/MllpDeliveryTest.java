@@ -18,6 +18,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listener loses no frame that its sender may never resend. */
 class MllpDeliveryTest {
@@ -77,6 +79,26 @@ class MllpDeliveryTest {
 
     assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
     assertThat(saved).containsExactly(result, heartbeat);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWatermarkFollowsTheUnsavedMessagesOfAnotherListener(boolean isOtherStopped)
+      throws Exception {
+    String queued = createMessage("1", "NE|NE");
+    String rejected = createMessage("2", "|");
+    String heartbeat = ANSWERED + "ZWM|20260305\r";
+    var isAvailable = new AtomicBoolean(false);
+    MllpServer server = startServer(isAvailable);
+    MllpServer other = startServer(new AtomicBoolean(false));
+    assertThat(exchangeText(openConnection(other), toFrame(queued) + toFrame(rejected)))
+        .contains("MSA|AR|2");
+    if (isOtherStopped) {
+      other.close();
+    }
+    isAvailable.set(true);
+    assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
+    assertThat(saved).containsExactly(queued, rejected, heartbeat);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.hl7.Acknowledgements.Outcome;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -24,14 +27,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the frames of one listener. A frame that its sender may never resend is on disk until it
- * is saved, and no watermark passes it.
+ * is saved, and no watermark passes it. The listeners of a source share one spool, so each also
+ * commits what another has left.
  */
 final class FrameCommitter implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameCommitter.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final MllpServer.Handler handler;
-  private final FileChannel lockFile;
+
+  /** Locked by the listener that commits queued frames. */
+  private final Path lockFile;
 
   /** The frames whose senders take silence for success. */
   private final FrameSpool queued;
@@ -45,20 +53,13 @@ final class FrameCommitter implements AutoCloseable {
   private final ReentrantLock queueLock = new ReentrantLock(true);
   private final Semaphore queueSignal = new Semaphore(0);
   private final Thread worker;
+  private volatile boolean isOpen = true;
 
-  /** Takes the first subdirectory that no other listener uses, with the frames left in it. */
   FrameCommitter(Path spoolDirectory, MllpServer.Handler handler) throws IOException {
     this.handler = handler;
-    Path directory;
-    Optional<FileChannel> locked;
-    int index = 0;
-    do {
-      directory = Files.createDirectories(spoolDirectory.resolve(Integer.toString(index++)));
-      locked = tryLock(directory.resolve("lock"));
-    } while (locked.isEmpty());
-    lockFile = locked.get();
-    queued = new FrameSpool(directory.resolve("queued"));
-    rejected = new FrameSpool(directory.resolve("rejected"));
+    lockFile = spoolDirectory.resolve("lock");
+    queued = new FrameSpool(spoolDirectory.resolve("queued"));
+    rejected = new FrameSpool(spoolDirectory.resolve("rejected"));
     worker = Thread.startVirtualThread(this::runWorker);
   }
 
@@ -69,7 +70,7 @@ final class FrameCommitter implements AutoCloseable {
       replier.accept(answerFrame(frame, true));
       return;
     }
-    while (lockFile.isOpen()) {
+    while (isOpen) {
       try {
         synchronized (queued) {
           Path file = queued.appendFrame(frame);
@@ -95,16 +96,17 @@ final class FrameCommitter implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    lockFile.close();
+    isOpen = false;
     worker.interrupt();
   }
 
   private void runWorker() {
     try {
-      while (lockFile.isOpen()) {
+      while (isOpen) {
         try {
           drainQueue();
-          queueSignal.acquire();
+          // The timeout finds the frames of a listener that has stopped.
+          var _ = queueSignal.tryAcquire(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS);
           queueSignal.drainPermits();
         } catch (IOException | RuntimeException e) {
           logFailure(e);
@@ -118,18 +120,32 @@ final class FrameCommitter implements AutoCloseable {
 
   /** Commits the frames that were queued before this call. */
   private void drainQueue() throws IOException {
-    Optional<Path> last = queued.findLast();
-    while (last.isPresent()) {
-      queueLock.lock();
-      try {
-        Optional<Path> first = queued.findFirst();
-        if (first.isEmpty() || first.get().compareTo(last.get()) > 0) {
-          return;
-        }
-        commitQueued(first.get());
-      } finally {
-        queueLock.unlock();
+    List<Path> files;
+    synchronized (queued) {
+      files = queued.listFiles();
+      repliersByFile.keySet().retainAll(Set.copyOf(files));
+    }
+    for (Path file : files) {
+      while (!Files.notExists(file) && !tryCommitQueued(file)) {
+        Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
       }
+    }
+  }
+
+  /** Returns false if another listener is committing a frame. */
+  private boolean tryCommitQueued(Path file) throws IOException {
+    queueLock.lock();
+    try (var channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      if (channel.tryLock() == null) {
+        return false;
+      }
+      commitQueued(file);
+      return true;
+    } catch (OverlappingFileLockException _) {
+      return false; // The other listener is in this process.
+    } finally {
+      queueLock.unlock();
     }
   }
 
@@ -187,14 +203,12 @@ final class FrameCommitter implements AutoCloseable {
 
   private List<String> commitFrame(String frame) throws IOException {
     if (Hl7Reader.hasWatermark(frame)) {
-      for (Optional<Path> file = rejected.findFirst();
-          file.isPresent();
-          file = rejected.findFirst()) {
-        Optional<String> earlier = readFrame(file.get());
+      for (Path file : rejected.listFiles()) {
+        Optional<String> earlier = readFrame(file);
         if (earlier.isPresent()) {
           handler.commitFrame(earlier.get().getBytes(ISO_8859_1));
         }
-        rejected.removeFile(file.get());
+        rejected.removeFile(file);
       }
     }
     List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
@@ -220,18 +234,5 @@ final class FrameCommitter implements AutoCloseable {
 
   private static void logFailure(Exception failure) {
     LOGGER.warn("A message was not saved: {}", failure.getClass().getSimpleName());
-  }
-
-  private static Optional<FileChannel> tryLock(Path file) throws IOException {
-    var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    try {
-      if (channel.tryLock() != null) {
-        return Optional.of(channel);
-      }
-    } catch (OverlappingFileLockException _) {
-      // Another listener in this process has it.
-    }
-    channel.close();
-    return Optional.empty();
   }
 }

@@ -8,13 +8,19 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
-/** Frames on disk that are not yet in the cluster, one file each, by arrival. Thread-safe. */
+/**
+ * Frames on disk that are not yet in the cluster, one file each, by arrival. Threads and processes
+ * may share the directory.
+ */
 final class FrameSpool {
   private static final int SEQUENCE_LENGTH = 18;
   private static final long SIZE_BYTES_MAX = 1L << 30;
@@ -23,42 +29,47 @@ final class FrameSpool {
   private static final int BLOCK_SIZE_BYTES = 4096;
 
   private final Path directory;
-  private final TreeMap<Path, Long> sizesByFile = new TreeMap<>();
+
+  /** The files of the last listing, and those appended since. */
+  private final Map<Path, Long> sizesByFile = new HashMap<>();
+
   private long sequence;
   private long sizeBytes;
 
   FrameSpool(Path directory) throws IOException {
     this.directory = Files.createDirectories(directory);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*.hl7")) {
-      for (Path file : files) {
-        addFile(file);
-        sequence =
-            Math.max(
-                sequence,
-                Long.parseLong(file.getFileName().toString().substring(0, SEQUENCE_LENGTH)));
-      }
-    }
+    listFiles();
   }
 
   synchronized Path appendFrame(String frame) throws IOException {
     if (sizeBytes >= SIZE_BYTES_MAX) {
       throw new IOException(directory + " exceeds " + SIZE_BYTES_MAX + " bytes");
     }
+    // The time orders the frames of different processes.
+    sequence = Math.max(sequence + 1, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     Path file =
         directory.resolve(
             String.format(
-                Locale.ROOT, "%0" + SEQUENCE_LENGTH + "d%s", ++sequence, formatSuffix(frame)));
+                Locale.ROOT, "%0" + SEQUENCE_LENGTH + "d%s", sequence, formatSuffix(frame)));
     AtomicFiles.writeFile(file, frame.getBytes(ISO_8859_1));
     addFile(file);
     return file;
   }
 
-  synchronized Optional<Path> findFirst() {
-    return sizesByFile.keySet().stream().findFirst();
-  }
-
-  synchronized Optional<Path> findLast() {
-    return sizesByFile.descendingKeySet().stream().findFirst();
+  /** Returns the files of all processes, by arrival. */
+  synchronized List<Path> listFiles() throws IOException {
+    var files = new TreeSet<Path>();
+    try (DirectoryStream<Path> stream = Files.newDirectoryStream(directory, "*.hl7")) {
+      stream.forEach(files::add);
+    }
+    sizesByFile.keySet().retainAll(files);
+    sizeBytes = 0;
+    files.forEach(this::addFile);
+    if (!files.isEmpty()) {
+      String lastName = files.last().getFileName().toString();
+      sequence = Math.max(sequence, Long.parseLong(lastName.substring(0, SEQUENCE_LENGTH)));
+    }
+    return List.copyOf(files);
   }
 
   synchronized void removeFile(Path file) throws IOException {
@@ -67,9 +78,10 @@ final class FrameSpool {
   }
 
   synchronized void removeCopies(String frame) throws IOException {
-    if (!sizesByFile.isEmpty()) {
+    List<Path> files = listFiles();
+    if (!files.isEmpty()) {
       String suffix = formatSuffix(frame);
-      for (Path file : List.copyOf(sizesByFile.keySet())) {
+      for (Path file : files) {
         if (file.toString().endsWith(suffix)) {
           removeFile(file);
         }
@@ -77,10 +89,9 @@ final class FrameSpool {
     }
   }
 
-  private void addFile(Path file) throws IOException {
-    long size = Files.size(file) + BLOCK_SIZE_BYTES;
-    sizesByFile.put(file, size);
-    sizeBytes += size;
+  /** A file that another process has removed has length zero. */
+  private void addFile(Path file) {
+    sizeBytes += sizesByFile.computeIfAbsent(file, _ -> file.toFile().length() + BLOCK_SIZE_BYTES);
   }
 
   private static String formatSuffix(String frame) {
