@@ -1181,7 +1181,7 @@ components:
         code: {type: string, description: "Stable; see docs/api.md."}
         detail: {type: string}
         field: {type: string, description: "The field at fault, such as observations[3].validFrom."}
-        acknowledgedThrough: {type: integer, description: "With sequenceGap and sequenceReused."}
+        acknowledgedThrough: {type: integer, description: "With sequenceGap, sequenceReused and a sync's lostSystemTime."}
         waitingFor: {type: array, items: {type: string}, description: "As in the status, when the node cannot check a user's token."}
     Commit:
       type: object
@@ -1688,6 +1688,11 @@ components:
           description: >-
             The systemTime of the last 200 reply that the device stored. Defaults to that of the newest held package;
             with neither, the reply has no notices.
+        lastVerdictTime:
+          $ref: "#/components/schemas/Time"
+          description: >-
+            The systemTime of the last verdict that the device retains. If a restore lost it, the answer is 410 lostSystemTime,
+            whose acknowledgedThrough is the device's cursor in the backup.
     HeldPackage:
       type: object
       required: [memberId, packageId]
@@ -1711,12 +1716,13 @@ components:
         overrideReason: {type: string}
         note: {type: string}
         deferUntil: {$ref: "#/components/schemas/Time"}
+        wasConflict: {type: boolean, description: "In a resend after a restore: the lost verdict was a conflict, so the action is not applied. It is not saved or compared."}
     Verdict:
       type: object
       required: [outcome, systemTime]
       properties:
         outcome: {enum: [applied, conflict, rejected]}
-        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, unknownPackage, unknownRecommendation, invalid]}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage, unknownRecommendation, invalid]}
         detail: {type: string, description: "Why an action is invalid, or which of its fields are unknown."}
         replacement: {$ref: "#/components/schemas/Replacement"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}

@@ -123,7 +123,7 @@ async function signInFromFragment(): Promise<void> {
 
 async function registerServiceWorker(): Promise<void> {
   try {
-    await navigator.serviceWorker.register("service-worker.js");
+    await navigator.serviceWorker.register("service-worker.js", { scope: "../tablet" });
   } catch {
     if (!navigator.serviceWorker?.controller) {
       showWarning(

@@ -88,13 +88,25 @@ export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void 
   const retained = new Map(outbox.entries.map((entry) => [entry.action.sequence, entry]));
   outbox.entries = outbox.entries.filter(({ action }) => action.sequence <= acknowledgedThrough);
   for (let sequence = acknowledgedThrough + 1; sequence <= outbox.lastSequence; sequence++) {
-    const entry = retained.get(sequence) ?? {
+    const entry: OutboxEntry = retained.get(sequence) ?? {
       action: { sequence, note: "lost in a restore and no longer retained by the device" },
       memberName: "Unknown member",
       summary: `Action ${sequence}`,
     };
-    outbox.entries.push({ ...entry, result: undefined, isRead: false });
+    const action =
+      entry.result?.outcome === "conflict" ? { ...entry.action, wasConflict: true } : entry.action;
+    outbox.entries.push({ ...entry, action, result: undefined, isRead: false });
   }
+}
+
+export function findLastVerdict(outbox: Outbox): Schemas["Result"] | undefined {
+  return outbox.entries.flatMap(({ result }) => result ?? []).at(-1);
+}
+
+/** The last verdict is lost even if the backup has its sequence, so each call makes progress. */
+export function rewindLostVerdicts(outbox: Outbox, backupCursor: number): void {
+  const lostSequence = findLastVerdict(outbox)?.sequence ?? Infinity;
+  rewindOutbox(outbox, Math.min(backupCursor, lostSequence - 1));
 }
 
 /**

@@ -3,11 +3,13 @@ import type { Schemas } from "../shared/schemas";
 import { BatchLimit } from "./batches";
 import { verifyEntry, verifyManifest } from "./bundles";
 import {
+  findLastVerdict,
   listPending,
   RETENTION_MS,
   recordResults,
   removeExpired,
   resolveReuse,
+  rewindLostVerdicts,
   rewindOutbox,
 } from "./outbox";
 import { type Credentials, type SyncReply, sendSync } from "./protocol";
@@ -72,6 +74,8 @@ export function syncTablet(): Promise<void> {
         const { code, acknowledgedThrough = 0 } = error instanceof ApiError ? error.problem : {};
         if (batch.actions.length > 1 && maySucceedIfSmaller(error)) {
           limit.recordFailure(batch);
+        } else if (code === "lostSystemTime") {
+          await updateState(({ outbox }) => rewindLostVerdicts(outbox, acknowledgedThrough));
         } else if (code === "sequenceGap") {
           await updateState(({ outbox }) => rewindOutbox(outbox, acknowledgedThrough));
         } else if (code !== "sequenceReused") {
@@ -117,6 +121,7 @@ async function exchangeBatch(
       held: listHeld(state),
       packages: isLastBatch ? "all" : "none",
       noticesAfter: state.noticesAfter,
+      lastVerdictTime: findLastVerdict(state.outbox)?.systemTime,
     },
     isLastBatch ? listHeldContent(state) : [],
   );

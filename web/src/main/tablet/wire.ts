@@ -44,6 +44,7 @@ export function encodeRequest(request: Schemas["SyncRequest"], heldDigests: bigi
     held: request.held,
     omitPackages: request.packages === "none",
     noticesAfter: parseTime(request.noticesAfter),
+    lastVerdictTime: parseTime(request.lastVerdictTime),
     heldDigests,
   });
   const citationIndexes = new Map<string, number>();

@@ -18,6 +18,11 @@ worker.addEventListener("install", (event) => {
 
 worker.addEventListener("fetch", (event) => {
   const { origin, pathname } = new URL(event.request.url);
+  const rootUrl = new URL("./", worker.location.href).href;
+  if (`${origin}${pathname}/` === rootUrl) {
+    event.respondWith(Response.redirect(rootUrl));
+    return;
+  }
   const request = FILE_REQUESTS.find(
     ({ url }) => url === origin + pathname.replace(/index\.html$/, ""),
   );

@@ -51,7 +51,11 @@ final class StubCodec {
         wire.getHeldList().stream()
             .map(held -> new SyncRequest.Held(held.getMemberId(), held.getPackageId()))
             .toList(),
-        wire.getOmitPackages() ? "none" : null);
+        wire.getOmitPackages() ? "none" : null,
+        null,
+        wire.hasLastVerdictTime()
+            ? Instant.EPOCH.plus(wire.getLastVerdictTime(), ChronoUnit.MICROS)
+            : null);
   }
 
   static void sendReply(HttpServerRequest request, int status, Wire.SyncReply reply) {

@@ -37,6 +37,10 @@ final class StubLedger {
   volatile boolean recallHeld;
   volatile int maxBodyBytes = 8 << 20;
   volatile boolean refusesActions;
+
+  /** The verdicts before this time are lost, and the backup has no action. */
+  volatile Instant restoreTime = Instant.EPOCH;
+
   volatile String packageDeviceId = "d-1";
   volatile UnaryOperator<String> payloadAlteration = UnaryOperator.identity();
   private KeyPair keyPair;
@@ -73,6 +77,10 @@ final class StubLedger {
     SyncRequest sync = StubCodec.decodeRequest(request, body);
     if (sync.actions().size() > (refusesActions ? 0 : 1000)) {
       sendJson(request, 400, Map.of("code", "tooManyActions"));
+      return;
+    }
+    if (sync.lastVerdictTime() != null && sync.lastVerdictTime().isBefore(restoreTime)) {
+      sendJson(request, 410, Map.of("code", "lostSystemTime", "acknowledgedThrough", 0));
       return;
     }
     if (!sync.actions().isEmpty()

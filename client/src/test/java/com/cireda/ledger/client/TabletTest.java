@@ -21,9 +21,9 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -341,10 +341,11 @@ class TabletTest {
   }
 
   @Test
-  @KnownIssue("K10")
   void anActionIsResentAfterAnotherInstallationTookItsSequenceInARestore() {
     Action action = recordDecisions(1).getFirst();
     tablet.sync();
+    ledger.now = StubLedger.START.plusSeconds(1);
+    ledger.restoreTime = ledger.now;
     ledger.savedActions.set(0, createOtherAction(1));
     tablet.sync();
 
@@ -352,13 +353,44 @@ class TabletTest {
   }
 
   @Test
-  @KnownIssue("T5")
   void theOutboxOmitsTheActionsOfAnEarlierClinician() throws Exception {
     recordDecisions(1);
     syncAsClinician("c-1");
     syncAsClinician("c-2");
-
     assertThat(tablet.getOutbox()).isEmpty();
+  }
+
+  @Test
+  void aPackageAgesOnTimeUnderASlowClock() {
+    deviceTime = StubLedger.START.minus(Duration.ofDays(400));
+    tablet.sync();
+    deviceTime = deviceTime.plus(Duration.ofHours(23));
+    tablet = openTablet(transport);
+    assertThat(getPackage().isStale()).isFalse();
+    deviceTime = deviceTime.plus(Duration.ofHours(2));
+    assertThat(getPackage().isStale()).isTrue();
+  }
+
+  @Test
+  void aClockThatIsResetOfflineMakesPackagesStale() {
+    deviceTime = Instant.EPOCH;
+    tablet = openTablet(transport);
+    assertThat(getPackage().isStale()).isTrue();
+    tablet.sync();
+    assertThat(getPackage().isStale()).isFalse();
+  }
+
+  @Test
+  void aDecisionSurvivesARenumberingThatFailedAfterItWasStored() throws IOException {
+    recordDecisions(1);
+    ledger.savedActions.add(createOtherAction(1));
+    // A save deletes the action files after it has replaced the state, and cannot delete this one.
+    Path undeletable = Files.createDirectories(directory.resolve("tablet/action-x/child"));
+    assertThat(tablet.sync().failure()).isInstanceOf(UncheckedIOException.class);
+    Files.delete(undeletable);
+    Files.delete(undeletable.getParent());
+    recordDecisions(1);
+    assertThat(openTablet(transport).getPendingActions()).hasSize(2);
   }
 
   /** Syncs with a gateway that applies the action with sequence 1 and names {@code clinicianId}. */

@@ -90,6 +90,7 @@ final class FixtureCoverage {
       Set.of(
           "cireda.Fact.group_prefix",
           "cireda.Fact.filing",
+          "cireda.Action.was_conflict",
           "cireda.Fact.code_name",
           "cireda.CatalogChange.engine_version");
 
@@ -102,6 +103,7 @@ final class FixtureCoverage {
       Set.of(
           "LOST_INTERVALS",
           "cireda.CatalogChange.restored_backup_time",
+          "cireda.Verdict.Reason.CONFLICT_BEFORE_RESTORE",
           "cireda.ReviewItem.Cause.RESTORE");
 
   /** Only release 0.1.0 wrote these, so its fixture covers them. */

@@ -10,12 +10,23 @@ import org.jspecify.annotations.Nullable;
  * @param packages "none" to upload only, otherwise null
  * @param noticesAfter the system time of the last stored reply; null means that of the newest held
  *     package
+ * @param lastVerdictTime the system time of the last retained verdict, which a restore may have
+ *     lost
  */
 public record SyncRequest(
     List<Action> actions,
     List<Held> held,
     @Nullable String packages,
-    @Nullable Instant noticesAfter) {
+    @Nullable Instant noticesAfter,
+    @Nullable Instant lastVerdictTime) {
+  public SyncRequest(
+      List<Action> actions,
+      List<Held> held,
+      @Nullable String packages,
+      @Nullable Instant noticesAfter) {
+    this(actions, held, packages, noticesAfter, null);
+  }
+
   public SyncRequest(List<Action> actions, List<Held> held, @Nullable String packages) {
     this(actions, held, packages, null);
   }

@@ -82,6 +82,9 @@ public final class CompactCodec {
     if (request.noticesAfter() != null) {
       wire.setNoticesAfter(toMicros(request.noticesAfter()));
     }
+    if (request.lastVerdictTime() != null) {
+      wire.setLastVerdictTime(toMicros(request.lastVerdictTime()));
+    }
     return wire.build().toByteArray();
   }
 
@@ -102,7 +105,8 @@ public final class CompactCodec {
     Wire.Action.Builder wire =
         Wire.Action.newBuilder()
             .setKind(KINDS.getOrDefault(action.kind(), Wire.Action.Kind.KIND_UNSPECIFIED))
-            .setOccurredAt(toMicros(action.occurredAt()));
+            .setOccurredAt(toMicros(action.occurredAt()))
+            .setWasConflict(Boolean.TRUE.equals(action.wasConflict()));
     if (action.overrideReason() != null) {
       wire.setOverrideReason(action.overrideReason());
     }

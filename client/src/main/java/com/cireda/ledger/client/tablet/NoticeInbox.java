@@ -23,18 +23,20 @@ public record NoticeInbox(
     @Nullable String clinicianId) {
   static final NoticeInbox EMPTY = new NoticeInbox(List.of(), List.of(), null, null);
 
-  /** Drops the notices of an earlier clinician. */
+  /** Drops the notices of the earlier clinician. */
+  NoticeInbox withClinician(@Nullable String newClinicianId) {
+    return new NoticeInbox(List.of(), List.of(), receivedThrough, newClinicianId);
+  }
+
   NoticeInbox withReply(SyncReply reply) {
-    NoticeInbox kept =
-        clinicianId == null || clinicianId.equals(reply.clinicianId()) ? this : EMPTY;
     Set<String> knownKeys =
         read.stream().map(NoticeInbox::getKey).collect(Collectors.toCollection(HashSet::new));
     Instant horizon = reply.systemTime().minus(Outbox.RETENTION);
     return new NoticeInbox(
-        Stream.concat(kept.unread.stream(), reply.notices().stream())
+        Stream.concat(unread.stream(), reply.notices().stream())
             .filter(notice -> knownKeys.add(getKey(notice)))
             .toList(),
-        kept.read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
+        read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
         reply.systemTime(),
         reply.clinicianId());
   }

@@ -6,9 +6,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** A device's actions: those that await a verdict, and decided ones kept in case of a restore. */
 final class Outbox {
@@ -42,11 +45,35 @@ final class Outbox {
     return List.copyOf(entries.values());
   }
 
+  /** Hides the visible entries, which are those of {@code clinicianId}. */
+  void hideEntries(String clinicianId) {
+    entries.replaceAll((_, entry) ->
+        new OutboxEntry(
+            entry.action(),
+            entry.result() == null ? null : entry.result().withoutFacts(),
+            Objects.requireNonNullElse(entry.earlierClinicianId(), clinicianId)));
+  }
+
+  void revealEntries(@Nullable String clinicianId) {
+    entries.replaceAll((_, entry) ->
+        Objects.equals(entry.earlierClinicianId(), clinicianId)
+            ? new OutboxEntry(entry.action(), entry.result())
+            : entry);
+  }
+
   List<Action> getPendingActions() {
-    return entries.values().stream()
-        .filter(entry -> entry.result() == null)
-        .map(OutboxEntry::action)
-        .toList();
+    return listPendingEntries().stream().map(OutboxEntry::action).toList();
+  }
+
+  private List<OutboxEntry> listPendingEntries() {
+    return entries.values().stream().filter(entry -> entry.result() == null).toList();
+  }
+
+  Optional<SyncReply.Result> findLastVerdict() {
+    return entries.reversed().values().stream()
+        .map(OutboxEntry::result)
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   void addAction(Action action) {
@@ -59,8 +86,7 @@ final class Outbox {
       entries.computeIfPresent(
           result.sequence(),
           (_, entry) ->
-              new OutboxEntry(
-                  entry.action(),
+              entry.withResult(
                   "identityChanged".equals(result.reason()) ? result.withoutFacts() : result));
     }
     // Retention follows system time, so that a wrong device clock cannot discard actions.
@@ -80,16 +106,18 @@ final class Outbox {
    * may have saved it under any number through {@code acknowledgedThrough}.
    */
   void resolveReuse(long acknowledgedThrough) {
-    List<Action> pending = getPendingActions();
-    if (isPlaceholder(pending.getFirst())) {
-      entries.remove(pending.getFirst().sequence());
+    List<OutboxEntry> pending = listPendingEntries();
+    Action first = pending.getFirst().action();
+    if (isPlaceholder(first)) {
+      entries.remove(first.sequence());
       return;
     }
-    pending.forEach(action -> entries.remove(action.sequence()));
-    lastSequence = Math.min(pending.getFirst().sequence(), acknowledgedThrough);
-    for (Action action : pending) {
-      if (!isPlaceholder(action)) {
-        addAction(action.withSequence(lastSequence + 1));
+    pending.forEach(entry -> entries.remove(entry.action().sequence()));
+    lastSequence = Math.min(first.sequence(), acknowledgedThrough);
+    for (OutboxEntry entry : pending) {
+      if (!isPlaceholder(entry.action())) {
+        lastSequence++;
+        entries.put(lastSequence, entry.toPending(lastSequence));
       }
     }
   }
@@ -100,7 +128,7 @@ final class Outbox {
         recalls.stream().map(SyncReply.Recall::memberId).collect(Collectors.toSet());
     entries.replaceAll((_, entry) ->
         (entry.result() != null && memberIds.contains(entry.action().memberId()))
-            ? new OutboxEntry(entry.action(), entry.result().withoutFacts())
+            ? entry.withResult(entry.result().withoutFacts())
             : entry);
   }
 
@@ -116,21 +144,14 @@ final class Outbox {
   void rewindTo(long acknowledgedThrough) {
     for (long sequence = acknowledgedThrough + 1; sequence <= lastSequence; sequence++) {
       OutboxEntry entry = entries.get(sequence);
-      Action action =
-          entry != null
-              ? entry.action()
-              : new Action(
-                  sequence,
-                  "",
-                  "",
-                  "",
-                  0,
-                  "lost",
-                  Instant.EPOCH,
-                  null,
-                  "lost in a restore and no longer retained by the device",
-                  null);
-      entries.put(sequence, new OutboxEntry(action, null));
+      entries.put(
+          sequence, entry != null ? entry.toPending(sequence) : createPlaceholder(sequence));
     }
+  }
+
+  private static OutboxEntry createPlaceholder(long sequence) {
+    String note = "lost in a restore and no longer retained by the device";
+    return new OutboxEntry(
+        new Action(sequence, "", "", "", 0, "lost", Instant.EPOCH, null, note, null), null);
   }
 }

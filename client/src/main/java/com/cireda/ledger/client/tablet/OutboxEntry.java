@@ -4,5 +4,27 @@ import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.SyncReply;
 import org.jspecify.annotations.Nullable;
 
-/** An action with its verdict, which is null until a sync returns it. */
-public record OutboxEntry(Action action, SyncReply.@Nullable Result result) {}
+/**
+ * An action with its verdict, which is null until a sync returns it.
+ *
+ * @param earlierClinicianId who decided, while the device belongs to another clinician
+ */
+public record OutboxEntry(
+    Action action, SyncReply.@Nullable Result result, @Nullable String earlierClinicianId) {
+  public OutboxEntry(Action action, SyncReply.@Nullable Result result) {
+    this(action, result, null);
+  }
+
+  OutboxEntry withResult(SyncReply.Result newResult) {
+    return new OutboxEntry(action, newResult, earlierClinicianId);
+  }
+
+  /** Returns this entry without its verdict, to be sent under {@code sequence}. */
+  OutboxEntry toPending(long sequence) {
+    boolean isConflict = result != null && result.outcome().equals("conflict");
+    return new OutboxEntry(
+        (isConflict ? action.toFormerConflict() : action).withSequence(sequence),
+        null,
+        earlierClinicianId);
+  }
+}

@@ -7,9 +7,17 @@ import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** A verified package as of the device's time {@code now}, which ages it without a connection. */
-public record PackageView(MemberPackage payload, Instant now) {
+/**
+ * A verified package as of the device's time {@code now}, which ages it without a connection.
+ *
+ * @param isAgeUnknown whether the clock was set back, so that more time may have passed
+ */
+public record PackageView(MemberPackage payload, Instant now, boolean isAgeUnknown) {
   private static final Duration UNKNOWN_LAG = Duration.ofMinutes(15);
+
+  public PackageView(MemberPackage payload, Instant now) {
+    this(payload, now, false);
+  }
 
   public boolean isExpired() {
     return !now.isBefore(payload.expiresAt());
@@ -45,7 +53,8 @@ public record PackageView(MemberPackage payload, Instant now) {
    */
   public boolean hasAged() {
     Instant staleAt = payload.staleAt();
-    return isExpired()
+    return isAgeUnknown
+        || isExpired()
         || (staleAt != null
             && now.isAfter(
                 staleAt.isAfter(payload.systemTime())
@@ -63,6 +72,6 @@ public record PackageView(MemberPackage payload, Instant now) {
   }
 
   private boolean isStale(boolean flagged, @Nullable Instant staleAt) {
-    return flagged || isExpired() || (staleAt != null && now.isAfter(staleAt));
+    return flagged || isAgeUnknown || isExpired() || (staleAt != null && now.isAfter(staleAt));
   }
 }

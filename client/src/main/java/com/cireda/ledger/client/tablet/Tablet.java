@@ -22,12 +22,15 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +39,7 @@ public final class Tablet {
   private static final int TEXT_BYTES_MAX = 16 * 1024;
   private static final int RESEND_COUNT_MAX = 8;
   private static final Duration KEY_MAX_AGE = Duration.ofHours(12);
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
   private final DeviceClient client;
   private final TabletStorage storage;
@@ -46,6 +50,11 @@ public final class Tablet {
 
   /** The clock's highest reading since the last download, so that packages never get younger. */
   private Instant latestDeviceTime;
+
+  private long clockLagMillis;
+
+  /** A failed save may have stored its state, with other sequences than those in memory. */
+  private boolean hasFailedSave;
 
   /** Serializes syncs. The monitor guards the state and is never held across a request. */
   private final ReentrantLock syncLock = new ReentrantLock();
@@ -70,30 +79,32 @@ public final class Tablet {
     packages = PackageStore.loadStored(client.getDeviceId(), state);
     notices = state.notices();
     latestDeviceTime = state.latestDeviceTime();
+    clockLagMillis = state.clockLagMillis();
   }
 
   public synchronized List<PackageView> getPackages() {
-    Instant now = readDeviceTime();
-    return packages.getPackages().stream().map(held -> new PackageView(held, now)).toList();
+    return packages.getPackages().stream().map(createViewFactory()).toList();
   }
 
   public synchronized Optional<PackageView> findPackage(String memberId) {
-    return packages
-        .findPackage(memberId)
-        .map(payload -> new PackageView(payload, readDeviceTime()));
+    return packages.findPackage(memberId).map(createViewFactory());
   }
 
-  private Instant readDeviceTime() {
-    Instant previous = latestDeviceTime;
-    Instant now = clock.instant();
-    if (now.isAfter(previous)) {
-      latestDeviceTime = now;
-      if (packages.getPackages().stream()
-          .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
-        saveState(outbox, packages);
-      }
+  /** Reads the clock, and stores the reading if it makes anything stale. */
+  private Function<MemberPackage, PackageView> createViewFactory() {
+    Instant deviceTime = clock.instant();
+    Instant previous = latestDeviceTime.plusMillis(clockLagMillis);
+    if (!deviceTime.isAfter(latestDeviceTime)) {
+      boolean wasSetBack = deviceTime.plus(CLOCK_TOLERANCE).isBefore(latestDeviceTime);
+      return held -> new PackageView(held, previous, wasSetBack);
     }
-    return latestDeviceTime;
+    latestDeviceTime = deviceTime;
+    Instant now = deviceTime.plusMillis(clockLagMillis);
+    if (packages.getPackages().stream()
+        .anyMatch(held -> new PackageView(held, now).hasAgedSince(previous))) {
+      saveState(outbox, packages);
+    }
+    return held -> new PackageView(held, now);
   }
 
   /** Returns the applied decisions that were later undermined, until they are marked as read. */
@@ -102,16 +113,27 @@ public final class Tablet {
   }
 
   public synchronized void markNoticeRead(SyncReply.Notice notice) {
-    saveState(outbox, packages, notices.withRead(notice), latestDeviceTime);
+    saveState(outbox, packages, notices.withRead(notice), latestDeviceTime, clockLagMillis);
   }
 
-  /** Returns pending actions and retained ones with their verdicts, in sequence order. */
+  /** Returns the current clinician's pending and retained actions, in sequence order. */
   public synchronized List<OutboxEntry> getOutbox() {
-    return outbox.getEntries();
+    return outbox.getEntries().stream()
+        .filter(entry -> entry.earlierClinicianId() == null)
+        .toList();
   }
 
+  /** Returns the current clinician's actions that have no verdict. */
   public synchronized List<Action> getPendingActions() {
-    return outbox.getPendingActions();
+    return getOutbox().stream()
+        .filter(entry -> entry.result() == null)
+        .map(OutboxEntry::action)
+        .toList();
+  }
+
+  /** Counts the actions without a verdict, including those of earlier clinicians. */
+  public synchronized int countPendingActions() {
+    return outbox.getPendingActions().size();
   }
 
   /**
@@ -135,6 +157,9 @@ public final class Tablet {
             decision.overrideReason(),
             decision.note(),
             decision.deferUntil());
+    if (hasFailedSave) {
+      saveState(outbox, packages);
+    }
     storage.appendAction(action);
     outbox.addAction(action);
     return action;
@@ -217,7 +242,8 @@ public final class Tablet {
               actions,
               Stream.concat(packages.getHeld().stream(), undeleted.stream()).toList(),
               download && lastBatch ? null : "none",
-              notices.receivedThrough());
+              notices.receivedThrough(),
+              outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null));
     }
     DecodedReply decoded;
     try {
@@ -241,31 +267,48 @@ public final class Tablet {
         return Progress.PARTIAL;
       }
       return switch (e.getCode()) {
+        case "lostSystemTime" -> rewindLostVerdicts(getAcknowledgedThrough(e));
         case "sequenceGap" -> rewindOutbox(getAcknowledgedThrough(e));
         case "sequenceReused" -> resolveReuse(request, getAcknowledgedThrough(e));
         default -> throw e;
       };
     }
     SyncReply reply = decoded.body();
+    applyReassignment(reply);
+    recalls.addAll(reply.recalls());
+    deleteRecalled(reply.recalls());
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
     }
-    recalls.addAll(reply.recalls());
-    deleteRecalled(reply.recalls());
     boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
       return Progress.RESEND;
     }
+    List<SyncReply.Result> ownResults = listOwnResults(reply);
     applyReply(decoded, request.packages() == null);
-    results.addAll(reply.results());
+    results.addAll(ownResults);
     visitsOmittedFrom = reply.visitsOmittedFrom();
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
+  }
+
+  private List<SyncReply.Result> listOwnResults(SyncReply reply) {
+    Set<Long> sequences =
+        getPendingActions().stream().map(Action::sequence).collect(Collectors.toSet());
+    return reply.results().stream()
+        .filter(result -> sequences.contains(result.sequence()))
+        .toList();
   }
 
   private synchronized Progress rewindOutbox(long acknowledgedThrough) {
     outbox.rewindTo(acknowledgedThrough);
     saveState(outbox, packages);
     return Progress.RESEND;
+  }
+
+  /** The last verdict is lost even if the backup has its sequence, so each call makes progress. */
+  private synchronized Progress rewindLostVerdicts(long backupCursor) {
+    rewindOutbox(Math.min(backupCursor, outbox.findLastVerdict().orElseThrow().sequence() - 1));
+    return Progress.PARTIAL;
   }
 
   private synchronized Progress resolveReuse(SyncRequest refused, long acknowledgedThrough) {
@@ -285,6 +328,27 @@ public final class Tablet {
 
   private static long getAcknowledgedThrough(ApiException refusal) {
     return refusal.getProblem().required("acknowledgedThrough").asLong();
+  }
+
+  /** Hides the earlier clinician's actions and notices, even if the reply is otherwise unusable. */
+  private synchronized void applyReassignment(SyncReply reply) {
+    String earlierId = notices.clinicianId();
+    boolean isReassigned =
+        earlierId == null
+            ? reply.recalls().stream()
+                .anyMatch(recall -> recall.reason().equals("deviceReassigned"))
+            : reply.clinicianId() != null && !earlierId.equals(reply.clinicianId());
+    if (isReassigned) {
+      outbox.hideEntries(Objects.requireNonNullElse(earlierId, ""));
+      notices = notices.withClinician(reply.clinicianId());
+      // After a restore, the cluster does not know to whom a lost package was issued.
+      deleteRecalled(
+          packages.getHeld().stream()
+              .map(held ->
+                  new SyncReply.Recall(held.memberId(), held.packageId(), "deviceReassigned"))
+              .toList());
+      saveState(outbox, packages);
+    }
   }
 
   /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
@@ -308,8 +372,16 @@ public final class Tablet {
     synchronized (this) {
       Outbox newOutbox = outbox.copy();
       newOutbox.recordResults(reply.body());
+      // A replaced token's reply also names the new clinician, but never has packages.
+      if (hasPackages && !newPackages.getPackages().isEmpty()) {
+        newOutbox.revealEntries(reply.body().clinicianId());
+      }
       Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
-      saveState(newOutbox, newPackages, notices.withReply(reply.body()), deviceTime);
+      long lagMillis =
+          hasPackages
+              ? Math.max(0, Duration.between(deviceTime, reply.body().systemTime()).toMillis())
+              : clockLagMillis;
+      saveState(newOutbox, newPackages, notices.withReply(reply.body()), deviceTime, lagMillis);
     }
   }
 
@@ -329,12 +401,17 @@ public final class Tablet {
   }
 
   private synchronized void saveState(Outbox newOutbox, PackageStore newPackages) {
-    saveState(newOutbox, newPackages, notices, latestDeviceTime);
+    saveState(newOutbox, newPackages, notices, latestDeviceTime, clockLagMillis);
   }
 
   /** Adopts the arguments only once they are durable. */
   private synchronized void saveState(
-      Outbox newOutbox, PackageStore newPackages, NoticeInbox newNotices, Instant deviceTime) {
+      Outbox newOutbox,
+      PackageStore newPackages,
+      NoticeInbox newNotices,
+      Instant deviceTime,
+      long lagMillis) {
+    hasFailedSave = true;
     storage.saveState(
         new TabletState(
             newOutbox.getLastSequence(),
@@ -344,7 +421,10 @@ public final class Tablet {
             newPackages.getKeysFetchedAt(),
             deviceTime,
             newNotices,
-            Base64.getEncoder().encodeToString(newPackages.getBundle().toByteArray())));
+            Base64.getEncoder().encodeToString(newPackages.getBundle().toByteArray()),
+            lagMillis));
+    hasFailedSave = false;
+    clockLagMillis = lagMillis;
     undeleted.clear();
     notices = newNotices;
     outbox = newOutbox;

@@ -16,6 +16,7 @@ import java.util.Objects;
  * @param packages those that release 0.1.0 downloaded
  * @param bundle the other packages: a {@code PackageBundle} in base64
  * @param latestDeviceTime the device time that the packages are known to have reached
+ * @param clockLagMillis how far the device's clock was behind the cluster's at the last download
  */
 public record TabletState(
     long lastSequence,
@@ -25,7 +26,8 @@ public record TabletState(
     Instant keysFetchedAt,
     Instant latestDeviceTime,
     NoticeInbox notices,
-    String bundle) {
+    String bundle,
+    long clockLagMillis) {
   static final TabletState EMPTY =
       new TabletState(
           0,
@@ -44,6 +46,19 @@ public record TabletState(
     latestDeviceTime = Objects.requireNonNullElse(latestDeviceTime, Instant.EPOCH);
   }
 
+  /** Creates the state of a device whose clock is not behind. */
+  public TabletState(
+      long lastSequence,
+      List<OutboxEntry> outbox,
+      List<SignedPackage> packages,
+      KeySet keys,
+      Instant keysFetchedAt,
+      Instant latestDeviceTime,
+      NoticeInbox notices,
+      String bundle) {
+    this(lastSequence, outbox, packages, keys, keysFetchedAt, latestDeviceTime, notices, bundle, 0);
+  }
+
   /** Returns this state with those of {@code actions} that follow {@code lastSequence}. */
   TabletState withActions(List<Action> actions) {
     List<OutboxEntry> entries = new ArrayList<>(outbox);
@@ -55,6 +70,14 @@ public record TabletState(
       }
     }
     return new TabletState(
-        sequence, entries, packages, keys, keysFetchedAt, latestDeviceTime, notices, bundle);
+        sequence,
+        entries,
+        packages,
+        keys,
+        keysFetchedAt,
+        latestDeviceTime,
+        notices,
+        bundle,
+        clockLagMillis);
   }
 }

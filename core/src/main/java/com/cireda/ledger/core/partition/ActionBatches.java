@@ -39,7 +39,7 @@ public final class ActionBatches {
     var codec = new CitationCodec();
     output.appendVarint(lastActions.size());
     for (Action last : lastActions) {
-      codec.writeCitation(memberId, last, isValid(last) ? last.getKindValue() : 0, output);
+      codec.writeCitation(memberId, last, getCitationKind(last), output);
     }
     long sequence = 0;
     for (int index = 0; index < actions.size(); index++) {
@@ -155,7 +155,15 @@ public final class ActionBatches {
     return first.getRecommendationId().equals(second.getRecommendationId())
         && first.getRecommendationVersion() == second.getRecommendationVersion()
         && first.getPackageId().equals(second.getPackageId())
-        && isValid(first) == isValid(second);
+        && isValid(first) == isValid(second)
+        && first.getWasConflict() == second.getWasConflict();
+  }
+
+  private static int getCitationKind(Action last) {
+    if (!isValid(last)) {
+      return Action.Kind.KIND_UNSPECIFIED_VALUE;
+    }
+    return last.getWasConflict() ? FlatCitation.FORMER_CONFLICT_KIND : last.getKindValue();
   }
 
   private static boolean isValid(Action action) {

@@ -17,6 +17,9 @@ record FlatCitation(
     int kind,
     long deferUntil,
     long occurredAt) {
+  /** The {@code kind} of actions that must not be applied; no {@code Action.Kind} has it. */
+  static final int FORMER_CONFLICT_KIND = 15;
+
   static FlatCitation of(String memberId, Citation citation) {
     return new FlatCitation(
         PackageIds.parseSystemTime(citation.getPackageId()),

@@ -43,7 +43,8 @@ final class Revalidation {
 
   static boolean isConflict(Verdict verdict) {
     return switch (verdict.getReason()) {
-      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED -> true;
+      case IDENTITY_CHANGED, WITHDRAWN, SUPERSEDED, ALREADY_DECIDED, CONFLICT_BEFORE_RESTORE ->
+          true;
       case APPLIED, UNKNOWN_PACKAGE, UNKNOWN_RECOMMENDATION, INVALID, UNRECOGNIZED -> false;
     };
   }
@@ -89,6 +90,9 @@ final class Revalidation {
     FlatDecision other = decidedByThisDevice ? current.otherDecision() : current.decision();
     if (other != null && other.systemTime() > cited.systemTime()) {
       return createRefusal(Verdict.Reason.ALREADY_DECIDED).setDecision(other.toMessage()).build();
+    }
+    if (citation.kind() == FlatCitation.FORMER_CONFLICT_KIND) {
+      return createRefusal(Verdict.Reason.CONFLICT_BEFORE_RESTORE).build();
     }
     state.recommendations().set(index, current.withDecisions(createDecision(citation), other));
     return APPLIED;

@@ -61,7 +61,7 @@ public final class LedgerException extends RuntimeException {
     return code;
   }
 
-  /** Returns the device's cursor, which the two sequence codes carry. */
+  /** Returns the device's cursor, which the refusal of a sync may carry. */
   public OptionalLong getAcknowledgedThrough() {
     return acknowledgedThrough < 0 ? OptionalLong.empty() : OptionalLong.of(acknowledgedThrough);
   }

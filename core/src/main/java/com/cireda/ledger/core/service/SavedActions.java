@@ -82,7 +82,7 @@ record SavedActions(Snapshot snapshot, String deviceId) {
         .clearExtraFields()
         .setMemberId(saved.getMemberId())
         .build()
-        .equals(resent.toBuilder().clearExtraFields().build());
+        .equals(resent.toBuilder().clearExtraFields().clearWasConflict().build());
   }
 
   /** Returns a view that takes little memory beyond {@code resent}, whatever was saved with it. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.LostIntervals;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.service.LedgerException.Code;
@@ -15,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The main job: one log entry saves a device's actions, decides them and issues its packages. */
 public final class SyncService {
@@ -23,9 +25,20 @@ public final class SyncService {
    *
    * @param actions with consecutive sequences from at least 1
    * @param noticesAfter the system time through which the device has its notices
+   * @param lastVerdictTime the system time of the last verdict that the device retains, or zero
    */
   public record Request(
-      List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
+      List<Action> actions,
+      List<HeldPackage> held,
+      boolean includePackages,
+      long noticesAfter,
+      long lastVerdictTime) {
+    /** Creates the request of a device that retains no verdict. */
+    public Request(
+        List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
+      this(actions, held, includePackages, noticesAfter, 0);
+    }
+
     /** Assumes that the device has the notices of the reply that carried its newest package. */
     public Request(List<Action> actions, List<HeldPackage> held, boolean includePackages) {
       this(
@@ -36,6 +49,10 @@ public final class SyncService {
               .mapToLong(item -> PackageIds.parseSystemTime(item.packageId()))
               .max()
               .orElse(Long.MAX_VALUE));
+    }
+
+    public Request withLastVerdictTime(long systemTime) {
+      return new Request(actions, held, includePackages, noticesAfter, systemTime);
     }
   }
 
@@ -79,7 +96,7 @@ public final class SyncService {
     Proposal proposal;
     try {
       proposal =
-          plan.findSequenceBreak() == 0
+          plan.findSequenceBreak() == 0 && findLostInterval(plan) == null
               ? transactions.planLocally(Principal.ROOT, plan::createProposal)
               : null;
     } catch (LedgerException _) {
@@ -100,12 +117,35 @@ public final class SyncService {
   private CompletableFuture<SyncCommit> replanAfter(long index, SyncPlan plan, Executor workers) {
     return CompletableFuture.supplyAsync(
         () -> {
+          checkLastVerdict(plan);
           checkSequences(plan);
           cluster.awaitCatalog(index);
           Position position = transactions.commitPlan(Principal.ROOT, plan::createProposal);
           return new SyncCommit(new Cluster.Commit(position, true), Map.of());
         },
         workers);
+  }
+
+  private LostIntervals.@Nullable Interval findLostInterval(SyncPlan plan) {
+    return cluster
+        .getCatalog()
+        .getLostIntervals()
+        .findInterval(plan.getRequest().lastVerdictTime(), Long.MAX_VALUE);
+  }
+
+  /** The cursor does not show a loss once another installation has used the lost sequences. */
+  private void checkLastVerdict(SyncPlan plan) {
+    LostIntervals.Interval lost = findLostInterval(plan);
+    if (lost != null) {
+      Snapshot latest = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+      plan.authenticateDevice(latest);
+      throw new LedgerException(
+          Code.LOST_SYSTEM_TIME,
+          "lastVerdictTime is after the restored backup of "
+              + Transactions.formatTime(lost.backupTime())
+              + "; resend the actions after acknowledgedThrough",
+          new SavedActions(latest.rewindTo(lost.backupTime()), plan.getDeviceId()).readCursor());
+    }
   }
 
   private void checkSequences(SyncPlan plan) {

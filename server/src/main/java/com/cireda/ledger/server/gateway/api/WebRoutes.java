@@ -67,6 +67,8 @@ public final class WebRoutes {
     return Reply.ofBytes(
             type.startsWith("text/") ? type + "; charset=utf-8" : type, getContent("web/" + file))
         .withHeader("Cache-Control", "no-cache")
+        // The default scope of a service worker excludes the root without its slash.
+        .withHeader("Service-Worker-Allowed", root)
         .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
         .withHeader("Referrer-Policy", "no-referrer");
   }

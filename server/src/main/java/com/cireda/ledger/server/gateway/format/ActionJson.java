@@ -126,6 +126,7 @@ public final class ActionJson {
       case "overrideReason" -> action.setOverrideReason(Texts.checkNote(reader.getString()));
       case "note" -> action.setNote(Texts.checkNote(reader.getString()));
       case "deferUntil" -> action.setDeferUntil(Times.parseTime(reader.getString()));
+      case "wasConflict" -> action.setWasConflict(reader.getBoolean());
       default ->
           action
               .addExtraFieldsBuilder()

@@ -62,6 +62,7 @@ public final class SyncJson {
     List<Action> actions = new ArrayList<>();
     List<HeldPackage> held = new ArrayList<>();
     boolean includesPackages = true;
+    long lastVerdictTime = 0;
     OptionalLong noticesAfter = OptionalLong.empty();
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
@@ -70,14 +71,17 @@ public final class SyncJson {
             reader.readArray(MAX_ACTION_COUNT, () -> actions.add(ActionJson.readAction(reader)));
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
         case "noticesAfter" -> noticesAfter = OptionalLong.of(Times.parseTime(reader.getString()));
+        case "lastVerdictTime" -> lastVerdictTime = Times.parseTime(reader.getString());
         case "packages" ->
             includesPackages = Texts.checkChoice(reader.getString(), "all", "none").equals("all");
         default -> reader.skipValue();
       }
     }
-    return noticesAfter.isPresent()
-        ? new SyncService.Request(actions, held, includesPackages, noticesAfter.getAsLong())
-        : new SyncService.Request(actions, held, includesPackages);
+    SyncService.Request request =
+        noticesAfter.isPresent()
+            ? new SyncService.Request(actions, held, includesPackages, noticesAfter.getAsLong())
+            : new SyncService.Request(actions, held, includesPackages);
+    return request.withLastVerdictTime(lastVerdictTime);
   }
 
   private static HeldPackage readHeld(JsonReader reader) throws IOException {

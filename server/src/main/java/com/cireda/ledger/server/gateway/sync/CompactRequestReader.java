@@ -40,6 +40,7 @@ final class CompactRequestReader {
     String overrideReason = "";
     String note = "";
     OptionalLong deferUntil = OptionalLong.empty();
+    boolean wasConflict;
   }
 
   private final CodedInputStream input;
@@ -68,6 +69,7 @@ final class CompactRequestReader {
 
   private SyncService.Request readRequest() throws IOException {
     long firstSequence = 0;
+    long lastVerdictTime = 0;
     boolean includesPackages = true;
     OptionalLong noticesAfter = OptionalLong.empty();
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
@@ -84,6 +86,8 @@ final class CompactRequestReader {
             includesPackages = !input.readBool();
         case Wire.SyncRequest.NOTICES_AFTER_FIELD_NUMBER * FIELD ->
             noticesAfter = OptionalLong.of(Math.max(0, input.readInt64()));
+        case Wire.SyncRequest.LAST_VERDICT_TIME_FIELD_NUMBER * FIELD ->
+            lastVerdictTime = input.readInt64();
         case Wire.SyncRequest.HELD_DIGESTS_FIELD_NUMBER * FIELD + WIRETYPE_FIXED64 ->
             readHeldDigest();
         case Wire.SyncRequest.HELD_DIGESTS_FIELD_NUMBER * FIELD + DELIMITED -> {
@@ -96,10 +100,12 @@ final class CompactRequestReader {
         default -> skipField(tag);
       }
     }
-    return noticesAfter.isPresent()
-        ? new SyncService.Request(
-            joinActions(firstSequence), held, includesPackages, noticesAfter.getAsLong())
-        : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
+    SyncService.Request request =
+        noticesAfter.isPresent()
+            ? new SyncService.Request(
+                joinActions(firstSequence), held, includesPackages, noticesAfter.getAsLong())
+            : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
+    return request.withLastVerdictTime(lastVerdictTime);
   }
 
   private void readHeldDigest() throws IOException {
@@ -159,6 +165,7 @@ final class CompactRequestReader {
         case Wire.Action.NOTE_FIELD_NUMBER * FIELD + DELIMITED -> action.note = readText();
         case Wire.Action.DEFER_UNTIL_FIELD_NUMBER * FIELD ->
             action.deferUntil = OptionalLong.of(input.readSInt64());
+        case Wire.Action.WAS_CONFLICT_FIELD_NUMBER * FIELD -> action.wasConflict = input.readBool();
         default -> skipField(tag);
       }
     }
@@ -186,7 +193,7 @@ final class CompactRequestReader {
       boolean hasCitation = Integer.compareUnsigned(sent.citationIndex, citations.size()) < 0;
       Action.Builder action =
           hasCitation ? citations.get(sent.citationIndex).toBuilder() : Action.newBuilder();
-      action.setSequence(firstSequence + joined.size());
+      action.setSequence(firstSequence + joined.size()).setWasConflict(sent.wasConflict);
       if (Wire.Action.Kind.forNumber(sent.kind) == null) {
         ActionJson.rejectValue(action, "kind", Integer.toString(sent.kind));
       } else {
