@@ -142,6 +142,36 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/FactPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/dependencies:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    post:
+      operationId: saveDependencies
+      summary: Replace what each record was read from, such as a FHIR Medication
+      security: [token: [source]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DependencyBatch"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/dependencies/lookups:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    post:
+      operationId: listOutdatedDependencies
+      summary: The dependencies on other versions of the given targets
+      security: [token: [source]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DependencyLookup"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DependencyPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/archived-messages:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1226,6 +1256,9 @@ components:
         timeZone: {type: [string, "null"]}
         mayEnroll: {const: true}
         quarantinedCount: {type: integer}
+        restoredAt:
+          $ref: "#/components/schemas/SystemTime"
+          description: Present from a restore until the source states a later watermark. It must first resend everything since its watermark.
     SourcePatientId:
       type: object
       required: [patientId]
@@ -1629,6 +1662,37 @@ components:
           writeOnly: true
           items: {$ref: "#/components/schemas/Id"}
         systemTime: {type: string, format: date-time, readOnly: true}
+    Dependency:
+      type: object
+      description: The source chooses the ids. With only a recordId, it removes that record's dependency.
+      required: [recordId]
+      properties:
+        recordId: {$ref: "#/components/schemas/Id"}
+        targetId: {$ref: "#/components/schemas/Id"}
+        targetVersion: {$ref: "#/components/schemas/Id"}
+        content: {type: string, description: At most 64 KiB. The ledger does not read it.}
+    DependencyBatch:
+      type: object
+      required: [dependencies]
+      properties:
+        dependencies: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Dependency"}}
+    DependencyLookup:
+      type: object
+      required: [targets]
+      properties:
+        targets:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            required: [targetId, targetVersion]
+            properties: {targetId: {$ref: "#/components/schemas/Id"}, targetVersion: {$ref: "#/components/schemas/Id"}}
+        cursor: {type: string, description: That of the previous page.}
+    DependencyPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/DependencyBatch"}]
+      properties:
+        cursor: {type: string, description: Present if there is a further page.}
     ArchivedMessagePage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]

@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
@@ -61,6 +62,13 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
             arguments)
         .flatMap(Arrays::stream)
         .toArray();
+  }
+
+  ProcessBuilder createProcess(String heapOption, String command, Object... arguments)
+      throws IOException {
+    return JavaProcesses.createBuilder(
+        List.of(heapOption),
+        Stream.of(createArguments(command, arguments)).map(String::valueOf).toList());
   }
 
   /** Creates the source as a clinic in UTC, unless the test has. */

@@ -9,7 +9,14 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
 import static com.cireda.ledger.cli.feed.LoadingInputs.importExport;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -164,5 +171,52 @@ class FhirReferenceTest {
         .requireSuccess();
 
     assertThat(feed.readFacts("@")).hasSize(1);
+  }
+
+  @Test
+  void aMedicationChangeFlagsEveryOrderFromAnyStateDirectory() throws IOException {
+    int orderCount = 1100;
+    String orders =
+        IntStream.range(0, orderCount)
+            .mapToObj(index -> createOrder("o" + index, "@" + index % 50, "active"))
+            .collect(Collectors.joining());
+    feed.importText("a.ndjson", createMedication(AMLODIPINE) + orders).requireSuccess();
+    feed.importText(
+            "b.ndjson",
+            createMedication(AMLODIPINE).replace("\"7\"", "\"8\"")
+                + createOrder("o0", "@0", "active").replace("Medication/7", "Medication/8"))
+        .requireSuccess();
+
+    Path correction = feed.writeFile("c.ndjson", createMedication(METFORMIN));
+    feed.runCommand("import", "--state-dir", correction.resolveSibling("other"), correction);
+    assertThat(feed.readQuarantine())
+        .hasSize(orderCount - 1)
+        .noneMatch(item -> item.required("cause").asText().contains("/o0 "));
+  }
+
+  /** As JSON trees, these Medications exceed the heap. */
+  @Test
+  @Tag("slow")
+  void medicationsDoNotAccumulateOnTheHeap() throws IOException, InterruptedException {
+    feed.createSource("clinic");
+    String medication =
+        createMedication(METFORMIN)
+            .replace("}]", "}" + ", {\"code\": \"local\"}".repeat(40) + "]")
+            .strip();
+    Path file = feed.writeFile("a.ndjson", createOrder("1", "@", "active"));
+    Files.write(
+        file,
+        Lists.transform(
+            IntStream.range(0, 50_000).boxed().toList(),
+            index -> medication.replace("\"7\"", "\"" + index + "\"")),
+        StandardOpenOption.APPEND);
+
+    Process importer =
+        feed.createProcess("-Xmx256m", "import", "--enroll", file)
+            .redirectErrorStream(true)
+            .start();
+    String output = importer.inputReader().readAllAsString();
+    assertThat(importer.waitFor()).as(output).isZero();
+    assertThat(feed.readFactField("@", "code")).containsExactly(METFORMIN);
   }
 }

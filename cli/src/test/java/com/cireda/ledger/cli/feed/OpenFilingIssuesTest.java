@@ -1,7 +1,5 @@
 package com.cireda.ledger.cli.feed;
 
-import static com.cireda.ledger.cli.feed.LoadingInputs.createMedication;
-import static com.cireda.ledger.cli.feed.LoadingInputs.createOrder;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -12,7 +10,6 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -98,21 +95,6 @@ class OpenFilingIssuesTest {
         "Observation a 'status':'corrected','valueInteger':7,'meta':{'versionId':'2'}");
 
     assertAppliedOrFlagged("value", "7");
-  }
-
-  @Test
-  @KnownIssue("X1")
-  void aMedicationChangeFromAnotherStateDirectoryIsAppliedOrFlagged() throws IOException {
-    String amlodipineCode = "197361";
-    String metforminCode = "860975";
-    feed.importText(
-            "order.ndjson", createMedication(amlodipineCode) + createOrder("1", "@a", "active"))
-        .requireSuccess();
-    Path correctionFile = feed.writeFile("correction.ndjson", createMedication(metforminCode));
-    feed.runCommand(
-        "import", "--state-dir", correctionFile.resolveSibling("other-state"), correctionFile);
-
-    assertAppliedOrFlagged("code", metforminCode);
   }
 
   @Test

@@ -1,16 +1,16 @@
 package com.cireda.ledger.cli.feed;
 
-import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,27 +18,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seeded histories of corrections and deletions, delivered in several ways. */
 class RedeliveryTest {
-  private static final int VERSION_COUNT = 12;
-  private static final String MAPPING =
-      """
-      layouts:
-        - name: results
-          patientId: $Member
-          recordId: $Id
-          revisedAt: $Revised
-          actions: {$Action: {final: original, corrected: adjustment, cancelled: cancellation}}
-          facts: [{type: lab, system: LOINC, code: 33914-3, validFrom: '2026-03-05', value: $Value}]
-      """;
 
   private enum Delivery {
     REPEATED,
     INTERRUPTED,
     SPLIT,
     SHUFFLED,
-    RESENT
+    RESENT,
+    REPLAYED
   }
-
-  private record Version(int recordIndex, int minute, String status, int value) {}
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
@@ -47,56 +35,36 @@ class RedeliveryTest {
   void convergesAfterRedelivery(String extension, long seed) throws IOException {
     var random = new Random(seed);
     TextLoader listener = LoadingInputs.createLoader(feed, feed.createSource("lab"));
-    List<Version> history = new ArrayList<>();
-    Map<Integer, Version> latest = new HashMap<>();
-    for (int minute = 0; minute < VERSION_COUNT; minute++) {
-      int index = random.nextInt(4);
-      String change = random.nextInt(3) == 0 ? "cancelled" : "corrected";
-      history.add(
-          new Version(
-              index,
-              minute,
-              latest.containsKey(index) ? change : "final",
-              20 + 10 * index + random.nextInt(3)));
-      latest.put(index, history.getLast());
-    }
-    List<String> expected =
-        latest.values().stream()
-            .filter(version -> !version.status().equals("cancelled"))
-            .map(version -> Integer.toString(version.value()))
-            .toList();
+    var history = new ResultHistory(random);
+    Path mapping = feed.writeFile("mapping.yaml", ResultHistory.MAPPING);
 
     for (Delivery delivery : Delivery.values()) {
       String patientId = "@" + delivery;
-      List<String> records = new ArrayList<>();
-      history.forEach(version -> records.add(formatRecord(extension, patientId, version)));
+      List<String> records = new ArrayList<>(history.formatRecords(extension, patientId));
       for (List<String> part : splitRecords(records, delivery, random)) {
         if (extension.equals("hl7") && delivery == Delivery.RESENT) {
           part.forEach(message -> LoadingInputs.commitFrame(feed, listener, message));
+        } else if (delivery == Delivery.REPLAYED) {
+          importWithReplays(extension, mapping, part, random);
         } else {
-          String header = extension.equals("csv") ? "Member,Id,Revised,Action,Value\n" : "";
-          feed.runCommand(
-                  "import",
-                  "--enroll",
-                  "--mapping",
-                  feed.writeFile("mapping.yaml", MAPPING),
-                  feed.writeFile("part." + extension, header + String.join("", part)))
+          feed.runCommand("import", "--enroll", "--mapping", mapping, writeRecords(extension, part))
               .requireSuccess();
         }
       }
       assertThat(feed.readFactField(patientId, "value"))
           .as(delivery.name())
-          .containsExactlyInAnyOrderElementsOf(expected);
+          .containsExactlyInAnyOrderElementsOf(history.listExpectedValues());
       assertThat(feed.readQuarantine()).as(delivery.name()).isEmpty();
     }
   }
 
   private static List<List<String>> splitRecords(
       List<String> records, Delivery delivery, Random random) {
-    int index = random.nextInt(3, VERSION_COUNT);
+    int index = random.nextInt(3, records.size());
     return switch (delivery) {
       case REPEATED -> List.of(records, records);
       case INTERRUPTED -> List.of(records.subList(0, index), records);
+      case REPLAYED -> List.of(records);
       case RESENT -> List.of(records, records.subList(0, index));
       case SPLIT -> Lists.partition(records, index);
       case SHUFFLED -> {
@@ -106,29 +74,34 @@ class RedeliveryTest {
     };
   }
 
-  private static String formatRecord(String extension, String patientId, Version version) {
-    String recordId = patientId + version.recordIndex();
-    String time = "2026-03-05T10:%02d:00Z".formatted(version.minute());
-    return switch (extension) {
-      case "hl7" ->
-          createMessage(
-              "ORU^R01",
-              version.minute(),
-              "PID|1||%s\rOBR|1||%s|1|||20260305\rOBX|1|NM|33914-3^^LN||%d||||||%s"
-                  .formatted(
-                      patientId,
-                      recordId,
-                      version.value(),
-                      Map.of("final", "F", "corrected", "C", "cancelled", "D")
-                          .get(version.status())));
-      case "csv" ->
-          "%s,%s,%s,%s,%d\n"
-              .formatted(patientId, recordId, time, version.status(), version.value());
-      default ->
-          LoadingInputs.createResult(recordId, "Patient/" + patientId, version.value())
-              .replace(
-                  "\"final\"",
-                  "\"%s\", \"meta\": {\"lastUpdated\": \"%s\"}".formatted(version.status(), time));
-    };
+  /** Imports {@code records} with invalid dates in a third of them, and replays those corrected. */
+  private void importWithReplays(
+      String extension, Path mapping, List<String> records, Random random) throws IOException {
+    List<String> damaged = new ArrayList<>(records);
+    for (int index = random.nextInt(3); index < records.size(); index += 3) {
+      damaged.set(index, records.get(index).replaceAll("2026(-?)03", "2026$193"));
+    }
+    feed.runCommand("import", "--enroll", "--mapping", mapping, writeRecords(extension, damaged));
+    List<JsonNode> items = feed.readQuarantine();
+    assertThat(items).hasSize(records.size() / 3);
+    items.sort(Comparator.comparingInt(item -> item.required("line").asInt()));
+    for (JsonNode item : items) {
+      Path correction =
+          feed.writeFile(
+              "correction", item.required("content").asText().replaceAll("2026(-?)93", "2026$103"));
+      feed.runCommand(
+              "quarantine replay",
+              "--enroll",
+              "--mapping",
+              mapping,
+              "--file",
+              correction,
+              item.required("quarantineId").asText())
+          .requireSuccess();
+    }
+  }
+
+  private Path writeRecords(String extension, List<String> records) throws IOException {
+    return feed.writeFile("part." + extension, ResultHistory.formatFile(extension, records));
   }
 }

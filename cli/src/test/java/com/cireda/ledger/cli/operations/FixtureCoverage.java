@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartTail;
 import com.cireda.ledger.core.model.CodeTableSet;
 import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.Dependency;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.Evaluation;
@@ -203,6 +204,8 @@ final class FixtureCoverage {
       case CHARTS ->
           List.of(Messages.parse(Chart.parser(), value), Messages.parse(ChartTail.parser(), value));
       case QUARANTINED_FACTS -> parseMessage(Fact.parser(), value);
+      case DEPENDENCIES_BY_RECORD, DEPENDENCIES_BY_TARGET ->
+          parseMessage(Dependency.parser(), value);
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
       case CHART_FINGERPRINTS, QUARANTINED_FACT_DIGESTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS ->
           List.of();

@@ -308,6 +308,9 @@ final class FixtureWorkload {
         List.of(
             new ObservationBatch.ArchivedMessage("schedule", "MSH|^~\\&|", List.of("scheduled")));
     client.sendBatch("home", new ObservationBatch(List.of(), null, items, null, archived));
+    var dependency = Map.of("recordId", "r", "targetId", "t", "targetVersion", "1", "content", "c");
+    client.postAs(
+        "home", "/v1/sources/home/dependencies", Map.of("dependencies", List.of(dependency)));
     client.sendBatch("home", new ObservationBatch(List.of(), null, null, List.of("replayed")));
     admin.post("/v1/sources/home/quarantine/resolved/resolution", Map.of("reason", "a total row"));
   }

@@ -68,6 +68,7 @@ public final class Partition {
     ApplyContext context = createContext(catalog, systemTime, writer);
     charts.applyFacts(catalog, slice, context);
     MessageArchive.addMessages(slice.getArchivedList(), reader, context);
+    DependencyRows.applySlice(slice, writer);
     memberUpdates.applyUpdates(slice, imported, context);
     List<byte[]> syncRows =
         slice.getMemberSyncsCount() > 0 || slice.hasDeviceSync()

@@ -34,4 +34,8 @@ public final class Registers {
   public static String formatCredential(Credential.Kind kind, String id) {
     return "credential/" + kind.getNumber() + '/' + id;
   }
+
+  public static String formatDependencies(String sourceId) {
+    return "dependencies/" + sourceId;
+  }
 }

@@ -53,6 +53,10 @@ public enum Table {
   ARCHIVED_MESSAGES(28),
   /** Source and id of each archived message, with no value. */
   ARCHIVED_MESSAGE_IDS(29),
+  /** Source and record to its {@code Dependency}, with the digest of its content. */
+  DEPENDENCIES_BY_RECORD(23),
+  /** Source, target, version and record to {@code Dependency}. */
+  DEPENDENCIES_BY_TARGET(58),
   /** Catalog: table, key and system time to the {@code History} that the key had until then. */
   ARCHIVED_HISTORIES(20),
 

@@ -12,14 +12,15 @@ import java.util.Optional;
  *
  * @param updatedAt the time of that version of the Medication, as in {@link ReferenceTarget}
  */
-record MedicationUse(
+public record MedicationUse(
+    String resourceUrl,
     String medicationUrl,
     long updatedAt,
     List<String> codes,
     int ingredientCount,
     String patientId,
     List<String> types) {
-  static MedicationUse parse(String text) {
+  public static MedicationUse parse(String text) {
     return Json.decode(text.getBytes(StandardCharsets.UTF_8), MedicationUse.class);
   }
 
@@ -33,12 +34,25 @@ record MedicationUse(
             .toList();
   }
 
+  /** Returns a text that is equal for the versions of a Medication that state the same drug. */
+  public String formatVersion() {
+    return formatVersion(codes, ingredientCount);
+  }
+
+  static String formatVersion(JsonNode medication) {
+    return formatVersion(listCodes(medication), medication.path("ingredient").size());
+  }
+
+  private static String formatVersion(List<String> codes, int ingredientCount) {
+    return codes + " " + ingredientCount;
+  }
+
   String format() {
     return new String(Json.encode(this), StandardCharsets.UTF_8);
   }
 
   /** Returns a record that flags the patient, if {@code medication} has become another drug. */
-  Optional<FeedRecord> findChange(String resourceUrl, ReferenceTarget medication) {
+  Optional<FeedRecord> findChange(ReferenceTarget medication) {
     if (!medication.isOnServer() || medication.updatedAt() < updatedAt) {
       return Optional.empty();
     }

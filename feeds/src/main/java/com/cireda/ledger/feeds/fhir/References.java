@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.InvalidRecordException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.FluentIterable;
 import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -113,11 +114,26 @@ public final class References {
     return this;
   }
 
+  /**
+   * Lazily returns the URL and {@link MedicationUse#formatVersion()} of each server's Medication.
+   */
+  public Iterable<Map.Entry<String, String>> listMedicationVersions() {
+    String suffix = formatKey("", IMPORT_SCOPE);
+    return FluentIterable.from(targets.entrySet())
+        .filter(entry ->
+            entry.getKey().endsWith(suffix) && ReferenceTarget.parse(entry.getValue()).isOnServer())
+        .transform(entry ->
+            Map.entry(
+                entry.getKey().substring(0, entry.getKey().length() - suffix.length()),
+                MedicationUse.formatVersion(
+                    parseJson(ReferenceTarget.parse(entry.getValue()).value()))));
+  }
+
   /** Returns a record for quarantine, if this import changes the drug that a resource took. */
-  public Optional<FeedRecord> findMedicationChange(String resourceUrl, String medicationUse) {
+  public Optional<FeedRecord> findMedicationChange(String medicationUse) {
     var use = MedicationUse.parse(medicationUse);
     return Optional.ofNullable(targets.get(formatKey(IMPORT_SCOPE, use.medicationUrl())))
-        .flatMap(target -> use.findChange(resourceUrl, ReferenceTarget.parse(target)));
+        .flatMap(target -> use.findChange(ReferenceTarget.parse(target)));
   }
 
   /** Returns the base URL of the entry's server, or an empty string. */
@@ -263,10 +279,12 @@ public final class References {
       resource.withObjectProperty("medicationReference").put("reference", "#" + CONTAINED_ID);
     }
     var outline = ResourceTranslator.Outline.of(resource);
+    String resourceUrl = formatUrl(server, outline.type(), resource.path("id").asText());
     medicationUses.put(
-        formatUrl(server, outline.type(), resource.path("id").asText()),
+        resourceUrl,
         match != null && match.target().isOnServer() && outline.patientId() != null
             ? new MedicationUse(
+                    resourceUrl,
                     match.url(),
                     match.target().updatedAt(),
                     MedicationUse.listCodes(medication),

@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.h2.mvstore.MVStoreException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs one import: streams its files into a source, reports progress and keeps a checkpoint. */
 public final class Importer {
@@ -39,6 +40,8 @@ public final class Importer {
   private final PrintWriter messages;
   private final LoadCounts counts = new LoadCounts();
   private final Loader loader;
+  private final DependencyClient dependencies;
+  private final UnterminatedFiles unterminatedFiles;
 
   /** What an interrupted run saved. */
   private final Checkpoint.Progress resumed;
@@ -49,6 +52,7 @@ public final class Importer {
   private int failedFileCount;
   private long fileRecordCount;
   private long fileErrorCount;
+  private @Nullable LoadItem lastItem;
   private long progressNanos = System.nanoTime();
 
   /** With {@code restart}, ignores the checkpoint and mappings in {@code stateDirectory}. */
@@ -65,6 +69,8 @@ public final class Importer {
     this.plan = plan;
     this.stateDirectory = Files.createDirectories(stateDirectory);
     this.messages = messages;
+    dependencies = new DependencyClient(session);
+    unterminatedFiles = new UnterminatedFiles(dependencies);
     String importId = plan.computeId(session, options);
     checkpoint = new Checkpoint(stateDirectory, session, importId);
     mappings = new MappingHistory(stateDirectory, session.sourceId(), plan, options);
@@ -117,6 +123,7 @@ public final class Importer {
                   ? "; it quarantined " + resumed.quarantinedCount()
                   : ""));
     }
+    unterminatedFiles.findShorterCopies(plan.files());
     try (var references = new ReferenceStore(stateDirectory)) {
       plan.files().forEach(file -> previewPatients(file, references.selectFile(file)));
       loader.flushPreviews();
@@ -138,11 +145,12 @@ public final class Importer {
         failedFileCount++;
       }
       references.reportMedicationChanges(
-          stateDirectory.resolve(LoadItem.computeDigest(session.sourceId()) + ".medications"),
+          dependencies,
           record -> loader.addItem(LoadItem.translateRecord("Medication", Format.FHIR, record)));
     } catch (MVStoreException e) {
       throw new IOException(stateDirectory + ": " + e.getMessage(), e);
     }
+    unterminatedFiles.finishImport().forEach(loader::addItem);
     loader.flush();
     checkpoint.delete();
     return failedFileCount;
@@ -183,6 +191,7 @@ public final class Importer {
     boolean mayBeTruncated = unterminated && (setsWatermark || hasWatermarkSegment.get());
     fileRecordCount = 0;
     fileErrorCount = 0;
+    lastItem = null;
     long fileSize = Files.size(file.path());
     String name = file.path().toString();
     try (var input = BoundedInputStream.builder().setPath(file.path()).get();
@@ -212,6 +221,9 @@ public final class Importer {
             problem + "; if it is complete, add one or send --watermark without files");
       }
       messages.println(name + ": warning: " + problem);
+      if (lastItem != null && file.format() != Format.FHIR) {
+        unterminatedFiles.addLastRecord(file.path(), fileSize, fileRecordCount, lastItem);
+      }
     }
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
@@ -221,6 +233,8 @@ public final class Importer {
   /** Saved records are translated too, because the meaning of a row may depend on earlier ones. */
   private void addItem(InputFile file, LoadItem item) {
     fileRecordCount++;
+    lastItem = item;
+    unterminatedFiles.compareRecord(file.path(), fileRecordCount, item);
     boolean failed = item.hasErrors();
     if (++readCount > resumed.recordCount()) {
       if (!item.translation().getObservations().isEmpty()) {

@@ -129,7 +129,7 @@ record LoadItem(
   }
 
   /** Replaces unpaired surrogates, which the cluster refuses. */
-  private static String toWellFormed(String text) {
+  static String toWellFormed(String text) {
     return new String(text.getBytes(UTF_8), UTF_8);
   }
 }

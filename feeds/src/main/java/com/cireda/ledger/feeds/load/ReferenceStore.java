@@ -1,18 +1,16 @@
 package com.cireda.ledger.feeds.load;
 
-import com.cireda.ledger.client.AtomicFiles;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.fhir.MedicationUse;
 import com.cireda.ledger.feeds.fhir.References;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.h2.mvstore.MVStore;
-import org.h2.mvstore.MVStoreException;
 
 /** Keeps the targets of an import's FHIR references on disk, since they grow with its rows. */
 final class ReferenceStore implements AutoCloseable {
@@ -46,33 +44,35 @@ final class ReferenceStore implements AutoCloseable {
   }
 
   /**
-   * Adds this import's uses of Medications to those in {@code historyFile}, and reports each
-   * resource whose Medication this import changed without it.
+   * Saves this import's uses of Medications, and reports each resource whose Medication this import
+   * changed without it.
    */
-  void reportMedicationChanges(Path historyFile, Consumer<FeedRecord> consumer) throws IOException {
-    if (!Files.exists(historyFile) && medicationUses.values().stream().allMatch(String::isEmpty)) {
-      return;
+  void reportMedicationChanges(DependencyClient client, Consumer<FeedRecord> consumer) {
+    client.saveDependencies(
+        Iterables.transform(
+            medicationUses.entrySet(),
+            entry -> createDependency(entry.getKey(), entry.getValue())));
+    client.visitOutdated(
+        Iterables.transform(
+            references.listMedicationVersions(),
+            entry ->
+                new DependencyClient.Target(
+                    LoadItem.computeDigest(entry.getKey()),
+                    LoadItem.computeDigest(entry.getValue()))),
+        (_, use) -> references.findMedicationChange(use).ifPresent(consumer));
+  }
+
+  private static DependencyClient.Dependency createDependency(String resourceUrl, String content) {
+    String recordId = LoadItem.computeDigest(resourceUrl);
+    if (content.isEmpty()) {
+      return new DependencyClient.Dependency(recordId, null, null, null);
     }
-    try (var lockFile =
-            FileChannel.open(
-                Path.of(historyFile + ".lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        var _ = lockFile.lock()) {
-      if (!Files.exists(historyFile)) {
-        AtomicFiles.writeFile(historyFile, new byte[0]);
-      }
-      try (MVStore history = openStore(historyFile)) {
-        Map<String, String> uses = history.openMap("medicationUses");
-        medicationUses.forEach(
-            (url, use) -> uses.compute(url, (_, _) -> use.isEmpty() ? null : use));
-        if (!targets.isEmpty()) {
-          uses.forEach((url, use) -> references.findMedicationChange(url, use).ifPresent(consumer));
-        }
-      } catch (MVStoreException e) {
-        throw new IOException(historyFile + ": " + e.getMessage(), e);
-      }
-    }
+    var use = MedicationUse.parse(content);
+    return new DependencyClient.Dependency(
+        recordId,
+        LoadItem.computeDigest(use.medicationUrl()),
+        LoadItem.computeDigest(use.formatVersion()),
+        content);
   }
 
   Optional<String> findDownloadFailure() {

@@ -26,9 +26,13 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Commits short texts one at a time: MLLP frames and quarantined records. Thread-safe. */
 public final class TextLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TextLoader.class);
+
   private final SourceSession session;
   private final ReadOptions options;
 
@@ -58,7 +62,10 @@ public final class TextLoader {
       try {
         List<QuarantineItem> quarantined =
             commitItems(readItems("mllp", null, Format.HL7V2, frame, options), counts);
-        counts.findWatermark().ifPresent(session.feed()::sendWatermark);
+        counts
+            .findWatermark()
+            .flatMap(session::sendWatermark)
+            .ifPresent(item -> LOGGER.warn("The watermark is held by {}", item));
         return quarantined;
       } catch (IOException e) {
         cause = TextFiles.describeFailure(e, options.getCharset(Format.HL7V2));

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
+import com.cireda.ledger.server.gateway.api.DependencyRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
@@ -46,6 +47,7 @@ final class RoutingTable {
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
+            new DependencyRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),
             new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),

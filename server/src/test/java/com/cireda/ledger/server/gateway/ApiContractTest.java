@@ -248,6 +248,17 @@ class ApiContractTest {
             node.get(source + "/archived-messages", patient.labToken)
                 .listTexts("/messages", "content"))
         .containsExactly("y");
+    node.post(
+        source + "/dependencies",
+        patient.labToken,
+        "{'dependencies': [{'recordId': 'r', 'targetId': 't', 'targetVersion': '1', 'content': 'z'}]}");
+    assertThat(
+            node.post(
+                    source + "/dependencies/lookups",
+                    patient.labToken,
+                    "{'targets': [{'targetId': 't', 'targetVersion': '2'}]}")
+                .listTexts("/dependencies", "content"))
+        .containsExactly("z");
     node.post(source + "/quarantine/q1/resolution", ADMIN, "{'reason': 'A test row'}");
     assertThat(node.get(source, patient.labToken).getText("/quarantinedCount")).isEqualTo("0");
   }

@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.service.api;
 
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.SyncService;
@@ -8,11 +10,13 @@ import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
+import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.core.service.rules.TerminologyService;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +27,7 @@ public final class Ledger {
   private final Cluster cluster;
   private final SyncService sync;
   private final IngestionService ingestion;
+  private final DependencyService dependencies;
   private final SetupService setup;
   private final AccessService access;
   private final IdentityService identity;
@@ -37,6 +42,7 @@ public final class Ledger {
     var transactions = new Transactions(cluster, null);
     sync = new SyncService(cluster, transactions);
     ingestion = new IngestionService(cluster, transactions);
+    dependencies = new DependencyService(transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions);
@@ -76,12 +82,32 @@ public final class Ledger {
     return cluster.getCatalog().getEnvironments().hasFirstReleaseForm(asOf);
   }
 
+  /**
+   * Returns the time of the last restore, if {@code source} has stated no later watermark since.
+   */
+  public OptionalLong findRestoreSinceWatermark(Source source, long asOf) {
+    Catalog catalog = cluster.getCatalog();
+    long restoreTime = catalog.getLostIntervals().findLastRestoreTime(asOf);
+    if (restoreTime == 0 || catalog.getEnvironments().get(asOf).engineVersion() < 3) {
+      return OptionalLong.empty();
+    }
+    Source restored =
+        catalog.getEnvironments().get(restoreTime).sources().get(source.getSourceId());
+    return restored != null && restored.getStatedWatermark() == source.getStatedWatermark()
+        ? OptionalLong.of(restoreTime)
+        : OptionalLong.empty();
+  }
+
   public SyncService getSync() {
     return sync;
   }
 
   public IngestionService getIngestion() {
     return ingestion;
+  }
+
+  public DependencyService getDependencies() {
+    return dependencies;
   }
 
   public SetupService getSetup() {

@@ -15,9 +15,12 @@ import com.cireda.ledger.server.gateway.format.SourceJson;
 import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
+import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Ingestion, and the state of each source. */
 public final class SourceRoutes {
@@ -72,9 +75,7 @@ public final class SourceRoutes {
         answer,
         (json, sources) ->
             json.putObjects(
-                "sources",
-                sources,
-                (_, source) -> SourceJson.writeSource(json, source, answer.asOf())));
+                "sources", sources, (_, source) -> writeSource(json, source, answer.asOf())));
   }
 
   private Reply getSource(Request request) {
@@ -88,7 +89,15 @@ public final class SourceRoutes {
                 new LedgerException(
                     LedgerException.Code.UNKNOWN_SOURCE,
                     "source '" + sourceId + "' is not registered"));
-    return Replies.ofRead(answer, (json, _) -> SourceJson.writeSource(json, source, answer.asOf()));
+    return Replies.ofRead(answer, (json, _) -> writeSource(json, source, answer.asOf()));
+  }
+
+  private void writeSource(JsonWriter json, Source source, long asOf) throws IOException {
+    SourceJson.writeSource(json, source, asOf);
+    OptionalLong restoreTime = ledger.findRestoreSinceWatermark(source, asOf);
+    if (restoreTime.isPresent()) {
+      json.putSystemTime("restoredAt", restoreTime.getAsLong());
+    }
   }
 
   private Reply listQuarantined(Request request) {

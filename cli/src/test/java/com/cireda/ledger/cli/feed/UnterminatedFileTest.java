@@ -1,0 +1,80 @@
+package com.cireda.ledger.cli.feed;
+
+import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** An import without a watermark loads a file that has no final line break. */
+class UnterminatedFileTest {
+  private static final String ROWS =
+      "patientId,recordId,type,system,code,validFrom,value\n@,1,lab,LOINC,33914-3,2026-03-05,105\n";
+
+  @RegisterExtension final FeedFixture feed = new FeedFixture();
+
+  static Stream<Arguments> listFiles() {
+    String order = createMessage("RDE^O11", 1, "PID|1||@\rORC|NW|712\rRXE||860975^^RXNORM");
+    return Stream.of(
+        Arguments.of("csv", ROWS),
+        Arguments.of("hl7", order + createMessage("RDE^O11", 2, "PID|1||@\rORC|CA|7125")),
+        Arguments.of("hl7", order + createMessage("ADT^A40", 2, "PID|1||@a\rMRG|@5")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listFiles")
+  void theCompleteFileFlagsThePatientOfATruncatedRecord(String extension, String text)
+      throws IOException {
+    feed.importText("part." + extension, text.substring(0, text.length() - 2)).requireSuccess();
+    Path complete = feed.writeFile("complete." + extension, text);
+
+    assertThat(
+            feed.runCommand(
+                    "import", "--enroll", "--state-dir", complete.resolveSibling("other"), complete)
+                .exitCode())
+        .isEqualTo(1);
+    List<JsonNode> items = feed.readQuarantine();
+    assertThat(items).singleElement().asString().contains("shorter copy");
+    assertThat(items.getFirst().required("patientIds"))
+        .map(JsonNode::asText)
+        .contains(feed.sourceId);
+    assertThat(feed.runCommand("quarantine replay").output()).contains("still open");
+
+    feed.runCommand(
+            "quarantine resolve",
+            "--reason=corrected",
+            items.getFirst().required("quarantineId").asText())
+        .requireSuccess();
+    feed.runCommand("import", "--enroll", complete);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void aCompleteLastRowIsNotFlaggedWhenItsFileGrows() throws IOException {
+    String text = "\ufeff" + ROWS.strip().replace("\n", "\r\n");
+    for (String version : List.of(text, text, text + "\r\n@,2,lab,LOINC,33914-3,2026-03-06,99")) {
+      feed.importText("a.csv", version).requireSuccess();
+    }
+    assertThat(feed.readFactField("@", "value")).containsExactlyInAnyOrder("105", "99");
+  }
+
+  @Test
+  void aTruncatedNoteFlagsNobody() throws IOException {
+    String text =
+        createMessage(
+            "ORU^R01",
+            1,
+            "PID|1||@\rOBR|1||o|1|||20260305\rOBX|1|NM|33914-3^^LN||24||||||F\rNTE|1||Called");
+    feed.importText("a.hl7", text.substring(0, text.length() - 3)).requireSuccess();
+    feed.importText("a.hl7", text).requireSuccess();
+    assertThat(feed.readFactField("@", "value")).containsExactly("24");
+  }
+}
