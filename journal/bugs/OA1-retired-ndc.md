@@ -6,8 +6,10 @@
 
 **Cause.** A product whose remaining packages agree replaced all earlier package keys.
 
-**Fix.** A package that differs keeps its key. The table does not say which packages a uniform product had, so a product code that
-is reused whole still changes, and a package corrected to match its product keeps its old content until `--replace`.
+**Fix.** A package that differs keeps its key. That first fix missed a product code that is reused whole, and a package that is
+corrected to match its product. An imported table now also lists the packages that its product keys stand for. If a product code names
+another drug, those packages get their own keys and the product keeps its earlier meaning. The stored tables do not say which
+packages they had, so a package of such a code that is newer than the release reads as the earlier drug until the next import.
 
-**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`. Expected to fail:
-`retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`.
+**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`, `#retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`
+and `#packageThatIsCorrectedToMatchItsProductChanges`.

@@ -56,7 +56,10 @@ public final class RxNormImporter {
           }
         });
     addPackages(packages, table);
-    return Terminology.encodeTable(release, table);
+    return Terminology.encodeTable(
+        release,
+        table,
+        packages.keySet().stream().filter(key -> !table.containsKey(key)).sorted().toList());
   }
 
   /** Adds one key for a product whose packages agree, and otherwise one for each package. */

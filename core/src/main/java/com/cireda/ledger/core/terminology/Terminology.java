@@ -33,15 +33,18 @@ public final class Terminology {
   private static final int MAX_COMPOSITION_COUNT = 100_000;
 
   private static final int MAX_INGREDIENT_COUNT = 500;
+  private static final int MAX_PACKAGE_COUNT = 2_000_000;
 
   private final String release;
   private final List<Composition> compositions;
   private final long[] keys;
   private final int[] compositionIndexes;
+  private final List<Long> packageKeyDeltas;
 
   private Terminology(DrugTable table) {
     release = table.getRelease();
     compositions = table.getCompositionsList();
+    packageKeyDeltas = table.getPackageKeyDeltasList();
     keys = new long[table.getKeyDeltasCount()];
     compositionIndexes = new int[keys.length];
     checkTable(table.getCompositionIndexesCount() == keys.length, "its columns differ in length");
@@ -75,6 +78,9 @@ public final class Terminology {
         table.compositions.size() <= MAX_COMPOSITION_COUNT,
         "it exceeds " + MAX_COMPOSITION_COUNT + " compositions");
     checkTable(
+        table.packageKeyDeltas.size() <= MAX_PACKAGE_COUNT,
+        "it exceeds " + MAX_PACKAGE_COUNT + " packages");
+    checkTable(
         table.compositions.stream()
             .allMatch(composition ->
                 composition.getSystemicIngredientsCount() + composition.getTopicalIngredientsCount()
@@ -103,7 +109,17 @@ public final class Terminology {
   }
 
   static ByteString encodeTable(String release, SortedMap<Long, Composition> compositionsByKey) {
+    return encodeTable(release, compositionsByKey, List.of());
+  }
+
+  /** {@code packageKeys} ascend, and are those that the key of their product stands for. */
+  static ByteString encodeTable(
+      String release, SortedMap<Long, Composition> compositionsByKey, List<Long> packageKeys) {
     var table = DrugTable.newBuilder().setRelease(release);
+    for (int index = 0; index < packageKeys.size(); index++) {
+      table.addPackageKeyDeltas(
+          packageKeys.get(index) - (index == 0 ? 0 : packageKeys.get(index - 1)));
+    }
     var indexes = new HashMap<Composition, Integer>();
     long previousKey = 0;
     for (var entry : compositionsByKey.entrySet()) {
@@ -138,12 +154,48 @@ public final class Terminology {
       }
     }
     for (int index = 0; index < keys.length; index++) {
-      // A partial release lacks relations, and must not take an ingredient out of a product.
-      Composition before = earlier.findByKey(keys[index]);
-      Composition after = getComposition(index);
-      merged.put(keys[index], before != null && isProperPart(after, before) ? before : after);
+      merged.put(keys[index], earlier.keepIngredients(keys[index], getComposition(index)));
     }
+    mergePackages(earlier, merged);
     return encodeTable(release, merged);
+  }
+
+  /**
+   * A product code that now names another drug keeps its meaning for the retired packages, so each
+   * package of this release needs its own key.
+   */
+  private void mergePackages(Terminology earlier, SortedMap<Long, Composition> merged) {
+    long packageKey = 0;
+    for (long delta : packageKeyDeltas) {
+      packageKey += delta;
+      long productKey = DrugKeys.getProductKey(packageKey);
+      Composition before = earlier.findByKey(productKey);
+      Composition after = findByKey(productKey);
+      if (after == null) {
+        continue;
+      }
+      if (before != null && isOtherDrug(before, after)) {
+        merged.put(productKey, before);
+      }
+      Composition content =
+          earlier.keepIngredients(packageKey, earlier.keepIngredients(productKey, after));
+      if (content.equals(merged.get(productKey))) {
+        merged.remove(packageKey);
+      } else {
+        merged.put(packageKey, content);
+      }
+    }
+  }
+
+  /** A partial release lacks relations, and must not take an ingredient out of a product. */
+  private Composition keepIngredients(long key, Composition imported) {
+    Composition before = findByKey(key);
+    return before != null && isProperPart(imported, before) ? before : imported;
+  }
+
+  private static boolean isOtherDrug(Composition before, Composition after) {
+    return !collectIngredients(after).containsAll(collectIngredients(before))
+        && !isProperPart(after, before);
   }
 
   public String getRelease() {

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.DrugTable.Composition;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,7 +102,6 @@ class RxNormImporterTest {
   }
 
   @Test
-  @KnownIssue("OA1")
   void retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused() throws IOException {
     Terminology earlier = Terminology.decode(importFiles());
     files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|01111222299|||\n");
@@ -111,7 +110,29 @@ class RxNormImporterTest {
         Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
 
     var retired = new Code(Code.NDC, "01111222201");
-    assertThat(merged.findComposition(retired)).isEqualTo(earlier.findComposition(retired));
+    var current = new Code(Code.NDC, "01111222299");
+    Terminology imported = Terminology.decode(importFiles());
+    for (Terminology table :
+        List.of(merged, Terminology.decode(imported.encodeMergedWith(merged)))) {
+      assertThat(table.findComposition(retired))
+          .isNotNull()
+          .isEqualTo(earlier.findComposition(retired));
+      assertThat(table.findComposition(current))
+          .isNotNull()
+          .isEqualTo(imported.findComposition(current));
+    }
+  }
+
+  @Test
+  void packageThatIsCorrectedToMatchItsProductChanges() throws IOException {
+    Terminology earlier = Terminology.decode(importFiles());
+    files.put("RXNSAT.RRF", files.get("RXNSAT.RRF").replaceAll("12(.*33333044402)", "10$1"));
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    assertThat(merged.findComposition(new Code(Code.NDC, "33333044402")))
+        .isEqualTo(earlier.findComposition(new Code(Code.RXNORM, "10")));
   }
 
   @Test
