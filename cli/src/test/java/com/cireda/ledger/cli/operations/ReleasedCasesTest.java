@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.operations;
 
+import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
@@ -65,6 +66,15 @@ class ReleasedCasesTest {
       cluster.waitUntilHealthy();
 
       String caseName = caseDirectory.getFileName().toString();
+      if (caseName.contains("rule-version-not-superseded")) {
+        // That case edited its rules, so they are not upgraded at the start.
+        assertThat(cluster.waitForStatus(Fixture.NODE_ID, _ -> true).path("warnings").toString())
+            .contains("cireda rules upgrade");
+        assertThat(runCommand("rules", "upgrade", "--dir", directory).errorOutput())
+            .contains("Merge your edits");
+        runCommand("rules", "upgrade", "--dir", directory, "--replace").requireSuccess();
+        cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("warnings").isEmpty());
+      }
       ClusterFile clusterFile = ClusterFile.read(directory);
       try (HttpClient http = FixtureAnswer.createHttpClient(clusterFile)) {
         for (FixtureAnswer answer : answers) {

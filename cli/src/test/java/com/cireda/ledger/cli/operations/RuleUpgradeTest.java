@@ -31,14 +31,25 @@ class RuleUpgradeTest {
       String upgraded = runCommand("rules", "show", "--dir", directory).output();
       assertThat(upgraded).contains("format: 2", "id: metformin-renal\n    version: 12");
       List<JsonNode> earlierAnswers = readEarlierAnswers(directory);
+      String released =
+          earlierAnswers.stream()
+              .filter(answer -> answer.has("bundle"))
+              .toList()
+              .getLast()
+              .required("bundle")
+              .asText();
+      assertThat(released).doesNotContain("format: 2").contains("last.below(45.0)");
 
       Path editedFile = parent.resolve("edited.yaml");
       Files.writeString(
           editedFile,
-          upgraded
-              .replace("version: 12", "version: 13")
+          released
+              .replaceAll("version: \\d+", "version: 13")
               .replace("last.below(45.0)", "last.below(50.0)"));
       runCommand("rules", "activate", "--dir", directory, editedFile).requireSuccess();
+      cluster.stopNode(Fixture.NODE_ID);
+      assertThat(startNode(cluster).path("warnings").toString())
+          .contains("format 1", "cireda rules upgrade");
       assertThat(runCommand("rules", "upgrade", "--dir", directory).errorOutput())
           .contains("Merge your edits");
       runCommand("rules", "upgrade", "--dir", directory, "--replace").requireSuccess();
