@@ -1,14 +1,22 @@
-# U1: The upgrade from 0.1.0 withdraws a recommendation on an oversize chart (open)
+# U1: The upgrade from 0.1.0 withdrew a recommendation on an oversize chart
 
 **Who found it.** `ReleasedChartTest`, when it was added to CI.
 
-**How it showed.** A member has a million readings and a warning. After the upgrade, an action on it gets `withdrawn` instead of
-`applied` or `superseded`. Earlier answers are unchanged.
+**How it showed.** A member has a million readings and a warning. After the upgrade, an action on it got `withdrawn`. With an
+older eGFR of 40 before the readings, a critical alert on 24 became a warning on 40 instead.
 
-**Cause.** Not confirmed. The automatic upgrade raises the rule's version, and the fix of C4 then reissues only if the rule fires
-on the facts in hand. The warning's evidence follows all readings, so it probably lies beyond what is loaded.
+**Cause.** An evaluation loads only the start of such a chart, so later evidence looked replaced, and later retractions were missed.
+That was so in 0.2.0 too. The upgrade now evaluates every member, and the fix of C4 added a second way to lose a recommendation: a new
+rule version was tried only with non-expiring evidence, on which an overdue test is not overdue.
 
-**Fix.** Not attempted yet.
+**Fix.** From engine version 3:
 
-**Test.** `ReleasedChartTest#millionReadings`, expected to fail. Its checks before the verdict still fail the build; the two after
-it are not reached.
+- Each value set has a reserve past the limits, so one flood of readings displaces no other set. That costs at most 16 MiB more per
+  loaded chart, and one more parse of its facts.
+- Cited facts that are still not loaded count as effective until a replacement is seen.
+- A new rule version keeps a recommendation whose rule is unknown if it fires on the cited facts at the time of their version.
+
+Retracting a cited fact that is not loaded withdraws the recommendation, but raises no review, as in 0.2.0.
+
+**Test.** `OversizeChartUpgradeTest`, `EvaluationScenarioTest#newRuleVersionKeepsARecommendationThatItWouldHaveIssued` and
+`ReleasedChartTest#millionReadings`.

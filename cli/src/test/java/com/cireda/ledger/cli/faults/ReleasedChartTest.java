@@ -9,7 +9,6 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.simulator.cluster.ChildProcesses;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import com.cireda.ledger.simulator.run.TemporaryCluster;
-import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -69,15 +68,9 @@ class ReleasedChartTest {
   }
 
   @Test
-  @KnownIssue("U1")
   void millionReadings() throws Exception {
-    LopsidedFeed.Tablet tablet;
-    try {
-      tablet = upgradeMillionReadings();
-      assertNoNodeExited();
-    } catch (AssertionError e) {
-      throw new IllegalStateException("a check other than the known issue's failed", e);
-    }
+    LopsidedFeed.Tablet tablet = upgradeMillionReadings();
+
     assertThat(tablet.uploadActions(1, "")).isIn("applied", "superseded");
     feed.sendRows(1, _ -> feed.createRetraction("a", "w0-0", 2)).requireBody();
     assertThat(

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.EvaluationResult;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberState;
 import com.cireda.ledger.core.model.RecommendationState;
@@ -19,14 +20,17 @@ import com.cireda.ledger.core.rules.RuleInput;
 import com.cireda.ledger.core.rules.RuleOutcome;
 import com.cireda.ledger.core.rules.SetBits;
 import com.cireda.ledger.core.rules.UnknownRecordTable;
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +48,7 @@ final class MemberEvaluation {
   private final MemberState previous;
   private final Timeline timeline;
   private final Set<Cause> causes;
+  private final Set<Identifier> truncatedIdentifiers = new HashSet<>();
   private final MemberState.Builder next;
   private final EvaluationResult.Builder result = EvaluationResult.newBuilder();
   private long validUntil = Long.MAX_VALUE;
@@ -82,18 +87,27 @@ final class MemberEvaluation {
     this.environment = environment;
     this.freshness = freshness;
     member = head.member();
+    for (Identifier identifier : member.getIdentifiersList()) {
+      if (environment.engineVersion() >= 3
+          && ChartLimits.isTruncated(
+              timeline, identifier.getSourceId(), identifier.getPatientId())) {
+        truncatedIdentifiers.add(identifier);
+      }
+    }
     previous = head.state();
     next = previous.toBuilder().setIdentityVersion(member.getIdentityVersion());
   }
 
-  EvaluationResult run(List<Fact> relevantFacts) {
+  EvaluationResult run(List<Fact> loadedFacts) {
+    List<Fact> unloadedFacts = listUnloadedEvidence();
+    List<Fact> relevantFacts = StandingEvidence.putRecords(loadedFacts, unloadedFacts);
     RuleBundle bundle = environment.rules();
     Assessment assessment = evaluateRules(relevantFacts, freshness.getBehindKinds());
     var evaluation =
         Evaluation.newBuilder()
             .setRulesActivatedAt(environment.rulesActivatedAt())
             .setBehindKinds(freshness.behindKindBits())
-            .setRelevantFactCount(relevantFacts.size());
+            .setRelevantFactCount(loadedFacts.size());
     long changedSetBits = computeChangedSetBits(relevantFacts);
     var retainedRuleIds = new HashSet<String>();
     List<Rule> rules = member.getMergedInto().isEmpty() ? bundle.getRules() : List.of();
@@ -138,10 +152,31 @@ final class MemberEvaluation {
       evaluation.setReadSetBits(readSetBits).setCitedRecordBits(citedRecordBits);
       RecordFilters.setRelevantRecords(evaluation, relevantFacts);
     }
-    if (environment.engineVersion() >= 3 && mayHaveUnreadEvidence()) {
+    if (!unloadedFacts.isEmpty()) {
+      evaluation.setHasUnreadEvidence(true);
+    } else if (environment.engineVersion() >= 3 && mayHaveUnreadEvidence()) {
       evaluation.setHasUnreadEvidence(unreadEvidenceFinder.getAsBoolean());
     }
     return result.setState(next.setEvaluation(evaluation)).build();
+  }
+
+  /** A cited fact that is past the limits of a streamed chart has not been replaced. */
+  private List<Fact> listUnloadedEvidence() {
+    if (truncatedIdentifiers.isEmpty()) {
+      return List.of();
+    }
+    return previous.getRecommendationsList().stream()
+        .filter(state -> !state.hasWithdrawal())
+        .map(versionReader)
+        .flatMap(version ->
+            Stream.concat(
+                version.getSupportingList().stream(), version.getContradictingList().stream()))
+        .filter(fact ->
+            Timeline.isFrom(fact, truncatedIdentifiers)
+                && environment.rules().isRelevant(fact)
+                && StandingEvidence.isUnloaded(fact, timeline))
+        .distinct()
+        .toList();
   }
 
   /** A record leaves the value sets by an activation, or by a correction of its code. */
@@ -167,6 +202,7 @@ final class MemberEvaluation {
     Evaluation last = previous.getEvaluation();
     if (!causes.equals(Set.of(Cause.FACTS))
         || last.getReadSetBits() == 0
+        || !truncatedIdentifiers.isEmpty()
         || last.getBehindKinds() != freshness.behindKindBits()
         || freshness.isBehind(Source.Kind.PHARMACY)
         || timeline.mayHaveReplacedSince(last.getSystemTime())) {
@@ -235,7 +271,16 @@ final class MemberEvaluation {
     recordDependencies(inHand);
     if (!(inHand.outcomes().getFirst() instanceof RuleOutcome.Fires)) {
       boolean isSameRule = isLegacy || standing.getRuleVersion() == rule.version();
-      inHand = environment.rules().evaluateStanding(ruleIndex, input, finding, isSameRule);
+      RuleOutcome.Fires confirmed =
+          isSameRule ? finding : confirmFinding(ruleIndex, finding, standing.getSystemTime());
+      inHand =
+          environment
+              .rules()
+              .evaluateStanding(
+                  ruleIndex,
+                  input,
+                  Objects.requireNonNullElse(confirmed, finding),
+                  confirmed != null);
       recordDependencies(inHand);
       if (isSameRule
           && inHand.outcomes().getFirst() instanceof RuleOutcome.Fires fires
@@ -248,6 +293,26 @@ final class MemberEvaluation {
       return true;
     }
     return false;
+  }
+
+  /**
+   * Returns {@code finding} with the conclusion that the active version of its rule draws from its
+   * evidence at {@code issuedAt}, or null if that version does not fire.
+   */
+  private RuleOutcome.@Nullable Fires confirmFinding(
+      int ruleIndex, RuleOutcome.Fires finding, long issuedAt) {
+    List<Fact> cited =
+        Stream.concat(finding.supporting().stream(), finding.contradicting().stream())
+            .filter(environment.rules()::isRelevant)
+            .distinct()
+            .toList();
+    var input =
+        new RuleInput(
+            member.getDemographics(), cited, issuedAt, Set.of(), _ -> finding.supporting());
+    return environment.rules().evaluateFactsInHand(ruleIndex, input, finding).outcomes().getFirst()
+            instanceof RuleOutcome.Fires fires
+        ? fires.withEvidence(finding.supporting(), finding.contradicting())
+        : null;
   }
 
   /** Decides as {@link #reviseStanding} for engine version 1, which kept the version unchanged. */

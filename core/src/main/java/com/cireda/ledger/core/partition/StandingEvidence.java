@@ -70,6 +70,38 @@ final class StandingEvidence {
     return finding.withEvidence(finding.supporting(), contradicting);
   }
 
+  /**
+   * Returns whether {@code timeline} has neither the revision of {@code cited} nor a replacement.
+   */
+  static boolean isUnloaded(Fact cited, Timeline timeline) {
+    String recordId = cited.getRecordId();
+    for (int length = 1; length <= recordId.length(); length++) {
+      var key =
+          new RecordKey(cited.getSourceId(), cited.getPatientId(), recordId.substring(0, length));
+      RecordHistory history = timeline.getRecords().get(key);
+      if (history != null
+          && history.getRevisions().stream()
+              .anyMatch(fact ->
+                  fact.getRecordId().equals(recordId)
+                      ? fact.getRevision() >= cited.getRevision()
+                      : fact.getPrefix() && fact.getRevision() > cited.getRevision())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns {@code facts} with {@code added} in place of the other facts of their records. */
+  static List<Fact> putRecords(List<Fact> facts, List<Fact> added) {
+    if (added.isEmpty()) {
+      return facts;
+    }
+    Set<RecordKey> addedKeys = added.stream().map(RecordKey::of).collect(Collectors.toSet());
+    return Stream.concat(
+            facts.stream().filter(fact -> !addedKeys.contains(RecordKey.of(fact))), added.stream())
+        .toList();
+  }
+
   private static Fact resolveVariant(Fact fact, Timeline timeline) {
     RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
     return history == null ? fact : history.resolveVariant(fact);

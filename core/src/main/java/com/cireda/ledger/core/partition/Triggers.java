@@ -5,7 +5,9 @@ import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.Cause;
 import com.cireda.ledger.core.model.Evaluation;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.rules.RuleBundle;
 import com.cireda.ledger.core.timeline.ChartChanges;
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.StoredChart;
@@ -47,7 +49,18 @@ public final class Triggers {
       StoredChart chart, long chartTime, Environment environment, Iterable<String> citedRecordIds) {
     StoredChart narrowed =
         chart.narrowToRecords(citedRecordIds, 0, chartTime, environment.rules()::isRelevant);
-    return environment.engineVersion() == 1 ? narrowed : narrowed.loadWithinLimits();
+    return switch (environment.engineVersion()) {
+      case 1 -> narrowed;
+      case 2 -> narrowed.loadWithinLimits();
+      default -> narrowed.loadWithinLimits(fact -> findReserveGroup(fact, environment.rules()));
+    };
+  }
+
+  /** Groups facts by their first value set. Prefix retractions and all others have a group each. */
+  private static int findReserveGroup(Fact fact, RuleBundle rules) {
+    return fact.getPrefix()
+        ? -1
+        : Long.numberOfTrailingZeros(rules.isRelevant(fact) ? rules.computeSetBits(fact) : 0);
   }
 
   /** As {@link #findChanges}, in bounded memory for a chart of any size. */
@@ -126,6 +139,16 @@ public final class Triggers {
   private static boolean hasUnreadChange(
       Evaluation evaluation, Environment environment, Timeline timeline) {
     long evaluatedAt = evaluation.getSystemTime();
+    // A row of a truncated chart may replace a cited fact that is not loaded.
+    if (evaluation.getHasUnreadEvidence()
+        && timeline.getRecords().values().stream()
+            .map(history -> history.getRevisions().getLast())
+            .anyMatch(fact ->
+                fact.getSystemTime() > evaluatedAt
+                    && ChartLimits.isTruncated(
+                        timeline, fact.getSourceId(), fact.getPatientId()))) {
+      return true;
+    }
     if (!timeline.mayHaveReplacedSince(evaluatedAt)) {
       return false;
     }

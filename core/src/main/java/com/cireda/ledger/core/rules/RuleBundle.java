@@ -73,8 +73,8 @@ public interface RuleBundle {
   /**
    * As {@link #evaluateFactsInHand}, but the supporting facts of {@code standing} do not expire. If
    * the rule still does not fire although they are all effective, and {@code isSameRule} says that
-   * this version of it issued {@code standing}, the outcome is {@code standing} with its evidence
-   * updated.
+   * this version of it issued {@code standing} or would have, the outcome is {@code standing} with
+   * its evidence updated.
    */
   Assessment evaluateStanding(
       int ruleIndex, RuleInput input, RuleOutcome.Fires standing, boolean isSameRule);

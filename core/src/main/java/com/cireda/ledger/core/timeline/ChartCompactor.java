@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the blocks that follow a chart's sealed segments into bounded segments, without
@@ -31,10 +32,17 @@ final class ChartCompactor {
   private ChartOutline.Block.Builder openBlock = ChartOutline.Block.newBuilder();
   private int openSegmentBytes;
   private int byteCount;
+  private @Nullable ChartReserve reserve;
 
   /** Starts a chart that has no sealed segments. */
   ChartCompactor() {
     this(ChartIndex.getDefaultInstance(), new FactSet());
+  }
+
+  /** Starts a chart that is only read, and may exceed the limits by {@code reserve}. */
+  ChartCompactor(ChartReserve reserve) {
+    this();
+    this.reserve = reserve;
   }
 
   ChartCompactor(KeyValueReader reader, String holder, ChartIndex sealed) {
@@ -96,7 +104,14 @@ final class ChartCompactor {
                   ChartIndex.Usage.newBuilder()
                       .setIdentifier(identifier)
                       .setFirstFactIndex(facts.size()));
-      if (!addFact(systemTime, fact, origin, usage, hasSpace(usage, isArrival))) {
+      ChartReserve.Quota quota = reserve == null ? null : reserve.assignQuota(fact);
+      if (addFact(systemTime, fact, origin, usage, hasSpace(usage, isArrival))) {
+        continue;
+      }
+      if (quota != null && quota.hasSpace()) {
+        quota.useBytes(fact.size());
+        var _ = addFact(systemTime, fact, origin, usage, true);
+      } else {
         long firstArrival = origin.getSystemTime() == 0 ? systemTime : origin.getSystemTime();
         onRefused.accept(
             Messages.parse(Fact.parser(), fact).toBuilder().setSystemTime(firstArrival).build());

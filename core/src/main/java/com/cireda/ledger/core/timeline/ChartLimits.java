@@ -22,6 +22,7 @@ public final class ChartLimits {
   public static final int MAX_IDENTIFIER_BYTES = 32 << 20;
 
   private static final String QUARANTINE_ID = "cireda-chart-limit";
+  private static final String MARKER_RECORD_ID = '\u0001' + QUARANTINE_ID;
 
   private ChartLimits() {}
 
@@ -30,11 +31,16 @@ public final class ChartLimits {
     return Fact.newBuilder()
         .setSourceId(sourceId)
         .setPatientId(patientId)
-        .setRecordId('\u0001' + QUARANTINE_ID)
+        .setRecordId(MARKER_RECORD_ID)
         .setRevision(1)
         .setQuarantineId(QUARANTINE_ID)
         .setDisplay("Rows past the chart's size limit")
         .build();
+  }
+
+  /** Returns whether {@code timeline} lacks rows of an identifier because of the limits. */
+  public static boolean isTruncated(Timeline timeline, String sourceId, String patientId) {
+    return timeline.getRecords().containsKey(new RecordKey(sourceId, patientId, MARKER_RECORD_ID));
   }
 
   /**

@@ -14,6 +14,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,10 +106,19 @@ public record StoredChart(@Nullable Iterable<byte[]> streamedSegments, List<byte
    * stands for the others of an identifier.
    */
   public StoredChart loadWithinLimits() {
+    return loadStreamedFacts(ChartCompactor::new);
+  }
+
+  /** As {@link #loadWithinLimits()}, with a {@link ChartReserve} for each of a few groups. */
+  public StoredChart loadWithinLimits(ToIntFunction<Fact> groupFunction) {
+    return loadStreamedFacts(() -> new ChartCompactor(new ChartReserve(groupFunction)));
+  }
+
+  private StoredChart loadStreamedFacts(Supplier<ChartCompactor> compactorFactory) {
     if (streamedSegments == null) {
       return this;
     }
-    var compactor = new ChartCompactor();
+    ChartCompactor compactor = compactorFactory.get();
     for (byte[] segment : streamedSegments) {
       listBlocks(segment).forEach(block -> compactor.addBlock(block, true, _ -> {}));
     }

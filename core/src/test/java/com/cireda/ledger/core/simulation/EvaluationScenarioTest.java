@@ -156,6 +156,23 @@ class EvaluationScenarioTest {
   }
 
   @Test
+  void newRuleVersionKeepsARecommendationThatItWouldHaveIssued() {
+    scenario.ingestFacts("m", "w order rx:855332 200 to=-1; a lab loinc:6301-6 100 value=2.4");
+    assertThat(scenario.formatStanding("m", "inr-overdue")).isEqualTo("1 warning +w +a");
+    scenario.advanceClock(3, "pharmacy");
+
+    scenario
+        .ledger
+        .getRules()
+        .activateBundle(
+            ROOT,
+            RuleBundles.readBundledSource()
+                .replaceFirst("(id: inr-overdue\\s+version:) 2", "$1 3"));
+
+    assertThat(scenario.formatStanding("m", "inr-overdue")).isEqualTo("2 warning +w +a");
+  }
+
+  @Test
   void previewListsReclassificationsButNotPendingChanges() {
     scenario.ingestFacts("m", "c condition icd:E11.9 90; d fill sct:710809001 5");
     assertThat(scenario.formatStanding("m", "statin-gap")).isEqualTo("none");
