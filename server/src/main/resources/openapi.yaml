@@ -4,7 +4,7 @@ info:
   version: "1"
   description: |
     Every node serves this API. Every write to the ledger is atomic and answers with its
-    `systemTime`, and all but `advanceClock` are idempotent.
+    `systemTime`, and is idempotent, given an `Idempotency-Key` where it takes one.
     The roles that may call an operation are listed in its security requirement; a device or a
     source may only name itself in a path.
 
@@ -115,7 +115,7 @@ paths:
       - $ref: "#/components/parameters/sourceId"
     get:
       operationId: listQuarantined
-      summary: Open quarantine items, which hold the source's watermark
+      summary: Open quarantine items, which flag their patients or else hold the source's watermark
       security: [token: [admin, auditor, steward, source]]
       parameters:
         - $ref: "#/components/parameters/asOf"
@@ -858,7 +858,7 @@ paths:
   /v1/admin/clock:
     post:
       operationId: advanceClock
-      summary: Advance a simulated clock; the only write that is not idempotent
+      summary: Advance a simulated clock; a resend without the `Idempotency-Key` advances it again
       security: [token: [admin]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"

@@ -366,6 +366,17 @@ class SplitTest {
   }
 
   @Test
+  void accessToAMergedMemberIsAuditedUnderItsSurvivor() {
+    ledger.mergeMember("b", "a");
+    Principal device = ledger.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+
+    ledger.ledger.getSetup().grantUnscheduledAccess(device, "b", "urgent");
+
+    assertThat(ledger.ledger.getReads().listAudit(ROOT, "a", FIRST_PAGE).items())
+        .anyMatch(record -> record.getDetail().equals("urgent"));
+  }
+
+  @Test
   void membersThatShareANumberAfterASplitAreDuplicates() {
     ledger.mergeMember("b", "a");
     ledger.sendStatement(null, "ehr", createUpdate("a", MARY, "medicareNumber:1"));

@@ -42,6 +42,8 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
 
   /** Adds the count, the audit record and any review item. A member counts once in the window. */
   Proposal addRecords(Snapshot snapshot, Proposal proposal) {
+    // The package of a merged member is its survivor's.
+    String survivorId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
     proposal.claimExclusive(ClaimKeys.hashRecentAccesses(device.id()));
     List<RecentAccesses.Access> recent =
         snapshot.catalog().getCredentials().listRecentAccesses(device.id()).stream()
@@ -68,9 +70,9 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
           .setTime(snapshot.asOf());
       if (recent.size() >= MAX_USUAL_COUNT) {
         proposal
-            .editSlice(snapshot.catalog().getPartition(memberId))
+            .editSlice(snapshot.catalog().getPartition(survivorId))
             .getAccessReviewBuilder()
-            .setMemberId(memberId)
+            .setMemberId(survivorId)
             .addItemsBuilder()
             .setCause(ReviewItem.Cause.UNUSUAL_ACCESS)
             .setDeviceId(device.id())
@@ -78,6 +80,7 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
             .setAccessCount(recent.size() + 1);
       }
     }
-    return Transactions.addAudit(proposal, snapshot, device, "unscheduledAccess", memberId, reason);
+    return Transactions.addAudit(
+        proposal, snapshot, device, "unscheduledAccess", survivorId, reason);
   }
 }
