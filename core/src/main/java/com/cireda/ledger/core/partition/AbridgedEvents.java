@@ -1,13 +1,18 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.model.AbridgedEvent;
-import com.cireda.ledger.core.model.DecidedAction;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.ActionBatch;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.storage.WireWriter;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /** Copies of large events without their long texts, which an {@link ActionScan} reads instead. */
 final class AbridgedEvents {
@@ -25,19 +30,22 @@ final class AbridgedEvents {
       return;
     }
     MemberEvent event = FlatEvent.parseMessage(row);
-    var copy =
-        AbridgedEvent.newBuilder()
-            .setSystemTime(event.getSystemTime())
-            .setDeviceId(event.getDeviceId())
-            .setPreviousDecisionTime(previousDecisionTime);
-    for (DecidedAction decided :
+    String memberId = Keys.decodeId(sync.memberKey());
+    List<Action> actions =
         ActionBatches.unpackActions(
-            Keys.decodeId(sync.memberKey()),
-            event,
-            verdict -> verdict.getReason() == Verdict.Reason.APPLIED)) {
-      copy.addActions(
-          decided.toBuilder().setAction(ActionReviews.abridgeText(decided.getAction())));
-    }
+                memberId, event, verdict -> verdict.getReason() == Verdict.Reason.APPLIED)
+            .stream()
+            .map(decided -> ActionReviews.abridgeText(decided.getAction()))
+            .toList();
+    var packed = new WireWriter(MIN_ACTION_BYTES);
+    int citationCount =
+        Arrays.stream(ActionBatches.packActions(memberId, actions, packed)).max().orElse(-1) + 1;
+    var copy = AbridgedEvent.newBuilder().setPreviousDecisionTime(previousDecisionTime);
+    copy.getEventBuilder()
+        .setSystemTime(event.getSystemTime())
+        .setDeviceId(event.getDeviceId())
+        .setActions(ActionBatch.newBuilder().setPacked(packed.toSpan().toByteString()))
+        .addAllVerdicts(Collections.nCopies(citationCount, Verdict.getDefaultInstance()));
     byte[] value = copy.build().toByteArray();
     if (value.length < row.length / 2) {
       context

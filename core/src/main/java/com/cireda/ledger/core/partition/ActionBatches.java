@@ -10,9 +10,12 @@ import com.cireda.ledger.core.storage.ByteSpan;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.WireReader;
 import com.cireda.ledger.core.storage.WireWriter;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -26,6 +29,8 @@ import java.util.function.Predicate;
  * A remainder is a serialized {@link Action} with the fields that nothing else holds.
  */
 public final class ActionBatches {
+
+  record CountedAction(DecidedAction action, int count) {}
 
   private ActionBatches() {}
 
@@ -78,6 +83,40 @@ public final class ActionBatches {
           .filter(action -> filter.test(action.getVerdict()))
           .toList();
     }
+    return unpackSelected(
+        memberId, event, citationIndex -> filter.test(event.getVerdicts(citationIndex)));
+  }
+
+  /**
+   * Lists in sequence order each citation's last action, with the count of the citation's actions.
+   * An event of storage format 1 lists every action.
+   */
+  static List<CountedAction> countActions(String memberId, MemberEventOrBuilder event) {
+    if (event.getActions().getPacked().isEmpty()) {
+      return Lists.transform(unpackColumns(event), action -> new CountedAction(action, 1));
+    }
+    int[] totalCounts = new int[event.getVerdictsCount()];
+    var _ =
+        unpackSelected(
+            memberId,
+            event,
+            citationIndex -> {
+              totalCounts[citationIndex]++;
+              return false;
+            });
+    int[] seenCounts = new int[totalCounts.length];
+    var counts = new ArrayList<Integer>();
+    List<DecidedAction> lastActions =
+        unpackSelected(
+            memberId,
+            event,
+            index -> ++seenCounts[index] == totalCounts[index] && counts.add(totalCounts[index]));
+    return Streams.zip(lastActions.stream(), counts.stream(), CountedAction::new).toList();
+  }
+
+  /** Calls {@code selector} once per action, in sequence order, with the index of its citation. */
+  private static List<DecidedAction> unpackSelected(
+      String memberId, MemberEventOrBuilder event, IntPredicate selector) {
     var input = new WireReader(ByteSpan.of(event.getActions().getPacked().toByteArray()));
     var codec = new CitationCodec();
     var citedIds = new Action[(int) input.readVarint()];
@@ -89,7 +128,7 @@ public final class ActionBatches {
       sequence += input.readVarint();
       long time = codec.readOccurredAt(input);
       ByteSpan remainder = input.readBytes();
-      if (!filter.test(event.getVerdicts(citationIndex))) {
+      if (!selector.test(citationIndex)) {
         continue;
       }
       var action = citedIds[citationIndex].toBuilder().setKindValue(kind);

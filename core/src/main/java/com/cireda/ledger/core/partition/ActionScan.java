@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.DecidedAction;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.Verdict;
+import com.cireda.ledger.core.partition.ActionBatches.CountedAction;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -14,11 +15,10 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.PeekingIterator;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -36,6 +36,13 @@ final class ActionScan {
   private static final int MAX_UNABRIDGED_EVENT_BYTES = 8 << 20;
 
   private static final ScanLimit EVENT_BATCH = new ScanLimit(64, 1 << 20);
+
+  interface Visitor {
+    /** If false, the newest action of a citation stands for the others of its event. */
+    boolean needsEachAction();
+
+    void visitAction(MemberEvent event, DecidedAction decided, int actionCount);
+  }
 
   private final KeyValueReader reader;
   private final String memberId;
@@ -58,7 +65,7 @@ final class ActionScan {
   /**
    * Visits the actions before {@code beforeTime}, newest first, until {@code maxBytes} are read.
    */
-  void visitActions(long beforeTime, BiConsumer<MemberEvent, DecidedAction> visitor) {
+  void visitActions(long beforeTime, Visitor visitor) {
     long earliestTime = findEarliestTime();
     long endTime = beforeTime;
     while (endTime > earliestTime
@@ -73,7 +80,8 @@ final class ActionScan {
         Iterators.peekingIterator(
             AbridgedEvents.scanCopies(reader, memberId, earliestTime, endTime).iterator());
     while (endTime > earliestTime && remainingBytes > 0) {
-      long startTime = copies.hasNext() ? copies.peek().getSystemTime() + 1 : earliestTime;
+      long startTime =
+          copies.hasNext() ? copies.peek().getEvent().getSystemTime() + 1 : earliestTime;
       endTime =
           startTime < endTime
               ? visitEvents(startTime, endTime, visitor)
@@ -82,8 +90,7 @@ final class ActionScan {
   }
 
   /** Visits a batch of the newest events in the range, and returns the end time of the next. */
-  private long visitEvents(
-      long startTime, long endTime, BiConsumer<MemberEvent, DecidedAction> visitor) {
+  private long visitEvents(long startTime, long endTime, Visitor visitor) {
     long nextEndTime = startTime;
     for (Row row :
         reader.scan(
@@ -95,7 +102,7 @@ final class ActionScan {
       remainingBytes -= row.value().length;
       eventBytes += row.value().length;
       MemberEvent event = FlatEvent.parseMessage(row.value());
-      visitEvent(event, ActionBatches.unpackActions(memberId, event), visitor);
+      visitEvent(event, visitor);
       nextEndTime =
           Math.min(
               event.getSystemTime(), FlatState.of(event.getState()).findLastDecisionTime() + 1);
@@ -104,13 +111,9 @@ final class ActionScan {
   }
 
   /** Returns the end time of the next batch. */
-  private long visitCopy(AbridgedEvent copy, BiConsumer<MemberEvent, DecidedAction> visitor) {
+  private long visitCopy(AbridgedEvent copy, Visitor visitor) {
     remainingBytes -= copy.getSerializedSize();
-    var event =
-        MemberEvent.newBuilder()
-            .setSystemTime(copy.getSystemTime())
-            .setDeviceId(copy.getDeviceId());
-    visitEvent(event.build(), copy.getActionsList(), visitor);
+    visitEvent(copy.getEvent(), visitor);
     return copy.getPreviousDecisionTime() + 1;
   }
 
@@ -139,17 +142,28 @@ final class ActionScan {
     return earliestTime;
   }
 
-  private void visitEvent(
-      MemberEvent event,
-      List<DecidedAction> actions,
-      BiConsumer<MemberEvent, DecidedAction> visitor) {
-    for (DecidedAction decided : actions.reversed()) {
-      remainingBytes -= ACTION_COST_BYTES;
-      if (decided.getVerdict().getReason() == Verdict.Reason.APPLIED
-          && isSelectedByVersion.computeIfAbsent(
-              VersionId.of(memberId, decided.getAction()), id -> filter.test(readVersion(id)))) {
-        visitor.accept(event, decided);
+  private void visitEvent(MemberEvent event, Visitor visitor) {
+    var selected = new ArrayList<CountedAction>();
+    for (CountedAction counted : ActionBatches.countActions(memberId, event).reversed()) {
+      remainingBytes -= (long) ACTION_COST_BYTES * counted.count();
+      if (isSelected(counted.action())) {
+        selected.add(counted);
       }
     }
+    if (selected.isEmpty() || !visitor.needsEachAction()) {
+      selected.forEach(counted -> visitor.visitAction(event, counted.action(), counted.count()));
+      return;
+    }
+    for (DecidedAction decided : ActionBatches.unpackActions(memberId, event).reversed()) {
+      if (isSelected(decided)) {
+        visitor.visitAction(event, decided, 1);
+      }
+    }
+  }
+
+  private boolean isSelected(DecidedAction decided) {
+    return decided.getVerdict().getReason() == Verdict.Reason.APPLIED
+        && isSelectedByVersion.computeIfAbsent(
+            VersionId.of(memberId, decided.getAction()), id -> filter.test(readVersion(id)));
   }
 }

@@ -76,9 +76,21 @@ final class AppliedActions {
     var scan = new ActionScan(reader, memberId, filter, maxScannedBytes);
     scan.visitActions(
         beforeTime,
-        (event, decided) -> {
-          VersionId id = VersionId.of(memberId, decided.getAction());
-          offerAction(id, event.getDeviceId(), 1, () -> joinWithVersion(scan, id, event, decided));
+        new ActionScan.Visitor() {
+          @Override
+          public boolean needsEachAction() {
+            return byteCount < maxBytes / 2;
+          }
+
+          @Override
+          public void visitAction(MemberEvent event, DecidedAction decided, int actionCount) {
+            VersionId id = VersionId.of(memberId, decided.getAction());
+            Supplier<AppliedAction> factory = () -> joinWithVersion(scan, id, event, decided);
+            offerAction(id, event.getDeviceId(), 1, factory);
+            if (actionCount > 1) {
+              offerAction(id, event.getDeviceId(), actionCount - 1, factory);
+            }
+          }
         });
     return this;
   }

@@ -12,6 +12,8 @@ import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.partition.InheritanceRead;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -20,10 +22,14 @@ import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.StandingVersions;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.RowScanner;
+import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -34,14 +40,17 @@ import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.common.reflect.Reflection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -279,6 +288,47 @@ class LargeRowTest {
                 .items())
         .map(item -> ((ExplainedReview) item).review().action().action().getSequence())
         .isEqualTo(appliedSequences);
+  }
+
+  @Test
+  void retractionCountsTheActionsPastTheLimitUnderTheirOwnVersions() {
+    long sequence = 0;
+    for (int version = 1; version <= 2; version++) {
+      PackageView view = syncDevice(List.of(), List.of()).packages().getFirst();
+      for (int sync = 0; sync < (version == 1 ? 2 : 50); sync++) {
+        var actions = new ArrayList<Action>();
+        for (int index = 0; index < 1000; index++) {
+          actions.add(
+              createAction(++sequence, view)
+                  .setRecommendationVersion(version)
+                  .setInvalidCause(index % 100 == 0 ? "invalid" : "")
+                  .build());
+        }
+        syncDevice(actions, List.of());
+      }
+      ingestFact(createFact("m0", Fact.Type.MEDICATION_ORDER, 1).setRecordId("order" + version));
+    }
+    ingestFact(createFact("m0", Fact.Type.ALLERGY, 2).setStatus(Fact.Status.RETRACTED));
+    syncDevice(List.of(), List.of());
+
+    List<ReviewItem> items =
+        Streams.stream(
+                RowScanner.parseRows(
+                    ReviewItems.parser(),
+                    new Transactions(gateway, null)
+                        .beginRead(ROOT, OptionalLong.empty())
+                        .scanRows(Table.REVIEWS, "m0", Keys.FIRST, Keys.LAST)))
+            .flatMap(row -> row.getItemsList().stream())
+            .filter(ReviewItem::hasAction)
+            .toList();
+    assertThat(items).hasSizeLessThan(49_500);
+    assertThat(
+            items.stream()
+                .collect(
+                    Collectors.groupingBy(
+                        item -> item.getAction().getAction().getRecommendationVersion(),
+                        Collectors.summingLong(item -> 1 + item.getOmittedCount()))))
+        .isEqualTo(Map.of(1, 1980L, 2, 49_500L));
   }
 
   private static long countBytes(List<?> rows) {
