@@ -12,8 +12,10 @@ import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
@@ -154,6 +156,21 @@ public final class Directory {
     return patientPairs.get(Keys.encode(pairId), asOf);
   }
 
+  /**
+   * Lists the ids of the pairs with {@code patientId} that have {@code merged_ids}, at any time.
+   */
+  public Iterable<String> scanMergedIds(String sourceId, String patientId) {
+    byte[] prefix = Keys.encode(sourceId, patientId);
+    return Iterables.transform(
+        RowScanner.scanRows(
+            patientPairs.reader(),
+            Table.MERGED_PATIENT_IDS,
+            prefix,
+            Keys.getPrefixEnd(prefix),
+            false),
+        row -> Keys.decodeId(row.value()));
+  }
+
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     for (Member member : change.getMembersList()) {
       members.put(writer, Keys.encode(member.getMemberId()), systemTime, member.toByteString());
@@ -173,6 +190,12 @@ public final class Directory {
     if (change.hasPatientPair()) {
       PatientPair pair = change.getPatientPair();
       patientPairs.put(writer, Keys.encode(pair.getPairId()), systemTime, pair.toByteString());
+      for (int index = 0; index < pair.getMergedIdsCount(); index++) {
+        Identifier id = pair.getMergedIds(index);
+        String otherId = pair.getMergedIds(1 - index).getPatientId();
+        byte[] key = Keys.append(Keys.encode(id.getSourceId(), id.getPatientId()), otherId);
+        writer.put(Table.MERGED_PATIENT_IDS, key, Keys.encode(otherId));
+      }
     }
     if (change.hasIdentityChange()) {
       identityChangedAt = systemTime;

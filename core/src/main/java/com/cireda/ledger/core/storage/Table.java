@@ -82,6 +82,10 @@ public enum Table {
   SOURCE_PATIENTS(54),
   /** Catalog: pair id to a history of {@code PatientPair}. */
   PATIENT_PAIRS(62),
+  /**
+   * Catalog: source, patient id and each id that the source has ever merged it with, to that id.
+   */
+  MERGED_PATIENT_IDS(61),
   /** Catalog: request id to a {@code PatientReply} that is not empty. */
   PATIENT_REPLIES(46),
   /** Catalog: strong identifier to a history of {@code StrongIdHolders}. */

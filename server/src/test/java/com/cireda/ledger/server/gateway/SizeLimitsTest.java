@@ -19,6 +19,24 @@ class SizeLimitsTest {
     this.node = node;
   }
 
+  @Test
+  void mergedIdsFollowAChainInBothDirectionsButNoLink() {
+    var patient = new TestPatient(node, "chain0");
+    for (int index = 1; index <= 5; index++) {
+      node.post(
+          "/v1/sources/chain0-lab/identity-events",
+          patient.labToken,
+          "{'kind': '%s', 'patientId': 'chain%d', 'otherPatientId': 'chain%d', 'occurredAt': '2020-01-01T00:00:00Z'}"
+              .formatted(index == 5 ? "link" : "merge", index - 1, index));
+    }
+    assertThat(
+            node.get("/v1/sources/chain0-lab/patients/chain1/merged-ids", ADMIN)
+                .json()
+                .required("patientIds"))
+        .map(JsonNode::asText)
+        .containsExactly("chain0", "chain2", "chain3", "chain4");
+  }
+
   /** The record directory repeats each row that has a {@code reissueRevision}. */
   @Test
   void batchWithinTheBodyLimitWhoseEntryIsTooLargeGets413() {

@@ -16,8 +16,6 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
 import com.google.common.base.Utf8;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -76,24 +74,9 @@ record IdentityEvents(Snapshot snapshot, String sourceId) {
    */
   List<String> listMergedIds(String patientId, long eventSecond) {
     Member member = findMember(patientId);
-    if (member == null) {
-      return List.of();
-    }
-    var remainingIds = new LinkedHashSet<>(member.getIdentifiersList());
-    remainingIds.removeIf(
-        other -> !other.getSourceId().equals(sourceId) || other.getPatientId().equals(patientId));
-    var pairs = new PatientPairs(snapshot, sourceId);
-    List<String> mergedIds = new ArrayList<>(List.of(patientId));
-    for (int index = 0; index < mergedIds.size(); index++) {
-      for (Iterator<Identifier> others = remainingIds.iterator(); others.hasNext(); ) {
-        String otherId = others.next().getPatientId();
-        if (PatientPairs.isMerged(pairs.getPair(mergedIds.get(index), otherId), eventSecond)) {
-          mergedIds.add(otherId);
-          others.remove();
-        }
-      }
-    }
-    return mergedIds.subList(1, mergedIds.size());
+    return member == null
+        ? List.of()
+        : MergedIds.listIds(snapshot, member, toIdentifier(patientId), eventSecond);
   }
 
   Identifier toIdentifier(String patientId) {

@@ -95,6 +95,10 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     boolean isMerge = added.getKind() == PatientPair.Kind.MERGE;
     PatientPair.Builder updated = pair.toBuilder();
     if (isMerge) {
+      updated.clearMergedIds();
+      Stream.of(event.patientId(), event.otherPatientId())
+          .sorted()
+          .forEach(id -> updated.addMergedIdsBuilder().setSourceId(sourceId).setPatientId(id));
       updated.setFirstMergedAt(pair.hasMergedAt() ? Math.min(time, pair.getFirstMergedAt()) : time);
       if (pair.hasMergedAt() && truncateToSecond(time) <= pair.getMergedAt()) {
         return new Update(updated.build(), false);

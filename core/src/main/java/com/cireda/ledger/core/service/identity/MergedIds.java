@@ -1,0 +1,53 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.collect.FluentIterable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Follows a source's merges among the patient ids of one member. */
+final class MergedIds {
+  private MergedIds() {}
+
+  /** Returns the other ids, nearest first and then in the order of the member's identifiers. */
+  static List<String> listIds(
+      Snapshot snapshot, Member member, Identifier start, long eventSecond) {
+    Directory directory = snapshot.catalog().getDirectory();
+    long upgradeTime =
+        Math.min(snapshot.asOf(), snapshot.catalog().getEnvironments().findEngineStartTime(3));
+    var indexesByRemainingId = new HashMap<String, Integer>();
+    // Earlier engine versions did not index merges, so any two ids of their time may be a pair.
+    var unindexedIds = new LinkedHashSet<String>();
+    for (Identifier identifier : member.getIdentifiersList()) {
+      if (identifier.getSourceId().equals(start.getSourceId())) {
+        indexesByRemainingId.put(identifier.getPatientId(), indexesByRemainingId.size());
+        if (directory.getLinkedMemberId(identifier, upgradeTime) != null) {
+          unindexedIds.add(identifier.getPatientId());
+        }
+      }
+    }
+    indexesByRemainingId.remove(start.getPatientId());
+    var pairs = new PatientPairs(snapshot, start.getSourceId());
+    var mergedIds = new ArrayList<>(List.of(start.getPatientId()));
+    for (int index = 0; index < mergedIds.size() && !indexesByRemainingId.isEmpty(); index++) {
+      String id = mergedIds.get(index);
+      for (String otherId :
+          FluentIterable.from(directory.scanMergedIds(start.getSourceId(), id))
+              .append(unindexedIds.contains(id) ? unindexedIds : List.of())
+              .filter(indexesByRemainingId::containsKey)
+              .toSortedList(Comparator.comparing(indexesByRemainingId::get))) {
+        if (PatientPairs.isMerged(pairs.getPair(id, otherId), eventSecond)
+            && indexesByRemainingId.remove(otherId) != null) {
+          mergedIds.add(otherId);
+        }
+      }
+    }
+    return mergedIds.subList(1, mergedIds.size());
+  }
+}
