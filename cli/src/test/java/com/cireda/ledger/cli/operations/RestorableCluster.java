@@ -1,0 +1,102 @@
+package com.cireda.ledger.cli.operations;
+
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.Facts;
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Member;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.client.transport.Transport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+
+/** One embedded node, which a test can replace with a restore of its last backup. */
+final class RestorableCluster implements AutoCloseable {
+  private final Path directory;
+  private final Instant startTime = Instant.now();
+  private EmbeddedCluster cluster;
+  private AdminClient admin;
+  private String backupPath;
+  private int nameCount;
+
+  RestorableCluster(Path directory) throws IOException {
+    this.directory = directory;
+    startCluster("configure", "--partitions=2", "--memory-budget-mib=64");
+  }
+
+  AdminClient getAdmin() {
+    return admin;
+  }
+
+  Path getDirectory() {
+    return cluster.getDirectory();
+  }
+
+  Transport getTransport() {
+    return cluster.getTransport();
+  }
+
+  /** Enrols a member with an alert, whom the clinician of the same {@code id} visits. */
+  void createCaseload(String id) {
+    admin.putSource("lab", Source.of("lab"));
+    admin.enrollMembers(
+        List.of(new Member(id, id, "1950", "female", null, List.of(new Identifier("lab", id)))));
+    admin.post(
+        "/v1/visits",
+        Map.of(
+            "visits",
+            List.of(Map.of("visitId", id, "clinicianId", id, "memberId", id, "start", startTime))));
+    sendEgfr(id, 1);
+  }
+
+  /** Each {@code revision} supersedes the member's alert. */
+  void sendEgfr(String memberId, int revision) {
+    var facts = new Facts(memberId, startTime);
+    new FeedClient(getTransport(), "lab", admin.getSourceToken("lab"))
+        .sendBatch(
+            ObservationBatch.of(
+                List.of(
+                    facts.createOrder(Facts.METFORMIN),
+                    facts.createEgfr(revision, 25 - revision / 100.0)),
+                null));
+  }
+
+  void createBackup() {
+    backupPath =
+        CommandResult.runCommand(
+                "cluster", "backup", "--dir", getDirectory(), "--node=n1", "b" + ++nameCount)
+            .requireSuccess()
+            .output()
+            .strip()
+            .split("  as of ", -1)[0];
+  }
+
+  /** Ends all tokens but the admin's. */
+  void restoreBackup() throws IOException {
+    cluster.close();
+    startCluster(
+        "restore",
+        "--backup",
+        backupPath,
+        "--definition",
+        getDirectory().resolve("definition.json"));
+  }
+
+  @Override
+  public void close() throws IOException {
+    cluster.close();
+  }
+
+  private void startCluster(Object... arguments) throws IOException {
+    cluster = new EmbeddedCluster(directory.resolve("cluster-" + ++nameCount));
+    cluster.configureCluster(1, arguments);
+    cluster.startNodes("n1");
+    cluster.waitUntilHealthy();
+    admin = new AdminClient(getTransport(), cluster.readConfig("n1").adminToken());
+  }
+}

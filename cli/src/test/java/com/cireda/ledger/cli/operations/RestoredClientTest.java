@@ -1,0 +1,151 @@
+package com.cireda.ledger.cli.operations;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.SyncReply;
+import com.cireda.ledger.client.tablet.Decision;
+import com.cireda.ledger.client.tablet.FileTabletStorage;
+import com.cireda.ledger.client.tablet.Tablet;
+import com.cireda.ledger.feeds.csv.Mapping;
+import com.cireda.ledger.feeds.load.ReadOptions;
+import com.cireda.ledger.feeds.load.SourceSession;
+import com.cireda.ledger.feeds.load.TextLoader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tablets and connectors that continue after a restore has lost their writes. */
+@Tag("slow")
+@Order(SharedCluster.BEFORE_START)
+class RestoredClientTest {
+  @TempDir Path directory;
+  private RestorableCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = new RestorableCluster(directory);
+    cluster.createCaseload("a");
+  }
+
+  @AfterEach
+  void stopCluster() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aConflictIsNotAppliedAfterItsCauseWasLost() throws IOException {
+    Tablet tablet = syncTablet("first");
+    cluster.createBackup();
+    cluster.sendEgfr("a", 2);
+    recordDecision(tablet, "outdated");
+    assertThat(tablet.sync().results().getFirst().reason()).isEqualTo("superseded");
+    cluster.restoreBackup();
+
+    assertThat(syncTablet("first").getOutbox().getFirst().result())
+        .extracting(SyncReply.Result::outcome, SyncReply.Result::reason)
+        .containsExactly("conflict", "conflictBeforeRestore");
+    assertThat(
+            cluster.getAdmin().get("/v1/members/a/recommendations").findValuesAsText("disposition"))
+        .containsOnly("open");
+    assertThat(cluster.getAdmin().getAllPages("/v1/reviews", "items"))
+        .singleElement()
+        .asString()
+        .contains("outdated");
+  }
+
+  @Test
+  void aLostActionPrecedesNewOnesAlthoughAnotherInstallationUsedItsSequence() throws IOException {
+    Tablet first = syncTablet("first");
+    cluster.createBackup();
+    recordDecision(first, "lost");
+    first.sync();
+    syncTablet("second");
+    recordDecision(first, "new");
+    cluster.restoreBackup();
+
+    syncTablet("second");
+    syncTablet("first");
+    assertThat(cluster.getAdmin().get("/v1/members/a/actions").findValuesAsText("note"))
+        .containsExactly("lost", "new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWatermarkIsHeldUntilTheLostFactsAreResent(boolean isListener) throws IOException {
+    sendWatermark(isListener, 1);
+    cluster.createBackup();
+    sendWatermark(isListener, 2);
+    cluster.restoreBackup();
+
+    assertThat(sendWatermark(isListener, 3)).startsWith("2026-03-01");
+    assertThat(sendWatermark(isListener, 4)).startsWith("2026-03-01");
+    String itemId =
+        cluster.getAdmin().get("/v1/sources/lab/quarantine").findValue("quarantineId").asText();
+    CommandResult.runCommand(
+            "quarantine",
+            "resolve",
+            "--dir",
+            cluster.getDirectory(),
+            "--source=lab",
+            "--reason=resent",
+            itemId)
+        .requireSuccess();
+    assertThat(readWatermark()).startsWith("2026-03-04");
+    assertThat(sendWatermark(isListener, 5)).startsWith("2026-03-05");
+  }
+
+  /** Returns the watermark that the source has afterwards. */
+  private String sendWatermark(boolean isListener, int day) throws IOException {
+    if (isListener) {
+      String heartbeat =
+          "MSH|^~\\&|LAB||||202603090000+0000||NMD^N02|1|P|2.5.1\rZWM|2026030%d0000+0000\r"
+              .formatted(day);
+      new TextLoader(
+              SourceSession.open(
+                  cluster.getTransport(), "lab", cluster.getAdmin().getSourceToken("lab"), null),
+              new ReadOptions(null, Mapping.readBuiltIn(), null, null, false, false))
+          .commitFrame(heartbeat.getBytes(UTF_8), _ -> {});
+    } else {
+      CommandResult.runCommand(
+          "import",
+          "--dir",
+          cluster.getDirectory(),
+          "--source=lab",
+          "--watermark=2026-03-0" + day + "T00:00:00Z");
+    }
+    return readWatermark();
+  }
+
+  private String readWatermark() {
+    return cluster.getAdmin().get("/v1/sources/lab").required("watermark").asText();
+  }
+
+  private Tablet syncTablet(String installation) {
+    var client =
+        new DeviceClient(cluster.getTransport(), "d", cluster.getAdmin().registerDevice("d", "a"));
+    var tablet =
+        new Tablet(
+            client, new FileTabletStorage(directory.resolve(installation)), InstantSource.system());
+    assertThat(tablet.sync().failure()).isNull();
+    return tablet;
+  }
+
+  static void recordDecision(Tablet tablet, String note) {
+    MemberPackage shown = tablet.getPackages().getFirst().payload();
+    tablet.recordDecision(
+        shown, shown.recommendations().getFirst(), new Decision("accept", null, note, null));
+  }
+}
