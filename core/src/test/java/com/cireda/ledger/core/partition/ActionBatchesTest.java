@@ -44,7 +44,9 @@ class ActionBatchesTest {
         MemberEvent.newBuilder()
             .setActions(ActionBatch.newBuilder().setPacked(output.toSpan().toByteString()))
             .addAllVerdicts(Collections.nCopies(2, Verdict.getDefaultInstance()));
-    assertThat(full.getAllFields().keySet()).containsAll(Action.getDescriptor().getFields());
+    // was_conflict only affects the verdict, and is not saved.
+    assertThat(full.toBuilder().setWasConflict(true).getAllFields().keySet())
+        .containsAll(Action.getDescriptor().getFields());
     assertThat(citationIndexes).containsExactly(0, 1, 0);
     assertThat(ActionBatches.unpackActions("m", event))
         .map(DecidedAction::getAction)
