@@ -55,6 +55,22 @@ class CdsHooksTest {
   }
 
   @Test
+  void evidenceShowsQualifiersSupplyAndEnd() {
+    TestPatient patient = new TestPatient(node, "qualified");
+    node.post(
+        "/v1/sources/qualified-lab/observations",
+        patient.labToken,
+        "{'observations': [{'patientId': 'qualified', 'recordId': 'fill', 'revision': 1, 'type': 'medicationDispense', 'system': 'http://www.nlm.nih.gov/research/umls/rxnorm', 'code': '860975', 'daysSupply': 30, 'qualifiers': ['partial', 'mailed'], 'validFrom': '%s', 'validTo': '2099-02'}]}"
+            .formatted(node.getSystemTime()));
+    node.post("/v1/devices/qualified/sync", node.putDevice("qualified", "qualified"), "{}");
+    assertThat(
+            node.post(SERVICE, ADMIN, formatCall("qualified"))
+                .getText("/cards/0/detail")
+                .replace("\\", ""))
+        .contains("(partial, mailed)", "for 30 days", " to 2099-02)");
+  }
+
+  @Test
   void repeatedFeedbackIsSavedOnce() {
     new TestPatient(node, "overridden");
     String token = node.putDevice("cds-overridden", "overridden");

@@ -135,6 +135,13 @@ final class Cards {
         fact.getValidFromDate().isEmpty()
             ? Times.formatTime(fact.getValidFrom())
             : fact.getValidFromDate();
+    if (fact.hasValidTo()) {
+      date +=
+          " to "
+              + (fact.getValidToDate().isEmpty()
+                  ? Times.formatTime(fact.getValidTo())
+                  : fact.getValidToDate());
+    }
     return Stream.of(
             fact.getNegated() ? "Negated:" : "",
             fact.getCodeName(),
@@ -142,6 +149,10 @@ final class Cards {
             fact.getComparator()
                 + (fact.hasValue() ? Double.toString(fact.getValue()) : fact.getValueText()),
             fact.getUnit(),
+            fact.getDaysSupply() == 0 ? "" : "for " + fact.getDaysSupply() + " days",
+            fact.getQualifiersCount() == 0
+                ? ""
+                : "(" + String.join(", ", fact.getQualifiersList()) + ")",
             "(" + fact.getSourceId() + ", " + date + ")")
         .filter(part -> !part.isEmpty())
         .collect(Collectors.joining(" "));
