@@ -245,7 +245,7 @@ public final class Reconciliation {
     return denies && member.hasDeceasedAt();
   }
 
-  private boolean isOwnDeath() {
+  public boolean isOwnDeath() {
     return DeathReports.isEffective(known)
         && member.hasDeceasedAt()
         && member.getDeceasedAt() == known.getCurrent().getDeceasedAt()

@@ -62,8 +62,10 @@ final class ReferenceModel {
   /** The same, less what it had from members merged into it. */
   private final Map<MemberModel, Set<Identifier>> ownIdentifiers = new HashMap<>();
 
-  /** What a split's new target owns of the member that it started from. */
-  private final Map<MemberModel, Set<Identifier>> inheritedIdentifiers = new HashMap<>();
+  /** A split's new target: its identifiers, and the own ones of each member then merged away. */
+  private record Creation(List<Identifier> identifiers, Map<MemberModel, Set<Identifier>> own) {}
+
+  private final Map<MemberModel, Creation> creations = new HashMap<>();
 
   /** For each merged member, the own identifiers of those that were then merged into it. */
   private final Map<MemberModel, Map<MemberModel, Set<Identifier>>> ownIdentifiersAtMerge =
@@ -135,9 +137,12 @@ final class ReferenceModel {
     MemberModel into =
         members.computeIfAbsent(request.getIntoMemberId(), id -> new MemberModel(id, facts));
     if (into.demographics == null) {
-      MemberModel origin = findOrigin(from, request.getIdentifiersList());
-      into.demographics = origin.demographics;
-      inheritedIdentifiers.put(into, origin == from ? Set.of() : ownIdentifiers.get(origin));
+      into.demographics = findOrigin(from, request.getIdentifiersList()).demographics;
+      creations.put(
+          into,
+          new Creation(
+              request.getIdentifiersList(),
+              Maps.toMap(broughtIdentifiers.keySet(), ownIdentifiers::get)));
     }
     List<Identifier> moved = isMerge ? List.copyOf(from.identifiers) : request.getIdentifiersList();
     var change =
@@ -184,8 +189,7 @@ final class ReferenceModel {
                   brought, ownIdentifiersAtMerge.get(member).getOrDefault(from, Set.of())));
         }
       });
-      own.addAll(
-          Sets.intersection(inheritedIdentifiers.getOrDefault(from, Set.of()), Set.copyOf(moved)));
+      own.addAll(Sets.intersection(findInheritedIdentifiers(from), Set.copyOf(moved)));
       ownIdentifiersAtMerge.put(
           from,
           Map.copyOf(
@@ -201,6 +205,24 @@ final class ReferenceModel {
     into.mergedInto = "";
     from.evaluateMember(bundle, time);
     into.evaluateMember(bundle, time);
+  }
+
+  /** A split's new target owns the identifiers of the member that it started from. */
+  private Set<Identifier> findInheritedIdentifiers(MemberModel target) {
+    Creation creation = creations.getOrDefault(target, new Creation(List.of(), Map.of()));
+    var inherited = new HashSet<Identifier>();
+    for (Identifier identifier : creation.identifiers()) {
+      if (inherited.isEmpty()) {
+        creation
+            .own()
+            .forEach((member, own) -> {
+              if (member.mergedInto.equals(target.memberId) && own.contains(identifier)) {
+                inherited.addAll(own);
+              }
+            });
+      }
+    }
+    return inherited;
   }
 
   private MemberModel findOrigin(MemberModel from, List<Identifier> moved) {

@@ -7,7 +7,9 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -69,7 +71,9 @@ class RepeatedSplitTest {
       case 3, 4 -> mergeHolders(person, people.get(random.nextInt(people.size())));
       default ->
           splitPerson(
-              person, random.nextBoolean() ? person.memberId : person.patientId + "-" + step);
+              random,
+              person,
+              random.nextBoolean() ? person.memberId : person.patientId + "-" + step);
     }
   }
 
@@ -82,8 +86,10 @@ class RepeatedSplitTest {
 
   private void toggleReportedDeath(Person person, long deceasedAt) {
     if (person.stated.hasDeceasedAt()) {
+      if (person.expected.getDeceasedAt() == person.stated.getDeceasedAt()) {
+        person.expected = person.expected.toBuilder().clearDeceasedAt().build();
+      }
       person.stated = person.stated.toBuilder().clearDeceasedAt().build();
-      person.expected = person.expected.toBuilder().clearDeceasedAt().build();
     } else if (!person.expected.hasDeceasedAt()) {
       person.stated = person.stated.toBuilder().setDeceasedAt(deceasedAt).build();
       person.expected = person.expected.toBuilder().setDeceasedAt(deceasedAt).build();
@@ -94,7 +100,11 @@ class RepeatedSplitTest {
 
   /** A steward's edit of a shared member names no person, so it has no expected result. */
   private void editMember(Person person, Random random, int step) {
-    if (person.isAlone()) {
+    if (person.isAlone() && person.expected.hasDeceasedAt() && random.nextBoolean()) {
+      steps.add("remove the death of " + person.patientId);
+      person.expected = person.expected.toBuilder().clearDeceasedAt().build();
+      ledger.removeDeath(person.readHolder());
+    } else if (person.isAlone()) {
       boolean recordsDeath = random.nextBoolean() && !person.expected.hasDeceasedAt();
       steps.add("edit " + person.patientId + " recordsDeath=" + recordsDeath);
       Demographics.Builder edited = person.expected.toBuilder();
@@ -114,10 +124,20 @@ class RepeatedSplitTest {
     }
   }
 
-  private void splitPerson(Person person, String targetId) {
+  private void splitPerson(Random random, Person person, String targetId) {
     if (!person.readHolder().equals(person.memberId)) {
-      steps.add("split " + person.patientId + " into " + targetId);
-      ledger.splitMember(person.readHolder(), listIdentifiers(person.patientId), targetId);
+      String holder = person.readHolder();
+      var identifiers = new ArrayList<>(listIdentifiers(person.patientId));
+      Collections.shuffle(identifiers, random);
+      for (var moved : Lists.partition(identifiers, random.nextInt(1, 3))) {
+        steps.add(
+            "split "
+                + person.patientId
+                + Lists.transform(moved, id -> id.getSourceId())
+                + " into "
+                + targetId);
+        ledger.splitMember(holder, moved, targetId);
+      }
       person.memberId = targetId;
     }
   }

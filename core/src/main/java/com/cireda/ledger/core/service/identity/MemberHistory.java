@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The versions of one member up to a snapshot. An id that is not enrolled has none. */
@@ -81,20 +82,26 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     if (last.member().getMergedFromCount() > 0) {
       identifiers.addAll(
           Sets.intersection(
-              findInheritedIdentifiers(), Set.copyOf(last.member().getIdentifiersList())));
+              findInheritedIdentifiers(last), Set.copyOf(last.member().getIdentifiersList())));
     }
     return identifiers;
   }
 
-  private Set<Identifier> findInheritedIdentifiers() {
+  private Set<Identifier> findInheritedIdentifiers(MemberVersion last) {
     MemberVersion first = Streams.findLast(streamVersions()).orElseThrow();
+    Snapshot atCreation = snapshot.rewindTo(first.systemTime());
     List<Set<Identifier>> candidates =
-        first.member().getMergedFromList().stream()
-            .map(id ->
-                new MemberHistory(snapshot.rewindTo(first.systemTime()), id).findOwnIdentifiers())
+        last.member().getMergedFromList().stream()
+            .filter(id -> !getDirectory().resolveMerges(id, first.systemTime()).equals(id))
+            .map(id -> new MemberHistory(atCreation, id).findOwnIdentifiers())
             .toList();
     return first.member().getIdentifiersList().stream()
-        .flatMap(identifier -> candidates.stream().filter(own -> own.contains(identifier)))
+        .map(identifier ->
+            candidates.stream()
+                .filter(own -> own.contains(identifier))
+                .flatMap(Set::stream)
+                .collect(Collectors.toSet()))
+        .filter(inherited -> !inherited.isEmpty())
         .findFirst()
         .orElse(Set.of());
   }

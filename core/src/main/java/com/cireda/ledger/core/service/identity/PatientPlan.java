@@ -226,6 +226,10 @@ final class PatientPlan {
         && known.getCurrent().hasDeceasedAt()) {
       withdrawRetiredReports(known, demographics);
     }
+    boolean reversesOwnDeath =
+        statement.withdrawsDeath()
+            && reconciliation.hasLatestVitalStatus()
+            && reconciliation.isOwnDeath();
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
     Optional<String> dateError =
         LifeDates.findError(statement.demographics(), snapshot.asOf())
@@ -234,9 +238,7 @@ final class PatientPlan {
       return new PatientOutcome(
           patientId, Status.CONTRADICTED, "patient '" + patientId + "': " + dateError.get());
     }
-    if (statement.withdrawsDeath()
-        && demographics.hasDeceasedAt()
-        && !DeathReports.hasEqualDeaths(stored, demographics.build())) {
+    if (reversesOwnDeath && demographics.hasDeceasedAt()) {
       // The death now rests on the other reports.
       streamOtherPatients(member, identifier)
           .filter(other -> other.getDeathStatus() == SourcePatient.DeathStatus.REDUNDANT)

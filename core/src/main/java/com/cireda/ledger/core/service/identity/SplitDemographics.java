@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service.identity;
 
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -12,7 +13,9 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.Separations.Placement;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -113,23 +116,29 @@ final class SplitDemographics {
   }
 
   /**
-   * Collects those of the members that follow the target. A source may still state one that a
-   * steward has since edited.
+   * Collects those of the target and of the members that brought the identifiers. A source may
+   * still state one that a steward has since edited.
    */
   private SetMultimap<Identifier, Demographics> collectFormerDescriptions() {
     SetMultimap<Identifier, Demographics> descriptions = HashMultimap.create();
-    for (Placement placement : placements) {
-      if (placement.survivorId().equals(change.getIntoMemberId())) {
-        MemberHistory history = getHistory(placement.member());
-        List<Demographics> former =
-            history
-                .streamVersions()
-                .map(version -> version.member().getDemographics())
-                .distinct()
-                .toList();
-        history.findOwnIdentifiers().forEach(id -> descriptions.putAll(id, former));
-      }
-    }
+    Member target = snapshot.findMember(change.getIntoMemberId());
+    Iterable<Member> targetTree =
+        target == null
+            ? List.of()
+            : snapshot.catalog().getDirectory().iterateMergeTree(target, snapshot.asOf());
+    Stream<String> formerIds =
+        Stream.concat(placements.stream().map(Placement::member), Streams.stream(targetTree))
+            .filter(member ->
+                !Collections.disjoint(
+                    getHistory(member).findOwnIdentifiers(), change.getIdentifiersList()))
+            .map(Member::getMemberId);
+    Stream.concat(formerIds, Stream.of(change.getIntoMemberId()))
+        .flatMap(id -> new MemberHistory(snapshot, id).streamVersions())
+        .map(MemberVersion::member)
+        .forEach(member ->
+            member
+                .getIdentifiersList()
+                .forEach(id -> descriptions.put(id, member.getDemographics())));
     return descriptions;
   }
 

@@ -44,8 +44,11 @@ public final class Members {
   /** The members that are merged away so far, in the order of their merges. */
   private final SequencedMap<String, Merged> mergedMembers = new LinkedHashMap<>();
 
-  /** What a split's new target owns of the member that it started from. */
-  private final Map<String, Set<Identifier>> inheritedIdentifiers = new HashMap<>();
+  private final Map<String, Creation> creations = new HashMap<>();
+
+  /** A split's new target: its identifiers, and the own ones of each member then merged away. */
+  private record Creation(
+      List<Identifier> identifiers, Map<String, Set<Identifier>> ownByMergedId) {}
 
   /**
    * What a member brought to its merge.
@@ -231,8 +234,10 @@ public final class Members {
                 mergedIds.reversed().stream().filter(id -> getMerged(id).own.contains(identifier)))
             .findFirst()
             .orElse(fromId);
-    if (!originId.equals(fromId) && findPossibleState(request.intoMemberId, time).isEmpty()) {
-      inheritedIdentifiers.put(request.intoMemberId, getMerged(originId).own);
+    Map<String, Set<Identifier>> ownByMergedId =
+        mergedIds.stream().collect(Collectors.toMap(id -> id, id -> getMerged(id).own));
+    if (findPossibleState(request.intoMemberId, time).isEmpty()) {
+      creations.put(request.intoMemberId, new Creation(request.identifiers, ownByMergedId));
     }
     MemberState into =
         findPossibleState(request.intoMemberId, time)
@@ -265,17 +270,9 @@ public final class Members {
                       && !getMerged(memberId)
                           .ownByMergedId
                           .getOrDefault(fromId, Set.of())
-                          .contains(identifier)
-                      && !inheritedIdentifiers
-                          .getOrDefault(fromId, Set.of())
                           .contains(identifier)));
-      mergedMembers.put(
-          fromId,
-          new Merged(
-              moved,
-              own,
-              movesDeath,
-              mergedIds.stream().collect(Collectors.toMap(id -> id, id -> getMerged(id).own))));
+      findInheritedIdentifiers(fromId, time).stream().filter(moved::contains).forEach(own::add);
+      mergedMembers.put(fromId, new Merged(moved, own, movesDeath, ownByMergedId));
     } else {
       List<String> followerIds = relocateMembers(request, mergedIds, kept, joined, time);
       movesDeath =
@@ -350,6 +347,22 @@ public final class Members {
       }
     }
     return followerIds;
+  }
+
+  /** A split's new target owns the identifiers of the member that it started from. */
+  private List<Identifier> findInheritedIdentifiers(String targetId, long time) {
+    Creation creation = creations.getOrDefault(targetId, new Creation(List.of(), Map.of()));
+    return creation.identifiers.stream()
+        .map(identifier ->
+            creation.ownByMergedId.entrySet().stream()
+                .filter(entry ->
+                    entry.getValue().contains(identifier)
+                        && targetId.equals(getState(entry.getKey(), time).mergedInto()))
+                .flatMap(entry -> entry.getValue().stream())
+                .toList())
+        .filter(inherited -> !inherited.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   private Merged getMerged(String memberId) {
