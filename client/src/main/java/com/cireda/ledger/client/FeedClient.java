@@ -10,6 +10,9 @@ import java.util.UUID;
 
 /** Writes as one source. Each method returns the system time at which the write took effect. */
 public final class FeedClient {
+  /** The reply to a batch, with the first 100 causes for which the cluster quarantined its rows. */
+  public record Receipt(Instant systemTime, List<String> quarantineCauses) {}
+
   private final Transport transport;
   private final String path;
   private final String token;
@@ -26,10 +29,19 @@ public final class FeedClient {
 
   /** A batch with ties is applied once per {@code idempotencyKey}; a repeat gets the first time. */
   public Instant sendBatch(ObservationBatch batch, String idempotencyKey) {
-    return AdminClient.getSystemTime(
+    return commitBatch(batch, idempotencyKey).systemTime();
+  }
+
+  /**
+   * As {@link #sendBatch(ObservationBatch, String)}, and tells why the cluster quarantined rows.
+   */
+  public Receipt commitBatch(ObservationBatch batch, String idempotencyKey) {
+    JsonNode reply =
         transport
             .execute(Request.of("POST", path, token, batch).withIdempotencyKey(idempotencyKey))
-            .parseBody(JsonNode.class));
+            .parseBody(JsonNode.class);
+    return new Receipt(
+        AdminClient.getSystemTime(reply), reply.path("quarantined").findValuesAsText("cause"));
   }
 
   /** States that the source is complete through {@code watermark}. */

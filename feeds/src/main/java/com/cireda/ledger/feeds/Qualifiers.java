@@ -15,6 +15,9 @@ public final class Qualifiers {
   /** Each coding is another ingredient. */
   public static final String MIXTURE = "mixture";
 
+  /** The result's local time occurs twice, and is stored as the earlier instant. */
+  public static final String REPEATED_HOUR = "repeatedHour";
+
   /** HL7 table 0162, SNOMED CT, NCI and plain words. A transdermal drug is systemic. */
   private static final Pattern TOPICAL_ROUTE =
       Pattern.compile(

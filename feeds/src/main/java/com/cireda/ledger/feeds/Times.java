@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -43,6 +44,14 @@ public final class Times {
         .atZone(zone == null ? ZoneOffset.UTC : zone)
         .plus(1, precision)
         .toInstant();
+  }
+
+  /** Whether the local time of {@code time} in {@code zone} occurs twice. */
+  public static boolean isInRepeatedHour(String time, @Nullable ZoneId zone) {
+    return zone != null
+        && !isPartialDate(time)
+        && zone.getRules().getTransition(LocalDateTime.ofInstant(toInstant(time, zone), zone))
+            != null;
   }
 
   public static boolean isPartialDate(String time) {

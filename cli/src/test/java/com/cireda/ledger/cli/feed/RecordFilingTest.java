@@ -12,7 +12,6 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -209,12 +208,16 @@ class RecordFilingTest {
   @Test
   void noKnownAllergyReplacesOnlyTheEarlierList() throws IOException {
     String list = "PID|1||@\rAL1|1||%s";
-    importMessages(
-        createMessage("ADT^A31", 1, list.formatted("a\rAL1|2||b")),
-        createMessage("ADT^A31", 3, list.formatted("b")));
+    importMessages(createMessage("ADT^A31", 1, list.formatted("a\rAL1|2||b")));
+    feed.importText("later.hl7", createMessage("ADT^A31", 3, list.formatted("b")));
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("missing from a later list");
     importMessages(createMessage("ADT^A31", 2, list.formatted("716186003^No known allergy^SCT")));
     assertThat(feed.readFactField("@", "code")).containsExactly("b");
-    importMessages(createMessage("ADT^A31", 4, list.formatted("a")));
+    assertThat(feed.readQuarantine()).isEmpty();
+    feed.importText("last.hl7", createMessage("ADT^A31", 4, list.formatted("a")));
     assertThat(feed.readFactField("@", "code")).containsExactly("a", "b");
   }
 
@@ -251,8 +254,6 @@ class RecordFilingTest {
             "claims.csv",
             """
             patientId,recordId,revision,type,system,code,validFrom
-            @a,moved,1,claim,CPT,T2042,2026-03-01
-            @b,moved,2,claim,CPT,T2042,2026-03-01
             @a,1,1,claim,CPT,99213,2026-03-01
             @c,1,1,claim,CPT,99214,2026-03-02
             @b,1,2,claim,CPT,99213,2026-03-01
@@ -266,7 +267,7 @@ class RecordFilingTest {
     }
 
     assertThat(feed.readFactField("@a", "code")).containsExactly("99213");
-    assertThat(feed.readFactField("@b", "code")).containsExactly("T2042", "99213", "drug");
+    assertThat(feed.readFactField("@b", "code")).containsExactly("99213", "drug");
   }
 
   @Test
@@ -362,7 +363,6 @@ class RecordFilingTest {
   }
 
   @Test
-  @KnownIssue("K30")
   void aFrameThatTheClusterQuarantinesHasACause() throws IOException {
     var loader =
         new TextLoader(
@@ -371,14 +371,11 @@ class RecordFilingTest {
 
     assertThat(
             Stream.of("F", "D", "F")
-                .map(status ->
-                    loader
-                        .commitFrame(
-                            createResult(feed.sourceId, "1", 1, "6.8", status)
-                                .getBytes(StandardCharsets.UTF_8),
-                            _ -> {})
-                        .size()))
-        .containsExactly(0, 0, 1);
+                .map(status -> createResult(feed.sourceId, "1", 1, "6.8", status))
+                .flatMap(message -> Stream.of(message, message))
+                .map(message ->
+                    loader.commitFrame(message.getBytes(StandardCharsets.UTF_8), _ -> {}).size()))
+        .containsExactly(0, 0, 0, 0, 1, 1);
   }
 
   @Test

@@ -71,6 +71,17 @@ public record RecordHistories(
     assertThat(result.output()).as("%s", result).contains("Imported");
   }
 
+  /**
+   * Imports each of {@code notations}, as {@link RecordHistoryCase} reads them, from a file of its
+   * own.
+   */
+  static void importRecords(FeedFixture feed, String... notations) throws IOException {
+    for (String notation : notations) {
+      String record = RecordHistoryCase.formatRecord(notation, "@");
+      feed.importText(record.startsWith("MSH") ? "record.hl7" : "record.ndjson", record);
+    }
+  }
+
   private String formatCaseId(RecordHistoryCase history) {
     return sourceId + "-" + Integer.toHexString(history.title().hashCode()) + "-";
   }

@@ -134,7 +134,8 @@ public record Observation(
       @Nullable Long counter,
       @Nullable Boolean dated,
       @Nullable String sentAt,
-      @Nullable String currentAt) {}
+      @Nullable String currentAt,
+      @Nullable Integer revisionsPerLocalSecond) {}
 
   /**
    * Marks a row that an earlier release may have read differently. Has the id and revision of

@@ -152,7 +152,19 @@ final class CompiledBundle implements RuleBundle {
 
   @Override
   public Assessment evaluate(RuleInput input) {
-    return evaluateRules(compiledRules, input, null);
+    FactIndex facts = indexFacts(input.facts());
+    return DisputedFacts.evaluateAlternatives(
+        facts,
+        selected ->
+            evaluateRules(
+                compiledRules,
+                new RuleInput(
+                    input.demographics(),
+                    selected,
+                    input.now(),
+                    input.behindKinds(),
+                    input.retainedEvidence()),
+                null));
   }
 
   @Override

@@ -89,6 +89,9 @@ record IndexedFact(
   }
 
   boolean mayHaveType(Predicate<Fact.Type> typeFilter) {
+    if (fact.getDisputedRecordIdsCount() > 0) {
+      return false;
+    }
     return isMarker()
         ? fact.getPossibleTypesCount() == 0
             || fact.getPossibleTypesList().stream().anyMatch(typeFilter)

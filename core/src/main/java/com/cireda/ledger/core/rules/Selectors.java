@@ -115,7 +115,31 @@ final class Selectors {
               }
               return !fact.fact().hasValidTo() || context.isUnexpired(fact, fact.end() + shift);
             });
-    return separateUnconfirmedOrders(current, shift);
+    return addUndatedStops(separateUnconfirmedOrders(current, shift), codes, shift);
+  }
+
+  /** A course that was stopped at an unknown time may have lasted until the stop was saved. */
+  private static FactList addUndatedStops(FactList current, FactList codes, long shift) {
+    EvaluationContext context = codes.context();
+    if (shift == 0 || context.getEngineVersion() < 3) {
+      return current;
+    }
+    Predicate<IndexedFact> mayBeCurrent =
+        drug ->
+            (drug.fact().getType() == Fact.Type.MEDICATION_ORDER || drug.hasQualifier("stopped"))
+                && !isTopical(drug, codes)
+                && !context.isBefore(drug.start() + shift)
+                && context.isBefore(Math.min(drug.end(), drug.fact().getSystemTime()) + shift);
+    FactList stops =
+        selectStatements(codes, IndexedFact::isMedication, /* negated= */ true)
+            .filter(mayBeCurrent);
+    return current.addCandidates(
+        Stream.concat(
+                stops.facts().stream()
+                    .map(drug ->
+                        new Candidate(drug, Reason.UNCONFIRMED_ORDER, Candidate.Mode.FILTERED)),
+                stops.candidates().stream().filter(candidate -> !candidate.isWildcard()))
+            .toList());
   }
 
   /** Either the code or the route of a tablet that is said to be topical is wrong. */

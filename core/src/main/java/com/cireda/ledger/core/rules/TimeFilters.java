@@ -94,9 +94,12 @@ final class TimeFilters {
 
   /**
    * Beside a time, a date may mean any instant of its day. Equal dates are simultaneous, whatever
-   * their time zones.
+   * their time zones. A local time of an hour that occurs twice may mean either occurrence.
    */
   private static long getLastStart(IndexedFact fact, IndexedFact other) {
+    if (fact.hasQualifier("repeatedHour") && fact.arrivalOrder() != other.arrivalOrder()) {
+      return fact.start() + TimeUnit.HOURS.toMicros(1);
+    }
     if (!other.hasDateOnlyStart()) {
       return fact.getLastInstantOfStart();
     }

@@ -55,7 +55,7 @@ public final class UnknownRecordTable {
 
   private static Fact.Builder truncateFact(Fact fact) {
     Fact.Builder shown = fact.toBuilder();
-    if (!fact.getQuarantineId().isEmpty()) {
+    if (!fact.getQuarantineId().isEmpty() && fact.getType() == Fact.Type.TYPE_UNSPECIFIED) {
       // A marker has no content of its own, so it is shown with its item's id and arrival.
       shown
           .setRecordId(fact.getQuarantineId())

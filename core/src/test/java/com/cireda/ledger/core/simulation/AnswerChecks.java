@@ -158,7 +158,9 @@ record AnswerChecks(Coverage coverage) {
       assertThat(source.hasWatermark() ? source.getWatermark() : -1)
           .isEqualTo(model.facts.getWatermark(source.getSourceId()));
       assertThat(source.getQuarantinedCount() > 0)
-          .isEqualTo(model.facts.hasOpenQuarantine(source.getSourceId()));
+          .isEqualTo(
+              model.facts.hasOpenQuarantine(source.getSourceId())
+                  || model.facts.disputes.hasOpenItem(source.getSourceId()));
       if (source.getWatermark() < source.getStatedWatermark()) {
         coverage.recordSituation("held watermark");
       }

@@ -18,10 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The reference model's facts and sources: one global collection, with no holders or routing. */
 final class FactModel {
+  final DisputeModel disputes = new DisputeModel();
+
   private final Map<Fact, Fact> stampedFactsByContent = new LinkedHashMap<>();
   private final Map<List<String>, Long> highestRevisions = new HashMap<>();
   private final Map<List<String>, Set<Fact>> factsByRecord = new HashMap<>();
@@ -46,9 +49,17 @@ final class FactModel {
     sources.put(source.getSourceId(), source);
   }
 
-  void ingestBatch(IngestionService.Batch batch, long time) {
+  void ingestBatch(
+      IngestionService.Batch batch, long time, Predicate<List<Identifier>> isOneMember) {
     String sourceId = batch.sourceId();
-    batch.facts().forEach(fact -> addFact(fact, time));
+    for (Fact fact : batch.facts()) {
+      if (sources.get(sourceId).getKind() == Source.Kind.CLAIMS) {
+        disputes.addClaim(fact);
+      } else {
+        disputes.addRow(fact, isOneMember);
+      }
+      addFact(fact, time);
+    }
     batch.watermark().ifPresent(value -> statedWatermarks.merge(sourceId, value, Math::max));
     batch
         .quarantined()

@@ -219,10 +219,18 @@ final class MemberModel {
   }
 
   private Set<Fact> collectInputFacts(RuleBundle bundle) {
-    return streamVariants(listRelevantFacts(bundle)).collect(Collectors.toSet());
+    return Stream.concat(
+            streamVariants(listRelevantFacts(bundle)), facts.disputes.streamMarkers(identifiers))
+        .collect(Collectors.toSet());
   }
 
   private List<Fact> listRelevantFacts(RuleBundle bundle) {
-    return facts.listEffective(identifiers).stream().filter(bundle::isRelevant).toList();
+    return Stream.concat(
+            facts.listEffective(identifiers).stream().filter(bundle::isRelevant),
+            facts
+                .disputes
+                .streamMarkers(identifiers)
+                .filter(marker -> marker.getStatus() == Fact.Status.ACTIVE))
+        .toList();
   }
 }

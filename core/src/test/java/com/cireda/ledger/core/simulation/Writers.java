@@ -227,7 +227,13 @@ final class Writers {
             watermark.orElse(0) > getNow() + TimeUnit.MINUTES.toMicros(5)
                 ? Set.of(Code.FUTURE_WATERMARK)
                 : Set.of(),
-        (model, time) -> model.facts.ingestBatch(batch, time));
+        (model, time) ->
+            model.facts.ingestBatch(
+                batch,
+                time,
+                ids ->
+                    model.members.values().stream()
+                        .anyMatch(member -> member.identifiers.containsAll(ids))));
   }
 
   private void enrollMember(String memberId, List<Identifier> identifiers) {

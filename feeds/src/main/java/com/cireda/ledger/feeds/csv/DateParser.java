@@ -17,6 +17,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,6 +42,8 @@ final class DateParser {
 
   /** A file repeats few dates, and parsing one costs more than the rest of its row. */
   private final Map<String, String> cache = new HashMap<>();
+
+  private final Set<String> textsWithOffset = new HashSet<>();
 
   DateParser(@Nullable String dateFormat, @Nullable ZoneId zone) {
     this.zone = zone;
@@ -78,6 +81,7 @@ final class DateParser {
     }
     if (cache.size() > CACHE_SIZE_MAX) {
       cache.clear();
+      textsWithOffset.clear();
     }
     String time = cache.computeIfAbsent(text, _ -> parseTime(cell.name(), text, false));
     return NULL_DATES.contains(time) ? null : time;
@@ -122,6 +126,17 @@ final class DateParser {
     }
   }
 
+  /** Whether the instant of the date in {@code cell} depends on the source's time zone. */
+  boolean isLocal(Cell cell, List<String> row) {
+    return findTime(cell, row) != null && !textsWithOffset.contains(cell.readValue(row));
+  }
+
+  /** Whether {@code cell} has a local time that occurs twice. */
+  boolean isAmbiguous(Cell cell, List<String> row) {
+    String time = findTime(cell, row);
+    return time != null && isLocal(cell, row) && Times.isInRepeatedHour(time, zone);
+  }
+
   long toRevisionSecond(String time) {
     return Times.toRevisionSecond(time, zone);
   }
@@ -140,7 +155,10 @@ final class DateParser {
         }
         if (date.getYear() >= 1850 && date.getYear() <= 2200) {
           return switch (parsed) {
-            case ZonedDateTime time when !dateOnly -> time.toInstant().toString();
+            case ZonedDateTime time when !dateOnly -> {
+              textsWithOffset.add(text);
+              yield time.toInstant().toString();
+            }
             case LocalDateTime time when !dateOnly ->
                 time.atZone(Times.requireZone(zone, column)).toInstant().toString();
             default -> date.toString();

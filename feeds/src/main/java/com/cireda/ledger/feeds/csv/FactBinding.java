@@ -112,6 +112,9 @@ final class FactBinding {
             .validTo(dates.findTime(validTo, row));
     if (!value.readValue(row).isEmpty()) {
       readValue(row).applyTo(fact, unit.readValue(row));
+      if (dates.isAmbiguous(validFrom, row)) {
+        fact.qualifier(Qualifiers.REPEATED_HOUR);
+      }
     }
     if (!daysSupply.readValue(row).isEmpty()) {
       Matcher days = DAYS.matcher(daysSupply.readValue(row));
@@ -140,7 +143,11 @@ final class FactBinding {
     if (!qualifiers.readValue(row).isEmpty()) {
       Pattern.compile("[\\s,;]+")
           .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))
-          .map(name -> name.equalsIgnoreCase(Qualifiers.NON_DRUG) ? Qualifiers.NON_DRUG : name)
+          .map(name ->
+              Stream.of(Qualifiers.NON_DRUG, Qualifiers.REPEATED_HOUR)
+                  .filter(name::equalsIgnoreCase)
+                  .findFirst()
+                  .orElse(name))
           .forEach(fact::qualifier);
     }
     return fact;

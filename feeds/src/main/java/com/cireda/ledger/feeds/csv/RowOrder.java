@@ -28,7 +28,8 @@ final class RowOrder {
       long revision,
       RowAction action,
       Observation.@Nullable Tie tie,
-      @Nullable String time) {}
+      @Nullable String time,
+      boolean isLocal) {}
 
   final Cell revisedAt;
   private final Cell revision;
@@ -100,7 +101,8 @@ final class RowOrder {
             revisionOffset + Long.parseUnsignedLong(revision.readValue(row)),
             action,
             null,
-            null);
+            null,
+            false);
       } catch (NumberFormatException e) {
         throw revision.createError(row, "a whole number");
       }
@@ -130,7 +132,8 @@ final class RowOrder {
     if (hasLines
         && time != null
         && (action == RowAction.CANCELLATION || !cancelledOriginals.isEmpty())) {
-      checkRebill(new Version(patientId, recordId, base, RowAction.ORIGINAL, null, null), action);
+      checkRebill(
+          new Version(patientId, recordId, base, RowAction.ORIGINAL, null, null, false), action);
     }
     return new Version(
         patientId,
@@ -143,7 +146,8 @@ final class RowOrder {
             },
         action,
         tie,
-        time);
+        time,
+        dates.isLocal(revisedAt, row));
   }
 
   /** Whether the version may follow another, whose facts it then replaces. */
@@ -166,7 +170,9 @@ final class RowOrder {
               version.action() == RowAction.ADJUSTMENT ? "correction" : "update", "", ""));
     }
     if (!claimsSource && version.time() != null) {
-      fact.order(new Observation.Order(0, 0, null, true, null, version.time()));
+      fact.order(
+          new Observation.Order(
+              0, 0, null, true, null, version.time(), version.isLocal() ? RANK_COUNT : null));
     }
     Observation observation =
         fact.tie(hasLines && version.action() == RowAction.CANCELLATION ? null : version.tie())

@@ -125,7 +125,7 @@ final class ClaimResources {
         String prefix = claim.fhirType() + "/" + prior.getReferenceElement().getIdPart() + "/";
         if (!prefix.equals(facts.recordId + "/")) {
           // The versionIds of two resources have no order.
-          facts.addPrefixRetraction(
+          facts.addReplacement(
               prefix,
               facts.findUpdateTime() != null
                   ? facts.getRevision(Stage.RETRACTED)

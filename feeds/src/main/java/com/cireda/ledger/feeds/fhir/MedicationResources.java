@@ -228,7 +228,8 @@ final class MedicationResources {
             ? Stage.ENDED
             : ended || negated ? Stage.AMENDED : Stage.CURRENT;
     Observation.Builder fact = startFact(facts, type, stage, medication, dosages);
-    if (interrupted && end != null && !negated) {
+    // Without the qualifier, a negated statement says that the drug was not taken.
+    if (!negated && (end == null ? ended && type.equals("medicationStatement") : interrupted)) {
       fact.qualifier(Qualifiers.STOPPED);
     }
     facts.addFact(fact.validFrom(start).validTo(end).negated(negated || (ended && end == null)));

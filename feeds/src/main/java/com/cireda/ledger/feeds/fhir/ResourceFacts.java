@@ -124,7 +124,8 @@ final class ResourceFacts {
         getCounter() == 0 ? null : getCounter(),
         updatedAt == null ? null : true,
         null,
-        origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString());
+        origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString(),
+        null);
   }
 
   boolean mayHaveEarlierVersion() {
@@ -182,6 +183,16 @@ final class ResourceFacts {
 
   void addPrefixRetraction(String recordIdPrefix, long revision) {
     addFact(Observation.builder(patientId, recordIdPrefix, revision).status("retracted").prefix());
+  }
+
+  /** Retracts another resource, whose versions this one's versionId does not order. */
+  void addReplacement(String recordIdPrefix, long revision) {
+    translation.addObservation(
+        Observation.builder(patientId, recordIdPrefix, revision)
+            .status("retracted")
+            .prefix()
+            .namespace(translation.getNamespace())
+            .build());
   }
 
   void addUnsupported(String status) {

@@ -206,7 +206,7 @@ final class ResourceTranslator {
             deletedAt == null
                 ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival")
                 : null)
-        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time))
+        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time, null))
         .namespace(translation.getNamespace());
   }
 

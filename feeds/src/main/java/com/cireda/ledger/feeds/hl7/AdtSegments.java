@@ -133,7 +133,8 @@ final class AdtSegments {
             null,
             null,
             context.findSentTime().orElse(null),
-            recordedAt);
+            recordedAt,
+            context.findLocalScale());
     context.addOrderedFact(
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
@@ -221,6 +222,8 @@ final class AdtSegments {
       if (nonDrug) {
         fact.qualifier(Qualifiers.NON_DRUG);
       }
+    } else if (type.equals("condition")) {
+      fact.groupPrefix(listPrefix + scopeOfPatient.apply(context.getPatientId()) + "/");
     }
     context.addFact(fact.instance(instance), revision, false);
   }

@@ -140,6 +140,10 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
                     .toString());
   }
 
+  boolean hasOffset(int field) {
+    return getText(field).contains("+") || getText(field).contains("-");
+  }
+
   Optional<String> findTime(int field) {
     return findTime(field, 1);
   }

@@ -141,12 +141,23 @@ final class MessageContext {
       // The local times of an hour that occurs twice have no order.
       from += (overlap.toEpochSecond() + overlap.getDuration().toSeconds() - second) * 4;
       to = from - overlap.getDuration().toSeconds() * 4;
-      sentAt = getSegment("MSH").getText(7).matches(".*[+-].*") ? sentAt : null;
+      sentAt = getSegment("MSH").hasOffset(7) ? sentAt : null;
     }
     addOrderedFact(
         fact,
         new Observation.Order(
-            from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null));
+            from == to ? 0 : from,
+            from == to ? 0 : to,
+            null,
+            null,
+            sentAt,
+            null,
+            findLocalScale()));
+  }
+
+  /** Returns by how much revisions rise each second, if their times are in the source's zone. */
+  @Nullable Integer findLocalScale() {
+    return getSegment("MSH").hasOffset(7) ? null : 4;
   }
 
   void addOrderedFact(Observation.Builder fact, Observation.Order order) {

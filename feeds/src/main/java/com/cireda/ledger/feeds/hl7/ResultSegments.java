@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Qualifiers;
 import com.cireda.ledger.feeds.ResultValue;
+import com.cireda.ledger.feeds.Times;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.HashMap;
@@ -27,6 +28,16 @@ final class ResultSegments {
 
   private record OrderNumber(
       String value, Observation.@Nullable Namespace namespace, boolean isPlacerNumber) {}
+
+  private record TimeField(Hl7Segment segment, int field) {
+    String readTime() {
+      return segment.findTime(field).orElseThrow();
+    }
+
+    boolean isAmbiguous() {
+      return !segment.hasOffset(field) && Times.isInRepeatedHour(readTime(), segment.zone());
+    }
+  }
 
   private final MessageContext context;
   private final String factType;
@@ -127,17 +138,22 @@ final class ResultSegments {
     if (isHemolyzed(result, following)) {
       fact.qualifier(Qualifiers.HEMOLYZED);
     }
+    if (findTimeField(result, following).filter(TimeField::isAmbiguous).isPresent()) {
+      fact.qualifier(Qualifiers.REPEATED_HOUR);
+    }
     addResult(fact, result, following, key);
   }
 
   private Optional<String> findObservationTime(Hl7Segment result, List<Hl7Segment> following) {
-    return result
-        .findTime(14)
-        .or(() -> context.getSegment("OBR").findTime(7))
-        .or(() ->
-            streamSpecimens(following)
-                .flatMap(specimen -> specimen.findTime(17).stream())
-                .findFirst());
+    return findTimeField(result, following).map(TimeField::readTime);
+  }
+
+  private Optional<TimeField> findTimeField(Hl7Segment result, List<Hl7Segment> following) {
+    return Stream.concat(
+            Stream.of(new TimeField(result, 14), new TimeField(context.getSegment("OBR"), 7)),
+            streamSpecimens(following).map(specimen -> new TimeField(specimen, 17)))
+        .filter(time -> !time.segment().getText(time.field()).isEmpty())
+        .findFirst();
   }
 
   /** An order number may be used again, so its patient and time also identify a result. */

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Commits one batch, and quarantines what the cluster refuses.
@@ -21,6 +22,7 @@ import java.util.Optional;
  */
 final class BatchSender {
   private final FeedClient feed;
+  private final List<String> clusterCauses = new ArrayList<>();
   private String requestKey;
   private Instant systemTime = Instant.EPOCH;
 
@@ -35,6 +37,11 @@ final class BatchSender {
 
   String getNextRequestKey() {
     return requestKey;
+  }
+
+  /** Returns the causes for which the cluster itself quarantined rows. */
+  List<String> getClusterCauses() {
+    return clusterCauses;
   }
 
   Instant getSystemTime() {
@@ -94,7 +101,10 @@ final class BatchSender {
 
   private void sendBatch(ObservationBatch batch) {
     boolean hasTie = batch.observations().stream().anyMatch(fact -> fact.tie() != null);
-    Instant savedAt = hasTie ? feed.sendBatch(batch, requestKey) : feed.sendBatch(batch);
+    FeedClient.Receipt receipt =
+        feed.commitBatch(batch, hasTie ? requestKey : UUID.randomUUID().toString());
+    clusterCauses.addAll(receipt.quarantineCauses());
+    Instant savedAt = receipt.systemTime();
     systemTime = Comparators.max(systemTime, savedAt);
     if (hasTie) {
       requestKey = LoadItem.computeDigest(requestKey + savedAt);

@@ -19,9 +19,19 @@ public final class LoadCounts {
   long enrolledCount;
   long identityChangeCount;
   long quarantinedCount;
+
+  /** Why the cluster itself first quarantined a row. */
+  @Nullable String firstClusterCause;
+
   private @Nullable Instant watermark;
   private final Map<String, Long> unsupportedCounts = new TreeMap<>();
   private final Map<String, Long> warningCounts = new TreeMap<>();
+
+  void addClusterCauses(List<String> causes) {
+    if (firstClusterCause == null && !causes.isEmpty()) {
+      firstClusterCause = causes.getFirst();
+    }
+  }
 
   void addItem(LoadItem item) {
     recordCount++;

@@ -266,6 +266,7 @@ final class Loader {
         onQuarantined.accept(item.toQuarantineItem());
       }
     }
+    counts.addClusterCauses(batch.sender().getClusterCauses());
     completedCount += batch.items().size();
     completedAt = Comparators.max(completedAt, batch.sender().getSystemTime());
     if (batch.orderKeys().contains(TIE_KEY)) {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +49,10 @@ public final class TextLoader {
     var counts = new LoadCounts();
     List<QuarantineItem> quarantined = loader.saveFrame(frame, counts);
     onCommitted.accept(counts);
-    return quarantined.stream().map(QuarantineItem::cause).toList();
+    return Stream.concat(
+            quarantined.stream().map(QuarantineItem::cause),
+            Stream.ofNullable(counts.firstClusterCause))
+        .toList();
   }
 
   private List<QuarantineItem> saveFrame(byte[] frame, LoadCounts counts) {

@@ -181,6 +181,11 @@ final class PatientPlan {
       PatientStatement statement, String patientId, @Nullable Member member) {
     Identifier identifier = toIdentifier(patientId);
     SourcePatient.Builder known = getPatient(patientId).toBuilder().setIdentifier(identifier);
+    Optional<String> authorityConflict =
+        AuthorityCheck.verifyAuthority(statement, known, options.confirm());
+    if (authorityConflict.isPresent()) {
+      return new PatientOutcome(patientId, Status.CONTRADICTED, authorityConflict.get());
+    }
     if (member != null) {
       if (known.getMemberId().isEmpty()
           || !snapshot

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.ingestion;
 
 import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.ArchivedMessage;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
@@ -28,7 +29,9 @@ import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.view.Page;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +45,7 @@ public final class IngestionService {
   private static final int MAX_ROUTING_ATTEMPTS = 2;
 
   private static final int MAX_AUDITED_ID_COUNT = 100;
+  private static final int MAX_RECEIPT_ITEM_COUNT = 100;
 
   /** One request. Every fact carries {@code sourceId} and no system time. */
   public record Batch(
@@ -63,6 +67,11 @@ public final class IngestionService {
     }
   }
 
+  /**
+   * {@code quarantined} has the first open items for rows that the ledger's own checks quarantined.
+   */
+  public record Receipt(long systemTime, List<QuarantineItem> quarantined) {}
+
   private final Cluster cluster;
   private final Transactions transactions;
 
@@ -76,14 +85,14 @@ public final class IngestionService {
    * the given time zone, and runs again if the source's zone turns out to have changed.
    */
   public long ingestBatch(Principal principal, String sourceId, Function<String, Batch> decoder) {
-    return ingestBatch(principal, sourceId, () -> null, decoder);
+    return ingestBatch(principal, sourceId, () -> null, decoder).systemTime();
   }
 
   /**
    * Applies a batch with ties at most once per {@code requestId}. Any other batch can be repeated,
    * and an id costs a row on every node.
    */
-  public long ingestBatch(
+  public Receipt ingestBatch(
       Principal principal,
       String sourceId,
       Supplier<@Nullable String> requestId,
@@ -101,9 +110,11 @@ public final class IngestionService {
       plan = new Plan(principal, latest, decoder);
     }
     boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
-    return (hasTie ? new Transactions(cluster, requestId.get()) : transactions)
-        .commitPlan(principal, plan::createAuditedProposal)
-        .systemTime();
+    long systemTime =
+        (hasTie ? new Transactions(cluster, requestId.get()) : transactions)
+            .commitPlan(principal, plan::createAuditedProposal)
+            .systemTime();
+    return new Receipt(systemTime, plan.quarantinedRows);
   }
 
   public Page<ArchivedMessage> listArchived(
@@ -195,6 +206,7 @@ public final class IngestionService {
     private Batch batch;
     private long plannedAt = Long.MAX_VALUE;
     private int staleRoutingCount;
+    private List<QuarantineItem> quarantinedRows = List.of();
 
     Plan(Principal principal, Source source, Function<String, Batch> decoder) {
       this.principal = principal;
@@ -207,6 +219,7 @@ public final class IngestionService {
 
     Proposal createAuditedProposal(Snapshot snapshot) {
       Proposal proposal = createProposal(snapshot);
+      quarantinedRows = listQuarantinedRows(snapshot, proposal);
       return batch.resolvedIds().isEmpty()
           ? proposal
           : Transactions.addAudit(
@@ -220,6 +233,28 @@ public final class IngestionService {
                   + batch.resolvedIds().size()
                   + " items, starting with "
                   + batch.resolvedIds().stream().limit(MAX_AUDITED_ID_COUNT).toList());
+    }
+
+    /** Omits disputes, whose rows are effective. */
+    private List<QuarantineItem> listQuarantinedRows(Snapshot snapshot, Proposal proposal) {
+      CatalogChange change = proposal.buildCatalogChange();
+      return change == null
+          ? List.of()
+          : change.getProgress().getQuarantinedList().stream()
+              .skip(batch.quarantined().size())
+              .filter(item -> item.getDisputedRecordIdsCount() == 0)
+              .filter(item ->
+                  Objects.requireNonNullElse(
+                          snapshot
+                              .catalog()
+                              .getQuarantine()
+                              .get(batch.sourceId(), item.getQuarantineId(), snapshot.asOf()),
+                          item)
+                      .getResolution()
+                      .isEmpty())
+              .distinct()
+              .limit(MAX_RECEIPT_ITEM_COUNT)
+              .toList();
     }
 
     private Proposal createProposal(Snapshot snapshot) {
@@ -304,9 +339,11 @@ public final class IngestionService {
     private void keepRefusedOpen(Proposal proposal) {
       if (!batch.resolvedIds().isEmpty()) {
         SourceProgress.Builder progress = proposal.editCatalog().getProgressBuilder();
+        Set<String> replayedIds = Set.copyOf(batch.resolvedIds());
         var resolvedIds = new LinkedHashSet<>(progress.getResolvedIdsList());
         progress.getQuarantinedList().stream()
             .skip(batch.quarantined().size())
+            .filter(item -> replayedIds.contains(item.getQuarantineId()))
             .forEach(item -> resolvedIds.remove(item.getQuarantineId()));
         progress.clearResolvedIds().addAllResolvedIds(resolvedIds);
       }

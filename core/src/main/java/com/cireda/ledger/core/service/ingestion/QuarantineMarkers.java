@@ -99,6 +99,7 @@ final class QuarantineMarkers {
             .setRecordId(RECORD_ID_PREFIX + item.getQuarantineId())
             .setQuarantineId(item.getQuarantineId())
             .setStatus(status)
+            .addAllDisputedRecordIds(item.getDisputedRecordIdsList())
             .setRevision(status == Fact.Status.ACTIVE ? 1 : 2)
             .addAllPossibleTypes(
                 item.getTypesCount() > 0 ? item.getTypesList() : listUsualTypes(source.getKind()));

@@ -4,7 +4,6 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.ReissueState;
-import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -29,18 +28,32 @@ final class AmbiguousReports {
       Map<String, Fact> after = findWithdrawn(snapshot, entry);
       // The catalog ignores an id that it has, so an item that a steward resolved stays closed.
       after.forEach((itemId, report) ->
-          editProgress(proposal, report).addQuarantined(createItem(itemId, report)));
+          RecordConflicts.proposeItem(createItem(itemId, report), report, proposal));
       findWithdrawn(snapshot, entries.getStoredEntry(recordId))
           .forEach((itemId, report) -> {
             if (!after.containsKey(itemId)) {
-              SourceProgress.Builder progress = editProgress(proposal, report);
-              if (progress.getResolvedIdsCount() == 0) {
-                progress.setResolution("decided by another revision of the record");
-              }
-              progress.addResolvedIds(itemId);
+              RecordConflicts.proposeResolution(itemId, report, proposal);
             }
           });
     });
+  }
+
+  /** Names the item of each redelivered report again, so that its sender gets the same reply. */
+  static void repeatItems(
+      Snapshot snapshot, List<Fact> rows, RecordEntries entries, Proposal proposal) {
+    for (Fact row : rows) {
+      if (row.getReissueRevision() != 0
+          && entries
+              .getEntry(row.getRecordId())
+              .equals(entries.getStoredEntry(row.getRecordId()))) {
+        findWithdrawn(snapshot, entries.getEntry(row.getRecordId()))
+            .forEach((itemId, report) -> {
+              if (report.getReissueRevision() == row.getReissueRevision()) {
+                RecordConflicts.proposeItem(createItem(itemId, report), report, proposal);
+              }
+            });
+      }
+    }
   }
 
   /**
@@ -60,10 +73,6 @@ final class AmbiguousReports {
                 report -> report,
                 (first, _) -> first,
                 LinkedHashMap::new));
-  }
-
-  private static SourceProgress.Builder editProgress(Proposal proposal, Fact report) {
-    return proposal.editCatalog().getProgressBuilder().setSourceId(report.getSourceId());
   }
 
   private static String formatItemId(Fact report, ReissueState state) {

@@ -5,33 +5,32 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
- * Withdraws a claim from its patient when a higher revision names another. The record ids of a
- * claims source need only be unique within a patient, so two rows are one claim only if they have
- * the same content, and no patient has used the id for another claim.
+ * Follows a claim to another patient. The record ids of a claims source need only be unique within
+ * a patient, and two patients can have equal claims. So a claim is withdrawn only if its source
+ * marks the higher revision as a version of the same claim, and is otherwise disputed.
  */
 final class ClaimMoves {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0003";
 
-  private static final Pattern SERVICE_SYSTEM = Pattern.compile("(?i)cpt|hcpcs");
-
   private ClaimMoves() {}
 
   /** Returns the withdrawals that follow from {@code rows}. */
   static List<Fact> listWithdrawals(List<Fact> rows, RecordEntries entries, Proposal proposal) {
-    List<Fact> tracked = rows.stream().filter(RecordContents::isActive).toList();
+    List<Fact> tracked =
+        rows.stream().filter(row -> RecordContents.isActive(row) && !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
     var withdrawals = new ArrayList<Fact>();
     for (int index = 0; index < keys.size(); index++) {
-      Fact row = tracked.get(index);
       RecordHolders known = entries.getEntry(keys.get(index));
-      RecordHolders updated = trackRow(known, row, withdrawals, proposal);
+      RecordHolders updated = trackRow(known, tracked.get(index), entries, withdrawals, proposal);
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
@@ -39,65 +38,158 @@ final class ClaimMoves {
     return withdrawals;
   }
 
-  /** An entry with holders but no instances is that of an id which several claims have. */
+  /**
+   * An entry has only instances once two patients keep a claim under its id, and only a holder once
+   * a third shows that the source numbers claims within each patient.
+   */
   private static RecordHolders trackRow(
-      RecordHolders known, Fact row, List<Fact> withdrawals, Proposal proposal) {
+      RecordHolders known,
+      Fact row,
+      RecordEntries entries,
+      List<Fact> withdrawals,
+      Proposal proposal) {
     if (known.getHoldersCount() > 0 && known.getInstancesCount() == 0) {
       return known;
     }
-    boolean isGroup = !row.getGroupPrefix().isEmpty();
-    // A source with ties marks its corrections.
-    boolean mayMove =
-        isGroup
-            || row.getFiling().getTieTo() == 0
-            || row.getFiling().getInstance().getRole() == Role.CORRECTION;
+    // In this entry, sentAt is a revision.
     RecordInstance instance =
         RecordInstance.newBuilder()
-            .setRole(mayMove ? Role.CORRECTION : Role.ORIGINAL)
+            .setRole(getRole(row))
+            .setSentAt(row.getRevision())
+            .setPatientId(row.getPatientId())
             .setContentDigest(RecordContents.hashEssentials(row).asInt() ^ row.getDaysSupply())
             .build();
-    List<RecordHolders.Holder> holders = known.getHoldersList();
-    if (!holders.isEmpty()
-        && holders.stream().noneMatch(holder -> holder.getPatientId().equals(row.getPatientId()))) {
-      boolean isMove =
-          holders.size() < RecordLimits.MAX_PATIENT_COUNT
-              && (isGroup
-                  || holders.stream()
-                      .noneMatch(holder -> holder.getHighestRevision() == row.getRevision()))
-              && known.getInstancesList().stream()
-                  .anyMatch(other ->
-                      other.getContentDigest() == instance.getContentDigest()
-                          && (mayMove || other.getRole() == Role.CORRECTION));
-      // Two patients can have equal claims, and withdrawing a fill or a diagnosis may hide an
-      // alert.
-      boolean isCertain =
-          isGroup
-              || row.getFiling().getTieTo() != 0
-              || SERVICE_SYSTEM.matcher(row.getSystem()).find();
-      if (isMove ? !isCertain : isGroup) {
+    Fact claim =
+        row.getGroupPrefix().isEmpty()
+            ? row
+            : row.toBuilder().setRecordId(row.getGroupPrefix()).setPrefix(true).build();
+    if (known.getHoldersCount() == 0 && known.getInstancesCount() > 0) {
+      return trackSeparateClaim(known, row, instance, proposal);
+    }
+    List<RecordHolders.Holder> others =
+        known.getHoldersList().stream()
+            .filter(holder -> !holder.getPatientId().equals(row.getPatientId()))
+            .toList();
+    if (!others.isEmpty() && !isSettled(known, row, instance)) {
+      boolean isEqual =
+          known.getInstancesList().stream()
+              .anyMatch(other -> other.getContentDigest() == instance.getContentDigest());
+      boolean isTied =
+          others.stream().anyMatch(holder -> holder.getHighestRevision() == row.getRevision());
+      if (!isEqual || isTied || !isMarkedMove(known, row, entries)) {
+        if (known.getHoldersCount() == 1) {
+          return trackSeparateClaim(
+              known.toBuilder().clearHolders().build(), row, instance, proposal);
+        }
         RecordConflicts.proposeQuarantine(
             row,
-            holders.stream()
+            others.stream()
                 .map(holder -> row.toBuilder().setPatientId(holder.getPatientId()).build())
                 .toList(),
-            RecordConflicts.TWO_PATIENTS_CAUSE,
+            "was moved to another patient, but may be the id of several claims. Send each with a higher revision, or retract it; then resolve this item",
             proposal);
-      }
-      if (!isMove || !isCertain) {
         return known.toBuilder().clearInstances().build();
       }
     }
-    RecordHolders updated =
-        RecordDirectory.addHolder(
-            known,
+    return addInstance(RecordDirectory.addHolder(known, claim, withdrawals), instance);
+  }
+
+  /** Disputes the claims of two patients that may be revisions of one. */
+  private static RecordHolders trackSeparateClaim(
+      RecordHolders known, Fact row, RecordInstance instance, Proposal proposal) {
+    boolean isGroup = !row.getGroupPrefix().isEmpty();
+    List<RecordInstance> others =
+        InstanceMatcher.select(
+            known.getInstancesList(), other -> !other.getPatientId().equals(row.getPatientId()));
+    if (others.stream().map(RecordInstance::getPatientId).distinct().count() > 1) {
+      return RecordHolders.newBuilder()
+          .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
+          .build();
+    }
+    if (others.stream()
+        .anyMatch(other ->
             isGroup
-                ? row.toBuilder().setRecordId(row.getGroupPrefix()).setPrefix(true).build()
-                : row,
-            withdrawals);
+                || (other.getContentDigest() == instance.getContentDigest()
+                    && other.getSentAt() != instance.getSentAt()
+                    && !(other.getRole() == Role.ORIGINAL
+                        && instance.getRole() == Role.ORIGINAL)))) {
+      String claimId = isGroup ? row.getGroupPrefix() : row.getRecordId();
+      RecordConflicts.proposeItem(
+          RecordConflicts.createItem(
+                  "claim-"
+                      + Keys.computeDigest(
+                          formatKey(row) + '\0' + (isGroup ? 0 : instance.getContentDigest())),
+                  row,
+                  List.of(row.toBuilder().setPatientId(others.getFirst().getPatientId()).build()),
+                  "record '" + claimId + "' " + RecordConflicts.TWO_PATIENTS_CAUSE)
+              .toBuilder()
+              .addDisputedRecordIds(claimId)
+              .build(),
+          row,
+          proposal);
+    }
+    return addInstance(known, instance);
+  }
+
+  private static RecordHolders addInstance(RecordHolders known, RecordInstance instance) {
     return known.getInstancesList().contains(instance)
             || known.getInstancesCount() >= RecordLimits.MAX_REPORT_COUNT
-        ? updated
-        : updated.toBuilder().addInstances(instance).build();
+        ? known
+        : known.toBuilder().addInstances(instance).build();
+  }
+
+  /**
+   * Whether {@code row} agrees with an earlier move: it is a superseded version of the patient who
+   * lost the claim, or any but an earlier original of the one who has it.
+   */
+  private static boolean isSettled(RecordHolders known, Fact row, RecordInstance instance) {
+    long highestRevision = RecordEntries.findHighestRevision(known).orElseThrow();
+    return known.getHoldersList().stream()
+        .filter(holder -> holder.getPatientId().equals(row.getPatientId()))
+        .anyMatch(own ->
+            own.getHighestRevision() < highestRevision
+                ? row.getRevision() < highestRevision
+                : isMarkedVersion(row)
+                    || row.getRevision() >= highestRevision
+                    || known.getInstancesList().contains(instance));
+  }
+
+  /** Whether the later of the two patients' versions is marked, and has no original of its own. */
+  private static boolean isMarkedMove(RecordHolders known, Fact row, RecordEntries entries) {
+    if (known.getHoldersCount() >= RecordLimits.MAX_PATIENT_COUNT) {
+      return false;
+    }
+    if (row.getRevision() < RecordEntries.findHighestRevision(known).orElseThrow()) {
+      return known.getInstancesList().stream()
+          .allMatch(other -> other.getRole() == Role.CORRECTION);
+    }
+    // Earlier releases stored claims without an entry.
+    return isMarkedVersion(row)
+        && (!row.getGroupPrefix().isEmpty()
+            || known.getHoldersCount() > 1
+            || entries.readRecords(List.of(RecordKey.of(row))).stream()
+                .allMatch(stored -> stored.getRevision() >= row.getRevision()));
+  }
+
+  /** A source marks a version as a correction, by its number, or by naming the issuer of its id. */
+  private static boolean isMarkedVersion(Fact row) {
+    return row.getFiling().getInstance().getRole() == Role.CORRECTION
+        || row.getFiling().getOrder().getCounter() > 1
+        || (!row.getGroupPrefix().isEmpty() && !row.getFiling().getNamespace().isEmpty());
+  }
+
+  /** The id of a posted resource identifies it only within its bundle. */
+  private static boolean hasTemporaryId(Fact row) {
+    return row.getFiling().getInstance().getRecurring()
+        && row.getFiling().getInstance().getRole() == Role.ORIGINAL;
+  }
+
+  /** A source with ties marks its corrections. Any other's row may be one. */
+  private static Role getRole(Fact row) {
+    if (isMarkedVersion(row)) {
+      return Role.CORRECTION;
+    }
+    return row.getFiling().getTieTo() == 0 ? Role.UPDATE : Role.ORIGINAL;
   }
 
   private static String formatKey(Fact row) {

@@ -45,7 +45,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
                             || ((row.getRole() == Role.PROVISIONAL
                                     || known.getRole() == Role.PROVISIONAL)
                                 && isStageOf(known, own))))
-                : isNear(known) || isStageOf(known, own));
+                : isNear(known) || (mayBeRedated(known) && isStageOf(known, own)));
   }
 
   /**
@@ -96,7 +96,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /**
    * Whether the roles of the record of {@code known}, with the row's, rise in the order of sending.
    */
-  private boolean isStageOf(RecordInstance known, List<RecordInstance> instances) {
+  boolean isStageOf(RecordInstance known, List<RecordInstance> instances) {
     Predicate<RecordInstance> isInOrder =
         other ->
             other.getRole() == row.getRole()
@@ -129,7 +129,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     return select(instances, known -> !excludedSuffixes.contains(known.getStoredSuffix()));
   }
 
-  private static List<RecordInstance> selectPreferred(
+  static List<RecordInstance> selectPreferred(
       List<RecordInstance> instances, Predicate<RecordInstance> filter) {
     List<RecordInstance> selected = select(instances, filter);
     return selected.isEmpty() ? instances : selected;

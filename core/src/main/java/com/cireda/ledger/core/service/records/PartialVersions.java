@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Completes a version that states only a change, such as a new dose, from the one before it. */
 final class PartialVersions {
@@ -52,6 +53,33 @@ final class PartialVersions {
             && (!isActive(stored) || earlier.getValidFrom() < stored.getValidFrom())
         ? Optional.of(combineVersions(stored, earlier, !isActive(stored)))
         : Optional.empty();
+  }
+
+  /** As {@link #completeStored}, for an ending, which has no content if it follows a retraction. */
+  static Optional<Fact> completeEnding(
+      Fact ending, Fact row, List<Fact> earlier, ToLongFunction<Fact> getSentRevision) {
+    long rank = Math.max(row.getReissueRevision(), row.getRevision());
+    Stream<Fact> intermediate =
+        earlier.stream()
+            .filter(stored ->
+                Math.max(stored.getReissueRevision(), getSentRevision.applyAsLong(stored)) > rank);
+    if (isPlainRetraction(row)) {
+      return isActive(ending) && intermediate.noneMatch(RecordContents::isActive)
+          ? Optional.of(
+              row.toBuilder()
+                  .setValidTo(ending.getValidTo())
+                  .setValidToDate(ending.getValidToDate())
+                  .addAllQualifiers(ending.getQualifiersList())
+                  .build())
+          : Optional.empty();
+    }
+    return intermediate.anyMatch(PartialVersions::isPlainRetraction)
+        ? Optional.empty()
+        : completeStored(ending, row);
+  }
+
+  private static boolean isPlainRetraction(Fact fact) {
+    return fact.getStatus() == Fact.Status.RETRACTED && !fact.hasValidTo();
   }
 
   private static Fact combineVersions(Fact change, Fact previous, boolean isEnding) {

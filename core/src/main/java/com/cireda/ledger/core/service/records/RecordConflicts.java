@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.service.Proposal;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.TextFormat;
@@ -22,10 +23,21 @@ final class RecordConflicts {
    * @param cause continues the sentence that starts with the record's id
    */
   static void proposeQuarantine(Fact row, List<Fact> affected, String cause, Proposal proposal) {
+    proposeDispute(row, affected, List.of(), cause, proposal);
+  }
+
+  /**
+   * As {@link #proposeQuarantine}, but flags only the rules that depend on the saved {@code
+   * recordIds}.
+   */
+  static void proposeDispute(
+      Fact row, List<Fact> affected, List<String> recordIds, String cause, Proposal proposal) {
     String itemId =
         "record-" + Hashing.sha256().hashBytes(row.toBuilder().clearFiling().build().toByteArray());
     proposeItem(
-        createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause),
+        createItem(itemId, row, affected, "record '" + row.getRecordId() + "' " + cause).toBuilder()
+            .addAllDisputedRecordIds(recordIds)
+            .build(),
         row,
         proposal);
   }
@@ -53,5 +65,15 @@ final class RecordConflicts {
 
   static void proposeItem(QuarantineItem item, Fact row, Proposal proposal) {
     proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId()).addQuarantined(item);
+  }
+
+  /** Closes the item {@code itemId} of the source of {@code row}, if it is open. */
+  static void proposeResolution(String itemId, Fact row, Proposal proposal) {
+    SourceProgress.Builder progress =
+        proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId());
+    if (progress.getResolvedIdsCount() == 0) {
+      progress.setResolution("decided by another revision of the record");
+    }
+    progress.addResolvedIds(itemId);
   }
 }

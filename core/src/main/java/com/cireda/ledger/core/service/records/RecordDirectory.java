@@ -1,7 +1,6 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
-import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -29,6 +28,7 @@ public final class RecordDirectory {
 
   /** Adds the directory's updates to {@code proposal}; returns the facts with the derived ones. */
   public static List<Fact> trackRecords(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
+    ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
     var recordIds = new ArrayList<String>(rows.size());
     boolean hasFiling = false;
@@ -44,6 +44,7 @@ public final class RecordDirectory {
     List<Fact> facts = hasFiling ? fileRows(snapshot, rows, entries, releases, proposal) : rows;
     List<Fact> sent = facts.stream().map(RecordDirectory::removeFiling).toList();
     var finder = new RevisionFinder(entries, sent);
+    var patientConflicts = new PatientConflicts(snapshot, entries, finder, proposal);
     var accepted = new ArrayList<Fact>(facts.size());
     var result = new ArrayList<Fact>(facts.size());
     var derived = new ArrayList<Fact>();
@@ -52,7 +53,7 @@ public final class RecordDirectory {
       String violation = RecordLimits.findViolation(entries.getEntry(fact.getRecordId()), fact);
       if (violation == null) {
         accepted.add(facts.get(index));
-        checkPatient(snapshot, facts.get(index), entries, finder, proposal);
+        patientConflicts.checkRow(fact);
         result.add(fact);
         Restatements.keepRestatement(fact, facts.get(index).getFiling(), entries);
         trackFact(snapshot, finder, fact, entries, derived);
@@ -71,6 +72,8 @@ public final class RecordDirectory {
     }
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
+    AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
+    OmittedItems.checkLists(snapshot, accepted, entries, proposal);
     result.addAll(derived);
     return releases.replaceVariants(
         accepted,
@@ -87,17 +90,21 @@ public final class RecordDirectory {
       Proposal proposal) {
     List<Fact> facts = releases.adoptRecordIds(rows, entries);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
-    facts = new RecordInstances(snapshot, entries, proposal).assignRecordIds(facts);
+    facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
+    facts = GroupVersions.alignRevisions(facts, entries);
     return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
   }
 
   /** A claim's key includes its patient, so only its ties and moves need the directory. */
   public static List<Fact> trackClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
 
+    ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
     var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
     List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, releases, proposal);
+    facts = GroupVersions.alignRevisions(facts, entries);
+    facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);
     List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, proposal);
     entries.proposeChanges();
     return releases.replaceVariants(
@@ -111,55 +118,6 @@ public final class RecordDirectory {
     return fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
         ? fact
         : fact.toBuilder().clearGroupPrefix().clearFiling().build();
-  }
-
-  /**
-   * Flags the patients of a record that {@code fact} may leave with, or take from, the wrong one.
-   */
-  private static void checkPatient(
-      Snapshot snapshot,
-      Fact fact,
-      RecordEntries entries,
-      RevisionFinder finder,
-      Proposal proposal) {
-    RecordHolders entry = entries.getEntry(fact.getRecordId());
-    for (RecordHolders.Holder other : entry.getHoldersList()) {
-      if (other.getPatientId().equals(fact.getPatientId())) {
-        continue;
-      }
-      boolean isSameMember =
-          snapshot.hasSameHolder(fact.getSourceId(), other.getPatientId(), fact.getPatientId());
-      String cause = null;
-      if (fact.getStatus() == Fact.Status.ACTIVE
-          && fact.hasFiling()
-          && !isSameMember
-          && other.getHighestRevision() == fact.getRevision()
-          && RecordEntries.findHighestRevision(entry).orElseThrow() == fact.getRevision()) {
-        cause =
-            "has one revision for two patients, and is effective for both. Send a higher revision for the right patient, and resolve this item";
-      } else if (fact.getStatus() == Fact.Status.REASSIGNED
-          && isSameMember
-          && other.getHighestRevision() < fact.getRevision()
-          && isMerged(snapshot, fact)) {
-        cause =
-            "was withdrawn under another id of a merged member. If the merge is wrong, send the record again with a higher revision; then resolve this item";
-      }
-      List<Fact> affected =
-          cause == null
-              ? List.of()
-              : finder.listVariants(fact.getRecordId(), other.getHighestRevision()).stream()
-                  .filter(variant -> variant.getPatientId().equals(other.getPatientId()))
-                  .toList();
-      if (cause != null && !affected.isEmpty()) {
-        RecordConflicts.proposeQuarantine(fact, affected, cause, proposal);
-      }
-    }
-  }
-
-  private static boolean isMerged(Snapshot snapshot, Fact fact) {
-    Member member =
-        snapshot.findMember(snapshot.getHolder(fact.getSourceId(), fact.getPatientId()));
-    return member != null && member.getMergedFromCount() > 0;
   }
 
   /** Records {@code fact} in its entry, and adds the facts that follow to {@code derived}. */

@@ -140,8 +140,13 @@ final class RecordEntries {
                     Collectors.toList()));
     var revisions = new ArrayList<Fact>();
     keysByHolder.forEach((holder, keys) -> {
+      boolean isCached = revisionsByHolder.containsKey(holder);
       Map<RecordKey, List<Fact>> chart =
-          revisionsByHolder.computeIfAbsent(holder, _ -> readChart(holder, new HashSet<>(keys)));
+          revisionsByHolder.computeIfAbsent(holder, _ -> new HashMap<>());
+      if (!isCached || !keys.stream().allMatch(key -> chart.containsKey(key) || isLoaded(key))) {
+        chart.putAll(readChart(holder, new HashSet<>(keys)));
+        keys.forEach(key -> chart.putIfAbsent(key, List.of()));
+      }
       keys.forEach(key -> revisions.addAll(chart.getOrDefault(key, List.of())));
     });
     countComparedRevisions(revisions.size());
@@ -175,7 +180,7 @@ final class RecordEntries {
   /** Also keeps the other loaded records, so that later rows need not read the chart again. */
   private Map<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
     Predicate<Fact> isKept =
-        fact -> keys.contains(RecordKey.of(fact)) || stored.containsKey(fact.getRecordId());
+        fact -> keys.contains(RecordKey.of(fact)) || isLoaded(RecordKey.of(fact));
     return snapshot.readChart(
         holder,
         chart -> {
@@ -193,6 +198,15 @@ final class RecordEntries {
           }
           return kept;
         });
+  }
+
+  private boolean isLoaded(RecordKey record) {
+    return stored.containsKey(record.recordId()) || stored.containsKey(formatClaimEntryId(record));
+  }
+
+  /** Returns the id of the entry with the latest version of a claims source's {@code record}. */
+  static String formatClaimEntryId(RecordKey record) {
+    return "\u0004" + record.patientId() + '\0' + record.recordId();
   }
 
   void countComparedRevisions(int revisionCount) {

@@ -12,10 +12,12 @@ import com.cireda.ledger.core.storage.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Keeps apart the records to which one issuer gives the same id, such as the results of a reused
@@ -32,6 +34,7 @@ final class RecordInstances {
 
   private final Snapshot snapshot;
   private final RecordEntries entries;
+  private final EarlierReleases releases;
   private final Proposal proposal;
   private final Map<String, String> holdersByPatientId = new HashMap<>();
 
@@ -40,7 +43,9 @@ final class RecordInstances {
 
   private final List<Fact> result = new ArrayList<>();
 
-  RecordInstances(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
+  RecordInstances(
+      Snapshot snapshot, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+    this.releases = releases;
     this.snapshot = snapshot;
     this.entries = entries;
     this.proposal = proposal;
@@ -110,7 +115,9 @@ final class RecordInstances {
     boolean isActive = row.getStatus() == Fact.Status.ACTIVE;
     List<RecordInstance> own =
         select(known, other -> isOwn(other, row) && !mayHaveOtherId(other, row));
-    List<RecordInstance> matches = matcher.matchOwn(own);
+    List<RecordInstance> matches =
+        InstanceMatcher.selectPreferred(
+            matcher.matchOwn(own), other -> other.getPatientId().equals(row.getPatientId()));
     List<String> suffixes = listSuffixes(matches);
     if (!suffixes.isEmpty()) {
       if (!isActive && !instance.hasTime() && instance.getLabel().isEmpty()) {
@@ -134,6 +141,18 @@ final class RecordInstances {
             "may be the id of several records of the patient, and the change does not say which one it is for; send it with the time and the other rows of its original",
             proposal);
         return List.of();
+      }
+      if (isActive
+          && matches.stream().allMatch(ReusedNumbers::isOverwritten)
+          && !(matcher.isRecurring()
+              && entries.readRevisions(List.of(getBaseId(row))).stream()
+                  .noneMatch(ReusedNumbers::isChange))) {
+        RecordConflicts.proposeDispute(
+            row,
+            List.of(),
+            List.of(getBaseId(row) + suffixes.getFirst()),
+            "is effective again. An earlier release replaced it with a report of the same number for another patient or time. If that was its correction, or it was deleted, send its deletion; then resolve this item",
+            proposal);
       }
       return suffixes.subList(0, 1);
     }
@@ -161,51 +180,65 @@ final class RecordInstances {
           "is withdrawn for a patient who does not have it, while another does; if it is meant for that one, send it with that patient's id",
           proposal);
     }
-    if (isActive) {
-      checkReuse(row, matcher, own, others);
+    String suffix = instance.getSentSuffix();
+    if (listSuffixes(known).contains(suffix)) {
+      suffix +=
+          "~"
+              + Keys.computeDigest(
+                      String.join(
+                          "\0",
+                          instance.getPatientId(),
+                          instance.getId(),
+                          instance.getLabel(),
+                          Long.toString(instance.getTime())))
+                  .substring(0, 12);
     }
-    String sentSuffix = instance.getSentSuffix();
-    return List.of(
-        listSuffixes(known).contains(sentSuffix)
-            ? sentSuffix
-                + "~"
-                + Keys.computeDigest(
-                        String.join(
-                            "\0",
-                            instance.getPatientId(),
-                            instance.getId(),
-                            instance.getLabel(),
-                            Long.toString(instance.getTime())))
-                    .substring(0, 12)
-            : sentSuffix);
+    if (isActive) {
+      checkReuse(row, suffix, matcher, own, others);
+    }
+    return List.of(suffix);
   }
 
   /**
    * Flags a row that is stored as another record, but may be a change that its source did not mark.
    */
   private void checkReuse(
-      Fact row, InstanceMatcher matcher, List<RecordInstance> own, List<RecordInstance> others) {
+      Fact row,
+      String suffix,
+      InstanceMatcher matcher,
+      List<RecordInstance> own,
+      List<RecordInstance> others) {
     RecordInstance instance = matcher.row();
-    List<Fact> doubtful =
-        others.stream()
-            .filter(other ->
+    String cause = RecordConflicts.TWO_PATIENTS_CAUSE;
+    List<RecordInstance> doubtful =
+        select(
+            others,
+            other ->
                 matcher.isChange()
-                    || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)))
-            .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
-            .toList();
+                    || (instance.hasTime() && instance.getSentAt() != 0 && matcher.isNear(other)));
+    if (doubtful.isEmpty() && instance.hasTime() && matcher.isRecurring() == matcher.isChange()) {
+      cause =
+          "was sent with two times, and is effective with both. If it is one record, delete the one with the wrong time; then resolve this item";
+      doubtful =
+          select(
+              own,
+              other ->
+                  matcher.hasSameSentId(other)
+                      && (matcher.isChange()
+                          || matcher.mayBeRedated(other)
+                          || matcher.isStageOf(other, own)));
+    }
     if (!doubtful.isEmpty()) {
-      RecordConflicts.proposeQuarantine(
-          row, doubtful, RecordConflicts.TWO_PATIENTS_CAUSE, proposal);
-    } else if (instance.hasTime()
-        && matcher.isRecurring() == matcher.isChange()
-        && own.stream()
-            .anyMatch(other ->
-                matcher.hasSameSentId(other)
-                    && (matcher.isChange() || matcher.mayBeRedated(other)))) {
-      RecordConflicts.proposeQuarantine(
+      RecordConflicts.proposeDispute(
           row,
-          List.of(),
-          "was sent with two times, and is effective with both. If it is one record, delete the one with the wrong time; then resolve this item",
+          doubtful.stream()
+              .map(other -> row.toBuilder().setPatientId(other.getPatientId()).build())
+              .toList(),
+          Stream.concat(Stream.of(suffix), listSuffixes(doubtful).reversed().stream())
+              .limit(RecordLimits.MAX_REPORT_COUNT)
+              .map(getBaseId(row)::concat)
+              .toList(),
+          cause,
           proposal);
     }
   }
@@ -327,16 +360,17 @@ final class RecordInstances {
       boolean isLabelledByDisplay =
           !row.getDisplay().isEmpty()
               && row.getDisplay().equals(row.getFiling().getInstance().getLabel());
+      var instances = new LinkedHashMap<Fact, RecordInstance>();
       for (Fact stored : entries.readRevisions(recordIds)) {
         if (stored.getStatus() == Fact.Status.ACTIVE
-            && entries.getEntry(baseId).getInstancesCount() < RecordLimits.MAX_INSTANCE_COUNT) {
+            && instances.size() < RecordLimits.MAX_INSTANCE_COUNT) {
           RecordInstance.Builder instance =
               describeFact(RecordInstance.newBuilder(), stored, baseId);
           if (row.getFiling().getInstance().hasTime() || stored.getType() == Fact.Type.LAB) {
             instance.setTime(stored.getValidFrom());
           }
-          addInstance(
-              baseId,
+          instances.put(
+              stored,
               instance
                   .setRole(
                       stored.getQualifiersList().contains("pending")
@@ -347,6 +381,9 @@ final class RecordInstances {
                   .build());
         }
       }
+      new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
+          .separateRecords(instances)
+          .forEach(instance -> addInstance(baseId, instance));
     }
     return entries.getEntry(baseId).getInstancesList();
   }

@@ -12,10 +12,12 @@ import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * have different scales, and completes the versions that state only a change.
  */
 final class RecordVersions {
-  private enum Relation {
+  enum Relation {
     OLDER,
     SAME,
     NEWER,
@@ -38,6 +40,7 @@ final class RecordVersions {
   private final EarlierReleases releases;
   private final Proposal proposal;
   private final Fact firstRow;
+  private final String entryId;
   private final List<Fact> result;
   private final List<Fact> added = new ArrayList<>();
   private @Nullable List<Fact> revisions;
@@ -50,14 +53,16 @@ final class RecordVersions {
       EarlierReleases releases,
       Proposal proposal,
       Fact firstRow,
+      String entryId,
       List<Fact> result) {
+    this.entryId = entryId;
     this.snapshot = snapshot;
     this.entries = entries;
     this.releases = releases;
     this.proposal = proposal;
     this.firstRow = firstRow;
     this.result = result;
-    RecordHolders entry = entries.getEntry(firstRow.getRecordId());
+    RecordHolders entry = entries.getEntry(entryId);
     highestRevision = RecordEntries.findHighestRevision(entry).orElse(-1);
     latest = entry.hasLatest() ? entry.getLatest() : null;
   }
@@ -77,10 +82,61 @@ final class RecordVersions {
       records
           .computeIfAbsent(
               row.getRecordId(),
-              _ -> new RecordVersions(snapshot, entries, releases, proposal, row, result))
+              _ ->
+                  new RecordVersions(
+                      snapshot, entries, releases, proposal, row, row.getRecordId(), result))
           .addRow(row);
     }
     return result;
+  }
+
+  /**
+   * As {@link #orderVersions}, for a claims source. Its directory has only the rows with an order,
+   * by patient, so the highest revision is read from the chart.
+   */
+  static List<Fact> orderClaimVersions(
+      Snapshot snapshot,
+      List<Fact> rows,
+      RecordEntries entries,
+      EarlierReleases releases,
+      Proposal proposal) {
+    entries.loadEntries(
+        rows.stream()
+            .filter(row -> row.getFiling().hasOrder())
+            .map(row -> RecordEntries.formatClaimEntryId(RecordKey.of(row)))
+            .toList());
+    var result = new ArrayList<Fact>(rows.size());
+    var records = new HashMap<String, RecordVersions>();
+    for (Fact row : rows) {
+      if (!row.getFiling().hasOrder()) {
+        result.add(row);
+        continue;
+      }
+      records
+          .computeIfAbsent(
+              RecordEntries.formatClaimEntryId(RecordKey.of(row)),
+              entryId -> {
+                var record =
+                    new RecordVersions(snapshot, entries, releases, proposal, row, entryId, result);
+                record.loadClaimRevisions();
+                return record;
+              })
+          .addRow(row);
+    }
+    return result;
+  }
+
+  private void loadClaimRevisions() {
+    revisions = new ArrayList<>();
+    if (!firstRow.getPrefix() && (latest != null || releases.hasUpgraded())) {
+      revisions.addAll(entries.readRecords(List.of(RecordKey.of(firstRow))));
+    }
+    highestRevision =
+        revisions.stream()
+            .filter(stored -> stored.getStatus() != Fact.Status.REASSIGNED)
+            .mapToLong(Fact::getRevision)
+            .max()
+            .orElse(-1);
   }
 
   private void addRow(Fact sent) {
@@ -98,6 +154,11 @@ final class RecordVersions {
       return;
     }
     LatestVersion current = findLatest(sent);
+    Optional<Relation> zoneRelation =
+        new TimeZoneChanges(snapshot, sent).findRelation(current, this::listRevisions);
+    if (zoneRelation.equals(Optional.of(Relation.OLDER))) {
+      return;
+    }
     Fact row =
         removeKnownReissue(
             filing.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
@@ -105,7 +166,7 @@ final class RecordVersions {
                 ? sent
                 : PartialVersions.completeRow(
                     sent, listRevisions(), stored -> getSentRevision(stored, sent)));
-    switch (compareVersions(row, current)) {
+    switch (zoneRelation.orElseGet(() -> compareVersions(row, current))) {
       case NEWER -> {
         checkFutureChange(sent);
         checkRestart(sent);
@@ -346,7 +407,16 @@ final class RecordVersions {
               stored.getRevision() == highestRevision
                   && stored.getStatus() != Fact.Status.REASSIGNED)
           .findFirst()
-          .flatMap(stored -> PartialVersions.completeStored(stored, row))
+          .flatMap(stored ->
+              current.getInherits() == Inheritance.CONTENT
+                  ? PartialVersions.completeEnding(
+                      stored,
+                      row,
+                      listRevisions().stream()
+                          .filter(other -> getSentRevision(other, row) < current.getSentRevision())
+                          .toList(),
+                      other -> getSentRevision(other, row))
+                  : PartialVersions.completeStored(stored, row))
           .ifPresent(completed -> {
             addFact(renumberRow(completed, highestRevision + 1));
             setLatest(
@@ -379,9 +449,7 @@ final class RecordVersions {
   private void setLatest(LatestVersion version) {
     if (!version.equals(latest)) {
       latest = version;
-      entries.putEntry(
-          firstRow.getRecordId(),
-          entries.getEntry(firstRow.getRecordId()).toBuilder().setLatest(version).build());
+      entries.putEntry(entryId, entries.getEntry(entryId).toBuilder().setLatest(version).build());
     }
   }
 

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -59,14 +60,27 @@ public final class SourceRoutes {
 
   private Reply ingestBatch(Request request) {
     String sourceId = request.getPathIdentifier("sourceId");
-    return Replies.ofCommit(
+    IngestionService.Receipt receipt =
         ledger
             .getIngestion()
             .ingestBatch(
                 request.getCaller(),
                 sourceId,
                 request::computeRequestId,
-                zone -> ObservationJson.decodeBatch(request.getBody(), sourceId, ZoneId.of(zone))));
+                zone -> ObservationJson.decodeBatch(request.getBody(), sourceId, ZoneId.of(zone)));
+    return Replies.ofCommit(
+        receipt.systemTime(),
+        json -> {
+          if (!receipt.quarantined().isEmpty()) {
+            json.putObjects(
+                "quarantined",
+                receipt.quarantined(),
+                (_, item) -> {
+                  json.put("quarantineId", item.getQuarantineId());
+                  json.put("cause", item.getCause());
+                });
+          }
+        });
   }
 
   private Reply listSources(Request request) {

@@ -87,6 +87,8 @@ final class FilingJson {
         case "from" -> order.setFrom(reader.getLong(0, Long.MAX_VALUE));
         case "to" -> order.setTo(reader.getLong(0, Long.MAX_VALUE));
         case "counter" -> order.setCounter(reader.getLong(0, Long.MAX_VALUE));
+        case "revisionsPerLocalSecond" ->
+            order.setRevisionsPerLocalSecond((int) reader.getLong(1, 1_000_000));
         case "dated" -> order.setDated(reader.getBoolean());
         case "sentAt" -> order.setSentAt(readStart(reader, zone));
         case "currentAt" -> order.setCurrentAt(readStart(reader, zone));

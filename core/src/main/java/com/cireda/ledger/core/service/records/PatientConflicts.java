@@ -1,0 +1,106 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Flags the patients of a record that a row may leave with, or take from, the wrong one. */
+record PatientConflicts(
+    Snapshot snapshot, RecordEntries entries, RevisionFinder finder, Proposal proposal) {
+  /** The record's entry must not include {@code row} yet. */
+  void checkRow(Fact row) {
+    RecordHolders entry = entries.getEntry(row.getRecordId());
+    if (entry.getHoldersList().stream()
+        .allMatch(holder -> holder.getPatientId().equals(row.getPatientId()))) {
+      return;
+    }
+    long highestRevision = RecordEntries.findHighestRevision(entry).orElseThrow();
+    List<RecordHolders.Holder> latest =
+        entry.getHoldersList().stream()
+            .filter(holder -> holder.getHighestRevision() == highestRevision)
+            .toList();
+    if (row.getStatus() == Fact.Status.REASSIGNED) {
+      entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
+    } else if (row.getRevision() > highestRevision) {
+      resolveSharedRevision(row, latest);
+    } else if (row.getRevision() == highestRevision && RecordContents.isActive(row)) {
+      latest.forEach(other -> checkSharedRevision(row, other));
+    }
+  }
+
+  private void checkSharedRevision(Fact row, RecordHolders.Holder other) {
+    List<Fact> affected = hasSameMember(row, other) ? List.of() : listVariants(row, other);
+    if (!affected.isEmpty()) {
+      RecordConflicts.proposeItem(
+          RecordConflicts.createItem(
+                  formatItemId(row, row.getPatientId(), other),
+                  row,
+                  affected,
+                  "record '"
+                      + row.getRecordId()
+                      + "' has one revision for two patients, and is effective for both. Send a higher revision for the right patient")
+              .toBuilder()
+              .addDisputedRecordIds(row.getRecordId())
+              .build(),
+          row,
+          proposal);
+    }
+  }
+
+  private void resolveSharedRevision(Fact row, List<RecordHolders.Holder> holders) {
+    for (int index = 1; index < holders.size(); index++) {
+      for (RecordHolders.Holder other : holders.subList(0, index)) {
+        RecordConflicts.proposeResolution(
+            formatItemId(row, holders.get(index).getPatientId(), other), row, proposal);
+      }
+    }
+  }
+
+  private void checkWithdrawal(Fact row, RecordHolders.Holder other) {
+    if (!other.getPatientId().equals(row.getPatientId())
+        && hasSameMember(row, other)
+        && other.getHighestRevision() < row.getRevision()
+        && isMerged(row)
+        && !listVariants(row, other).isEmpty()) {
+      RecordConflicts.proposeQuarantine(
+          row,
+          listVariants(row, other),
+          "was withdrawn under another id of a merged member. If the merge is wrong, send the record again with a higher revision; then resolve this item",
+          proposal);
+    }
+  }
+
+  /** The id does not depend on which of the two patients arrived first. */
+  private static String formatItemId(Fact row, String patientId, RecordHolders.Holder other) {
+    return "revision-"
+        + Keys.computeDigest(
+            String.join(
+                "\0",
+                row.getRecordId(),
+                Long.toString(other.getHighestRevision()),
+                Stream.of(patientId, other.getPatientId())
+                    .sorted()
+                    .collect(Collectors.joining("\0"))));
+  }
+
+  private List<Fact> listVariants(Fact row, RecordHolders.Holder holder) {
+    return finder.listVariants(row.getRecordId(), holder.getHighestRevision()).stream()
+        .filter(variant -> variant.getPatientId().equals(holder.getPatientId()))
+        .toList();
+  }
+
+  private boolean hasSameMember(Fact row, RecordHolders.Holder other) {
+    return snapshot.hasSameHolder(row.getSourceId(), other.getPatientId(), row.getPatientId());
+  }
+
+  private boolean isMerged(Fact row) {
+    Member member = snapshot.findMember(snapshot.getHolder(row.getSourceId(), row.getPatientId()));
+    return member != null && member.getMergedFromCount() > 0;
+  }
+}

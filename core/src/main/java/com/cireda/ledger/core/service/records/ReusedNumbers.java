@@ -1,0 +1,116 @@
+package com.cireda.ledger.core.service.records;
+
+import static com.cireda.ledger.core.service.records.InstanceMatcher.select;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RecordInstance.Role;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.regex.Pattern;
+
+/**
+ * Separates the HL7 records that an earlier release stored as the revisions of one, because they
+ * share a number. The latest keeps the stored id. Each other gets an id under which its repeat or
+ * correction is saved.
+ */
+record ReusedNumbers(
+    EarlierReleases releases,
+    boolean isRecurring,
+    BiPredicate<RecordInstance, Fact> hasSameMember) {
+  /** No digest starts with this letter. */
+  private static final String SUFFIX_MARK = "~r";
+
+  // The earlier releases' ids of results, orders and visits, and their revisions: a multiple of
+  // TIER
+  // for the status, four for each second, and a rank that is 0 for a first report.
+  private static final Pattern RECORD_ID = Pattern.compile("(^|\\^)(OBX|RXE|PV1)/");
+  private static final long TIER = 2_000_000_000_000L;
+  private static final int RANK_COUNT = 4;
+
+  /** Whether no row has been saved for the record of {@code instance} since it was separated. */
+  static boolean isOverwritten(RecordInstance instance) {
+    return instance.getSentAt() == 0 && instance.getStoredSuffix().contains(SUFFIX_MARK);
+  }
+
+  static boolean isChange(Fact stored) {
+    return !RecordContents.isActive(stored)
+        || stored.getRevision() % RANK_COUNT != 0
+        || (!isResult(stored) && stored.getRevision() >= TIER);
+  }
+
+  /** Returns the {@code instances} of the active stored revisions, with their stored suffixes. */
+  List<RecordInstance> separateRecords(Map<Fact, RecordInstance> instances) {
+    if (!instances.keySet().stream()
+        .allMatch(stored ->
+            releases.isFromEarlierRelease(stored)
+                && RECORD_ID.matcher(stored.getRecordId()).find())) {
+      return List.copyOf(instances.values());
+    }
+    List<Fact> revisions =
+        instances.keySet().stream().sorted(Comparator.comparingLong(Fact::getRevision)).toList();
+    boolean hasShiftedTimes = revisions.stream().anyMatch(releases::isFromFirstRelease);
+    var separated = new ArrayList<RecordInstance>();
+    var highestRevisions = new HashMap<String, Long>();
+    for (Fact stored : revisions) {
+      RecordInstance instance =
+          instances.getOrDefault(stored, RecordInstance.getDefaultInstance()).toBuilder()
+              .setRole(getRole(stored))
+              .build();
+      List<RecordInstance> matches = matchEarlier(stored, instance, separated, hasShiftedTimes);
+      separated.add(
+          instance.toBuilder()
+              .setStoredSuffix(
+                  matches.isEmpty()
+                      ? instance.getSentSuffix() + SUFFIX_MARK + separated.size()
+                      : matches.getLast().getStoredSuffix())
+              .build());
+      highestRevisions.put(stored.getRecordId(), stored.getRevision());
+    }
+    var effectiveSuffixes = new HashSet<String>();
+    for (int index = 0; index < revisions.size(); index++) {
+      Fact stored = revisions.get(index);
+      if (highestRevisions.getOrDefault(stored.getRecordId(), -1L) == stored.getRevision()) {
+        effectiveSuffixes.add(separated.get(index).getStoredSuffix());
+      }
+    }
+    return separated.stream()
+        .map(instance ->
+            effectiveSuffixes.contains(instance.getStoredSuffix())
+                ? instance.toBuilder().setStoredSuffix(instance.getSentSuffix()).build()
+                : instance)
+        .toList();
+  }
+
+  private List<RecordInstance> matchEarlier(
+      Fact stored, RecordInstance instance, List<RecordInstance> earlier, boolean hasShiftedTimes) {
+    // With a sentAt, the matcher tolerates shifted times, and follows equal content to another
+    // patient.
+    var matcher = new InstanceMatcher(instance.toBuilder().setSentAt(1).build(), isRecurring);
+    List<RecordInstance> numbered = select(earlier, matcher::hasSameSentId);
+    List<RecordInstance> own =
+        (hasShiftedTimes ? matcher : new InstanceMatcher(instance, isRecurring))
+            .matchOwn(select(numbered, other -> hasSameMember.test(other, stored)));
+    List<RecordInstance> matches =
+        own.isEmpty()
+            ? matcher.matchOthers(select(numbered, other -> !hasSameMember.test(other, stored)))
+            : own;
+    return matches.isEmpty() && matcher.isChange() ? numbered : matches;
+  }
+
+  private static Role getRole(Fact stored) {
+    if (isChange(stored)) {
+      return isResult(stored) ? Role.CORRECTION : Role.UPDATE;
+    }
+    return isResult(stored) && stored.getRevision() < 2 * TIER ? Role.PROVISIONAL : Role.ORIGINAL;
+  }
+
+  private static boolean isResult(Fact stored) {
+    return stored.getType() == Fact.Type.LAB || stored.getType() == Fact.Type.VITAL;
+  }
+}

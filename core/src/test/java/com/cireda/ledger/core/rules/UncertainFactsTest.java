@@ -1,0 +1,68 @@
+package com.cireda.ledger.core.rules;
+
+import static com.cireda.ledger.core.rules.FactNotation.BUNDLED;
+import static com.cireda.ledger.core.rules.FactNotation.evaluateRule;
+import static com.cireda.ledger.core.rules.FactNotation.formatOutcome;
+import static com.cireda.ledger.core.rules.FactNotation.parseInput;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Fact;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Facts that are saved, but whose patient, time or end is uncertain. */
+class UncertainFactsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "d, d fill rx:860975 9; e lab loinc:33914-3 1 value=24, critical +e +d ?d",
+    "d, d fill rx:860975 9; e lab loinc:33914-3 1 value=90, clear",
+    "other, d fill rx:860975 9; e lab loinc:33914-3 1 value=90, clear",
+    "f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=90, indeterminate ?f",
+    "d f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=90, indeterminate ?f",
+    "c/, c/1 fill rx:860975 9; c/2 fill rx:860975 9; e lab loinc:33914-3 1 value=24, critical +e +c/2 +c/1 ?c/1 ?c/2"
+  })
+  void aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt(
+      String recordIds, String chart, String expected) {
+    RuleInput input = parseInput(chart);
+    input
+        .facts()
+        .add(
+            Fact.newBuilder()
+                .setSourceId("source")
+                .setPatientId("patient")
+                .setQuarantineId("item")
+                .addAllDisputedRecordIds(List.of(recordIds.split(" ")))
+                .build());
+
+    assertThat(formatOutcome(evaluateRule(BUNDLED, "metformin-renal", input))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "s order rx:855332 200 negated, indeterminate ?s",
+    "s statement rx:855332 200 negated qualifier=stopped, indeterminate ?s",
+    "s statement rx:855332 200 negated, clear",
+    "s order rx:855332 200 negated arrived=57, clear",
+    "s order rx:855332 50 negated, clear"
+  })
+  void aCourseWithAnUndatedStopMayHaveLastedUntilItsArrival(String stop, String expected) {
+    RuleInput input = parseInput("d order rx:855332 20; " + stop);
+
+    assertThat(formatOutcome(evaluateRule(BUNDLED, "inr-overdue", input))).isEqualTo(expected);
+    assertThat(formatOutcome(evaluateRule(BUNDLED.withEngineVersion(2), "inr-overdue", input)))
+        .isEqualTo("clear");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.03, critical", "1.05, clear"})
+  void aResultOfARepeatedHourMayBeAnHourLater(String daysAgo, String expected) {
+    RuleInput input =
+        parseInput(
+            "d fill rx:860975 9; f lab loinc:33914-3 1 value=90; e lab loinc:33914-3 "
+                + daysAgo
+                + " value=24 qualifier=repeatedHour");
+
+    assertThat(formatOutcome(evaluateRule(BUNDLED, "metformin-renal", input))).startsWith(expected);
+  }
+}
