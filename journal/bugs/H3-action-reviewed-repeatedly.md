@@ -7,9 +7,13 @@
 **Cause.** Duplicates were removed only within one entry.
 
 **Fix.** A partition indexes each action's latest review. While that is open, a later cause is stored as an update, which gives a
-notice. **Still open:** after the cited facts move, the action can have an open review under each of two members. Those are in
-different partitions, and apply cannot read another partition's resolutions. Folding them when reading was considered and not
-built; it would also remove a retraction from the list of the fact's current member.
+notice.
 
-**Test.** `ReviewScenarioTest#laterCauseUpdatesTheOpenReviewAndReopensAResolvedOne`. Expected to fail:
-`ReviewScenarioTest#actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember`.
+After the cited facts move, two members' partitions can each raise an item, and neither can read the other's. Reads therefore join
+them: an item that was raised while the action had an open one counts as that one's update. Each resolution of such a review is also
+in the catalog, from which every partition learns that the next cause needs a new item. Handing the open review's id over with the
+facts was rejected, because it misses causes that the giving member raises later. The cost is a read of the member's versions for each
+listed or counted review, and a scan per further holder. Only the first 32 members that an action's facts reach are joined.
+
+**Test.** `ReviewScenarioTest#laterCauseUpdatesTheOpenReviewAndReopensAResolvedOne`,
+`#actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember` and `ReviewPropertiesTest`.

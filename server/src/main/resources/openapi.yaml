@@ -687,6 +687,11 @@ paths:
       operationId: resolveReview
       summary: Resolve a review item; 409 alreadyResolved if it has another resolution
       security: [token: [admin, steward]]
+      parameters:
+        - name: asOf
+          in: query
+          description: That of the page that showed the item; 409 reviewChanged if it has gained a cause since.
+          schema: {$ref: "#/components/schemas/Time"}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/NoteRequest"}}}

@@ -1,14 +1,20 @@
 import { useState } from "preact/hooks";
 import { Badge, Field, Form, type FormValues } from "../shared/components";
-import { ApiError } from "../shared/http";
+import { ApiError, appendQuery } from "../shared/http";
 import { sendWrite } from "./session";
 
 /** Posts `{[field]: text}` to `path`. The row then stays in its list, so nothing shifts. */
-export function ResolutionForm(props: { path: string; field: string; label: string }) {
+export function ResolutionForm(props: {
+  path: string;
+  query?: Record<string, string>;
+  field: string;
+  label: string;
+}) {
   const [isResolved, setResolved] = useState(false);
 
   async function resolveItem({ getText }: FormValues) {
-    await sendWrite(props.path, { [props.field]: getText(props.field) }).catch((error) => {
+    const path = props.query ? appendQuery(props.path, props.query) : props.path;
+    await sendWrite(path, { [props.field]: getText(props.field) }).catch((error) => {
       throw error instanceof ApiError
         ? new Error(`Your ${props.field} was not saved: ${error.message}`)
         : error;

@@ -79,17 +79,17 @@ function ReviewCause({ review }: { review: Review }) {
   );
 }
 
-function ReviewTable({ reviews }: { reviews: Review[] }) {
+function ReviewTable({ pages }: { pages: Schemas["ReviewPage"][] }) {
   return (
     <Table
-      rows={reviews}
+      rows={pages.flatMap(({ asOf, items }) => items.map((item) => ({ ...item, asOf })))}
       getKey={(review) => review.reviewId}
       emptyText="No reviews on this page."
       columns={{
         Member: (review) => <MemberLink memberId={review.memberId} name={review.memberName} />,
         Subject: (review) => <ReviewSubject review={review} />,
         Cause: (review) => <ReviewCause review={review} />,
-        Resolution: ({ reviewId, resolution }) =>
+        Resolution: ({ reviewId, resolution, asOf }) =>
           resolution ? (
             <>
               <Badge tone="success">Resolved</Badge> by {resolution.actor},{" "}
@@ -99,6 +99,7 @@ function ReviewTable({ reviews }: { reviews: Review[] }) {
           ) : (
             <ResolutionForm
               path={encodePath`/v1/reviews/${reviewId}/resolution`}
+              query={{ asOf }}
               field="note"
               label="Resolution note"
             />
@@ -137,7 +138,7 @@ export function ReviewsPage({ memberId, status }: { memberId: string; status: st
         <PagedQuery<Schemas["ReviewPage"]>
           path={appendQuery("/v1/reviews", { memberId, status, limit: "25" })}
         >
-          {(pages) => <ReviewTable reviews={pages.flatMap((page) => page.items)} />}
+          {(pages) => <ReviewTable pages={pages} />}
         </PagedQuery>
       </div>
     </>

@@ -229,7 +229,7 @@ final class FixtureCoverage {
       case RECENT_ACCESSES -> parseMessage(RecentAccesses.parser(), value);
       case AUDIT -> parseMessage(AuditRecord.parser(), value);
       case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);
-      case LOST_INTERVALS -> List.of();
+      case ACTION_RESOLUTIONS, LOST_INTERVALS -> List.of();
       case CODE_TABLES, MERGED_PATIENT_IDS -> List.of();
       case CODE_TABLE_SETS -> parseMessage(CodeTableSet.parser(), value);
       case UNCLASSIFIED_CODES -> parseMessage(UnclassifiedCodes.parser(), value);

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceNotices;
+import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
@@ -67,6 +68,25 @@ public final class ReviewIndex {
         < 0;
   }
 
+  public static byte[] encodeActionKey(ReviewItem item) {
+    return Keys.append(
+        Keys.encode(item.getDeviceId(), item.getActionTime()),
+        item.getAction().getAction().getSequence());
+  }
+
+  /** Decodes the system time that ends a key of an action's causes or resolutions. */
+  public static long decodeTime(byte[] key) {
+    return Keys.decodeNumber(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length));
+  }
+
+  /** Returns when a review of the action of {@code item} was last resolved, or zero. */
+  public long findLastResolutionTime(ReviewItem item, long beforeTime) {
+    byte[] prefix = encodeActionKey(item);
+    List<Row> rows =
+        reader.scan(Table.ACTION_RESOLUTIONS, prefix, Keys.append(prefix, beforeTime), 1, true);
+    return rows.isEmpty() ? 0 : decodeTime(rows.getFirst().key());
+  }
+
   void applyChange(
       CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
 
@@ -75,6 +95,12 @@ public final class ReviewIndex {
       writer.put(Table.NOTICES, Keys.encode(deviceId, systemTime), notices.toByteArray());
       writer.put(Table.NOTICE_TIMES, Keys.encode(deviceId), Keys.encode(systemTime));
       latestTimeByDevice.put(deviceId, systemTime);
+    }
+    if (!change.getResolvedActionKey().isEmpty()) {
+      writer.put(
+          Table.ACTION_RESOLUTIONS,
+          Keys.append(change.getResolvedActionKey().toByteArray(), systemTime),
+          new byte[0]);
     }
     byte[] key = engineVersion >= 3 ? Keys.append(PROGRESS_KEY, systemTime) : PROGRESS_KEY;
     if (change.getNoticeBatch().hasProgress()) {

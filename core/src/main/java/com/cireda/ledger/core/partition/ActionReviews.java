@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.ReviewItem;
@@ -10,6 +11,8 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
@@ -18,8 +21,9 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Gives an undermined action at most one open review under a member. */
@@ -38,11 +42,18 @@ public final class ActionReviews {
   static void addItems(
       ReviewItems.Builder row,
       Collection<ReviewItem> items,
+      ReviewIndex index,
       KeyValueReader reader,
       KeyValueWriter writer) {
     var addedActions = new HashSet<ByteString>();
     Supplier<Map<ByteString, ReviewItem>> unindexed =
-        Suppliers.memoize(() -> readUnindexedReviews(row, items, reader));
+        Suppliers.memoize(() ->
+            readUnindexedReviews(
+                read -> read.execute(reader),
+                /* partition= */ 0,
+                row.getMemberId(),
+                items.stream().mapToLong(ReviewItem::getActionTime).min().orElseThrow(),
+                row.getSystemTime()));
     // Of two causes in one entry, the split counts.
     for (ReviewItem item :
         items.stream()
@@ -54,14 +65,18 @@ public final class ActionReviews {
       }
       byte[] prefix = encodePrefix(row.getMemberId(), item);
       if (addedActions.add(ByteString.copyFrom(prefix))) {
-        ReviewItem last =
-            Messages.parseFirst(
-                ReviewItem.parser(),
-                reader.scan(
-                    Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true));
+        List<Row> causes =
+            reader.scan(Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true);
+        ReviewItem last = Messages.parseFirst(ReviewItem.parser(), causes);
+        // An item that duplicated another member's review was resolved with it.
+        boolean isResolvedElsewhere =
+            last != null
+                && index.findLastResolutionTime(item, row.getSystemTime())
+                    > ReviewIndex.decodeTime(causes.getFirst().key());
         last = last != null ? last : unindexed.get().get(ByteString.copyFrom(prefix));
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
         if (last == null
+            || isResolvedElsewhere
             || reader.get(Table.REVIEW_RESOLUTIONS, Keys.encode(last.getReviewId())) != null) {
           reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
           row.addItems(item);
@@ -90,17 +105,25 @@ public final class ActionReviews {
    * Finds by action the latest reviews that engine version 2 raised, through the member's past
    * states.
    */
-  private static Map<ByteString, ReviewItem> readUnindexedReviews(
-      ReviewItemsOrBuilder row, Collection<ReviewItem> items, KeyValueReader reader) {
-    String memberId = row.getMemberId();
-    long firstActionTime = items.stream().mapToLong(ReviewItem::getActionTime).min().orElseThrow();
+  public static Map<ByteString, ReviewItem> readUnindexedReviews(
+      Function<Read, List<Row>> reader,
+      int partition,
+      String memberId,
+      long firstActionTime,
+      long beforeTime) {
     var references = new HashMap<ByteString, ReviewItem>();
-    long time = row.getSystemTime();
+    long time = beforeTime;
     for (int rowCount = 0; rowCount < MAX_UNINDEXED_ROW_COUNT; rowCount++) {
       MemberEvent event =
           FlatEvent.parseFirst(
-              reader.scan(
-                  Table.EVENTS, Keys.encode(memberId), Keys.encode(memberId, time), 1, true));
+              reader.apply(
+                  new Read.Scan(
+                      partition,
+                      Table.EVENTS,
+                      Keys.encode(memberId),
+                      Keys.encode(memberId, time),
+                      1,
+                      true)));
       time = event == null ? 0 : event.getState().getUnderminedAt();
       if (time <= firstActionTime) {
         break;
@@ -108,8 +131,12 @@ public final class ActionReviews {
       ReviewItems earlier =
           Messages.parse(
               ReviewItems.parser(),
-              Objects.requireNonNull(
-                  reader.get(Table.REVIEWS, Keys.append(Keys.encode(time), memberId))));
+              reader
+                  .apply(
+                      new Read.Get(
+                          partition, Table.REVIEWS, Keys.append(Keys.encode(time), memberId)))
+                  .getFirst()
+                  .value());
       for (int index = 0; index < earlier.getItemsCount(); index++) {
         ReviewItem item = earlier.getItems(index);
         references.putIfAbsent(

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.catalog.LostIntervals;
+import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
@@ -189,11 +190,11 @@ final class ReviewCollector {
     return itemsByMember.isEmpty();
   }
 
-  void writeReviews(long systemTime, KeyValueWriter writer) {
+  void writeReviews(long systemTime, ReviewIndex index, KeyValueWriter writer) {
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
       if (environment.engineVersion() >= 3) {
-        ActionReviews.addItems(row, removeDuplicates(items), reader, writer);
+        ActionReviews.addItems(row, removeDuplicates(items), index, reader, writer);
       } else {
         row.addAllItems(removeDuplicates(items));
       }

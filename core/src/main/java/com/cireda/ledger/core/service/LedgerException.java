@@ -25,6 +25,7 @@ public final class LedgerException extends RuntimeException {
     MEMBER_EXISTS(409),
     ALREADY_RESOLVED(409),
     RULES_CHANGED(409),
+    REVIEW_CHANGED(409),
     SOURCE_KIND_FIXED(409),
     SEQUENCE_GAP(409),
     SEQUENCE_REUSED(409),

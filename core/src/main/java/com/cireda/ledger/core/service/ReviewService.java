@@ -1,11 +1,13 @@
 package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.NoticeBatch;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Table;
@@ -85,21 +87,25 @@ public final class ReviewService {
     return openCount;
   }
 
-  /** Resolves an open item. Returns the resolution's system time, also on a resend. */
-  public long resolveReview(Principal user, String reviewId, String note) {
-    var requested =
-        ReviewResolution.newBuilder()
-            .setReviewId(reviewId)
-            .setUserId(user.formatActor())
-            .setNote(note)
-            .build();
+  /**
+   * Resolves an open item, unless it has gained a cause after {@code seenAt}. Returns the
+   * resolution's system time, also on a resend.
+   */
+  public long resolveReview(Principal user, String reviewId, String note, OptionalLong seenAt) {
     var originalTime = new AtomicLong();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
           StoredReview review = StoredReview.readById(snapshot, reviewId);
+          var requested =
+              ReviewResolution.newBuilder()
+                  .setReviewId(ReviewView.formatId(review.row(), review.index()))
+                  .setUserId(user.formatActor())
+                  .setNote(note)
+                  .build();
           ReviewResolution saved = review.resolution();
           if (saved == null) {
-            return planResolution(snapshot, review.row(), requested);
+            seenAt.ifPresent(time -> checkUnchanged(snapshot, review, time));
+            return planResolution(snapshot, review, requested);
           }
           if (!saved.toBuilder().clearSystemTime().build().equals(requested)) {
             throw new LedgerException(
@@ -113,13 +119,31 @@ public final class ReviewService {
     return originalTime.get() == 0 ? position.systemTime() : originalTime.get();
   }
 
+  private static void checkUnchanged(Snapshot snapshot, StoredReview review, long seenAt) {
+    long updatedAt =
+        new RelatedReviews(snapshot, List.of(review)).readViews().getFirst().updatedAt();
+    if (updatedAt > seenAt) {
+      throw new LedgerException(
+          LedgerException.Code.REVIEW_CHANGED,
+          "the item gained a cause at "
+              + Transactions.formatTime(updatedAt)
+              + ", after it was read; read it again before resolving it");
+    }
+  }
+
   private static Proposal planResolution(
-      Snapshot snapshot, ReviewItems row, ReviewResolution resolution) {
+      Snapshot snapshot, StoredReview review, ReviewResolution resolution) {
+    ReviewItems row = review.row();
     Read.Get location = StoredReview.planRowRead(snapshot, row.getMemberId(), row.getSystemTime());
     var proposal = new Proposal();
     proposal.claimExclusive(ClaimKeys.hashResolution(resolution.getReviewId()));
     proposal.editSlice(location.partition()).setReviewResolution(resolution);
     proposal.editCatalog().setResolvedReviewKey(ByteString.copyFrom(location.key()));
+    if (ActionReviews.isUndermined(review.getItem())) {
+      proposal
+          .editCatalog()
+          .setResolvedActionKey(ByteString.copyFrom(ReviewIndex.encodeActionKey(review.getItem())));
+    }
     if (!snapshot.catalog().getReviewIndex().isIndexed(location.key())) {
       // A batch in flight may count the item as open.
       proposal.markChanged(Registers.REVIEW_INDEX);
@@ -130,16 +154,16 @@ public final class ReviewService {
   private static List<QueueItem> explainItems(
       Snapshot snapshot, Explainer explainer, List<StoredReview> reviews) {
     List<ReviewView> actionReviews =
-        StoredReview.readViews(
+        new RelatedReviews(
                 snapshot, reviews.stream().filter(review -> review.getItem().hasAction()).toList())
-            .stream()
-            .map(view ->
-                view.withAction(
-                    snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf())
-                        ? view.action()
-                        : view.action()
-                            .withClinician(snapshot.getAssignments(view.action().deviceId()))))
-            .toList();
+            .readViews().stream()
+                .map(view ->
+                    view.withAction(
+                        snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf())
+                            ? view.action()
+                            : view.action()
+                                .withClinician(snapshot.getAssignments(view.action().deviceId()))))
+                .toList();
     Iterator<ExplainedReview> explained = explainer.explainReviews(actionReviews).iterator();
     return reviews.stream()
         .<QueueItem>map(review ->

@@ -3,7 +3,6 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewResolution;
-import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
@@ -13,7 +12,6 @@ import com.cireda.ledger.core.view.ReviewView;
 import com.google.common.collect.Comparators;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -34,6 +32,7 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
     return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
   }
 
+  /** For the id of a duplicate, which a notice may have, returns the review that it updated. */
   static StoredReview readById(Snapshot snapshot, String reviewId) {
     Matcher id = REVIEW_ID.matcher(reviewId);
     if (id.matches()) {
@@ -45,28 +44,49 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
       if (row != null
           && index < row.getItemsCount()
           && ReviewView.formatId(row, index).equals(reviewId)) {
-        return of(
-            snapshot, row, index, snapshot.readRows(planResolutionRead(snapshot, row, index)));
+        StoredReview review =
+            of(snapshot, row, index, snapshot.readRows(planResolutionRead(snapshot, row, index)));
+        String originalId =
+            new RelatedReviews(snapshot, List.of(review)).findOriginalIds().getFirst();
+        return originalId == null ? review : readById(snapshot, originalId);
       }
     }
     throw new LedgerException(
         LedgerException.Code.NOT_FOUND, "reviewId '" + reviewId + "' is unknown");
   }
 
-  /** Returns the items of each of {@code rows}. */
+  /** Returns the reviews of each of {@code rows}. */
   static List<List<StoredReview>> readAll(Snapshot snapshot, List<ReviewItems> rows) {
-    var reads = new ArrayList<Read>();
-    for (ReviewItems row : rows) {
-      for (int i = 0; i < row.getItemsCount(); i++) {
-        reads.add(planResolutionRead(snapshot, row, i));
-      }
-    }
+    List<List<StoredReview>> reviews = listOriginals(snapshot, rows);
+    List<Read> reads =
+        reviews.stream()
+            .flatMap(List::stream)
+            .map(review -> planResolutionRead(snapshot, review.row, review.index))
+            .toList();
     Iterator<List<Row>> answers = snapshot.readRows(reads).iterator();
-    return rows.stream()
-        .map(row ->
-            IntStream.range(0, row.getItemsCount())
-                .mapToObj(i -> of(snapshot, row, i, answers.next()))
+    return reviews.stream()
+        .map(ofRow ->
+            ofRow.stream()
+                .map(review -> of(snapshot, review.row, review.index, answers.next()))
                 .toList())
+        .toList();
+  }
+
+  /** Returns the items of each of {@code rows} that are no duplicates, without resolutions. */
+  private static List<List<StoredReview>> listOriginals(Snapshot snapshot, List<ReviewItems> rows) {
+    List<List<StoredReview>> items =
+        rows.stream()
+            .map(row ->
+                IntStream.range(0, row.getItemsCount())
+                    .mapToObj(index -> new StoredReview(row, index, null))
+                    .toList())
+            .toList();
+    Iterator<@Nullable String> originalIds =
+        new RelatedReviews(snapshot, items.stream().flatMap(List::stream).toList())
+            .findOriginalIds()
+            .iterator();
+    return items.stream()
+        .map(ofRow -> ofRow.stream().filter(_ -> originalIds.next() == null).toList())
         .toList();
   }
 
@@ -84,56 +104,16 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
         scans.add(
             new Read.Scan(
                 partition, Table.REVIEW_RESOLUTIONS, Keys.encode(id), Keys.LAST, 1, false)));
-    return snapshot.readRows(scans).stream().allMatch(List::isEmpty)
-        ? rows.stream().mapToLong(ReviewItems::getItemsCount).sum()
-        : readAll(snapshot, rows).stream()
-            .flatMap(List::stream)
-            .filter(StoredReview::isOpen)
-            .count();
+    List<List<StoredReview>> reviews =
+        snapshot.readRows(scans).stream().allMatch(List::isEmpty)
+            ? listOriginals(snapshot, rows)
+            : readAll(snapshot, rows);
+    return reviews.stream().flatMap(List::stream).filter(StoredReview::isOpen).count();
   }
 
-  /**
-   * Returns the views of {@code reviews}, which concern actions, with the time of each one's latest
-   * cause.
-   */
-  static List<ReviewView> readViews(Snapshot snapshot, List<StoredReview> reviews) {
-    Iterator<List<Row>> answers =
-        snapshot
-            .readRows(
-                reviews.stream()
-                    .filter(review -> ActionReviews.isUndermined(review.getItem()))
-                    .map(review -> review.planUpdateRead(snapshot))
-                    .toList())
-            .iterator();
-    var views = new ArrayList<ReviewView>();
-    for (StoredReview review : reviews) {
-      ReviewView view = ReviewView.of(review.row, review.index, review.resolution);
-      for (Row update :
-          ActionReviews.isUndermined(review.getItem()) ? answers.next() : List.<Row>of()) {
-        byte[] key = update.key();
-        ReviewItem reference = Messages.parse(ReviewItem.parser(), update.value());
-        if (reference.getReviewId().equals(view.reviewId())) {
-          view =
-              view.withUpdate(
-                  reference.getCause(),
-                  Keys.decodeNumber(Arrays.copyOfRange(key, key.length - Long.BYTES, key.length)));
-        }
-      }
-      views.add(view);
-    }
-    return views;
-  }
-
-  private Read planUpdateRead(Snapshot snapshot) {
-    byte[] prefix = ActionReviews.encodePrefix(row.getMemberId(), getItem());
-    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime();
-    return new Read.Scan(
-        snapshot.catalog().getPartition(row.getMemberId()),
-        Table.ACTION_REVIEWS,
-        prefix,
-        Keys.append(prefix, lastTime + 1),
-        1,
-        true);
+  /** Returns the review of an action as it was raised. */
+  ReviewView toView() {
+    return ReviewView.of(row, index, resolution);
   }
 
   ReviewItem getItem() {

@@ -106,6 +106,8 @@ public enum Table {
   NOTICE_TIMES(51),
   /** Catalog: system time to {@code ReviewProgress}. */
   REVIEW_PROGRESS(52),
+  /** Catalog: an undermined action and the system time of each resolution, with no value. */
+  ACTION_RESOLUTIONS(60),
   /** Catalog: device to its current {@code RecentAccesses}. */
   RECENT_ACCESSES(53),
   /** Catalog: change id to a history of {@code IdentityChange}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.Verdict;
 import com.cireda.ledger.core.rules.RuleBundles;
@@ -87,14 +88,28 @@ class BundleUpgradeTest {
         .isEqualTo(new CodeReport(List.of(), true));
   }
 
-  @Test
-  void reviewThatWasOpenAtTheUpgradeIsUpdated() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reviewThatWasOpenAtTheUpgradeIsUpdated(boolean isMerged) throws IOException {
     var scenario = new ScenarioLedger(2, readRules("0.2.0"));
     scenario.enrollMember("m");
     scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
     scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
     scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=25 revision=2");
     scenario.syncDevice("tablet", List.of(), 0);
+    if (isMerged) {
+      scenario.enrollMember("survivor");
+      scenario
+          .ledger
+          .getIdentity()
+          .commitChange(
+              ROOT,
+              IdentityChange.newBuilder()
+                  .setChangeId("merge")
+                  .setFromMemberId("m")
+                  .setIntoMemberId("survivor")
+                  .build());
+    }
 
     upgradeCluster(scenario);
     scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=26 revision=3");

@@ -99,7 +99,9 @@ class ReviewRaceTest {
   private void resolveNewestItem(Ledger ledger, String note) {
     List<AccessReview> open = listReviews(ledger, true);
     if (!open.isEmpty()) {
-      ledger.getReviews().resolveReview(ROOT, open.getLast().reviewId(), note);
+      ledger
+          .getReviews()
+          .resolveReview(ROOT, open.getLast().reviewId(), note, OptionalLong.empty());
       assertThat(acknowledgedNotes.put(open.getLast().reviewId(), note)).isNull();
     }
   }

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.CodeMap;
@@ -10,12 +11,12 @@ import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +49,10 @@ class ReviewScenarioTest {
         .containsExactly(27.0);
     assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isOne();
 
-    scenario.ledger.getReviews().resolveReview(ROOT, open.review().reviewId(), "Called.");
+    scenario
+        .ledger
+        .getReviews()
+        .resolveReview(ROOT, open.review().reviewId(), "Called.", OptionalLong.empty());
     assertThat(sendAndReadNotices("m", EGFR + "retracted revision=4")).hasSize(1);
     assertThat(scenario.listOpenReviews()).hasSize(1);
   }
@@ -71,14 +75,33 @@ class ReviewScenarioTest {
   }
 
   @Test
-  @KnownIssue("H3")
   void actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember() {
     acceptAlerts();
     var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
     mergeMember();
     var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
 
+    assertThat(Iterables.getOnlyElement(scenario.listOpenReviews()).explanation().changes())
+        .singleElement()
+        .matches(change -> change.after() == null);
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isOne();
+  }
+
+  @Test
+  void resolutionOfAReviewThatChangedAfterItWasReadIsRefused() {
+    acceptAlerts();
+    String reviewId =
+        sendAndReadNotices("m", EGFR + "value=26 revision=2").getFirst().review().reviewId();
+    var seenAt = OptionalLong.of(scenario.getTime());
+    var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
+    var reviews = scenario.ledger.getReviews();
+
+    assertThatThrownBy(() -> reviews.resolveReview(ROOT, reviewId, "Harmless.", seenAt))
+        .hasMessageContaining("gained a cause");
     assertThat(scenario.listOpenReviews()).hasSize(1);
+
+    reviews.resolveReview(ROOT, reviewId, "Called.", OptionalLong.of(scenario.getTime()));
+    assertThat(scenario.listOpenReviews()).isEmpty();
   }
 
   @Test

@@ -33,6 +33,11 @@ class LostUpdateTest {
     String list = "/v1/reviews?status=all&memberId=contested";
     String path =
         "/v1/reviews/" + node.get(list, steward).getText("/items/0/reviewId") + "/resolution";
+    node.tryPost(
+            path + "?asOf=" + payload.required("systemTime").asText(),
+            steward,
+            "{'note': 'Unseen'}")
+        .assertProblem(409, "reviewChanged");
     assertOpenCountMatchesList();
 
     List<Response> replies =

@@ -68,7 +68,9 @@ public final class ReviewRoutes {
   private Reply resolveReview(Request request) {
     String reviewId = request.getPathParameter("reviewId", ActionJson::checkReference);
     String note = request.decodeBody(body -> body.get("note", Texts::checkReason));
-    return Replies.ofCommit(reviews.resolveReview(request.getCaller(), reviewId, note));
+    return Replies.ofCommit(
+        reviews.resolveReview(
+            request.getCaller(), reviewId, note, Queries.findSystemTime(request, "asOf")));
   }
 
   private static void writeItem(JsonWriter json, QueueItem item) throws IOException {

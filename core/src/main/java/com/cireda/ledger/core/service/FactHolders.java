@@ -1,0 +1,76 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+
+/** Follows a member's facts through merges and splits. */
+final class FactHolders {
+  private static final int MAX_HOLDER_COUNT = 32;
+
+  private record Move(long systemTime, String targetId) {}
+
+  private final Directory directory;
+  private final long firstTime;
+  private final long asOf;
+  private final Map<String, List<Move>> movesByMember = new HashMap<>();
+
+  /** Answers for intervals from {@code firstTime} up to the time of {@code snapshot}. */
+  FactHolders(Snapshot snapshot, long firstTime) {
+    directory = snapshot.catalog().getDirectory();
+    asOf = snapshot.asOf();
+    this.firstTime = firstTime;
+  }
+
+  /**
+   * Lists {@code memberId} and the members that its facts may have reached in {@code (afterTime,
+   * lastTime]}. A later {@code lastTime} only extends the result.
+   */
+  Set<String> listHolders(String memberId, long afterTime, long lastTime) {
+    var holders = new LinkedHashSet<String>();
+    var moves =
+        new PriorityQueue<>(
+            Comparator.comparingLong(Move::systemTime).thenComparing(Move::targetId));
+    moves.add(new Move(afterTime, memberId));
+    while (!moves.isEmpty() && holders.size() < MAX_HOLDER_COUNT) {
+      Move arrival = moves.remove();
+      if (holders.add(arrival.targetId())) {
+        movesByMember.computeIfAbsent(arrival.targetId(), this::readMoves).stream()
+            .filter(move -> move.systemTime() > arrival.systemTime())
+            .filter(move -> move.systemTime() <= lastTime)
+            .forEach(moves::add);
+      }
+    }
+    return holders;
+  }
+
+  private List<Move> readMoves(String memberId) {
+    var moves = new ArrayList<Move>();
+    Iterator<MemberVersion> versions = directory.streamVersions(memberId, asOf).iterator();
+    MemberVersion newer = versions.next();
+    while (newer.systemTime() > firstTime
+        && newer.member().getIdentityVersion() > 1
+        && versions.hasNext()) {
+      MemberVersion older = versions.next();
+      long systemTime = newer.systemTime();
+      var kept = new HashSet<>(newer.member().getIdentifiersList());
+      // One change moves all its identifiers to one member.
+      older.member().getIdentifiersList().stream()
+          .filter(identifier -> !kept.contains(identifier))
+          .findFirst()
+          .map(identifier -> directory.getLinkedMemberId(identifier, systemTime))
+          .ifPresent(targetId -> moves.add(new Move(systemTime, targetId)));
+      newer = older;
+    }
+    return moves;
+  }
+}

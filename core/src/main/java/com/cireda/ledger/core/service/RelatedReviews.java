@@ -1,0 +1,197 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.ReviewIndex;
+import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReviewResolution;
+import com.cireda.ledger.core.partition.ActionReviews;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.Sets;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins the items that one action has under several members, whose partitions cannot see each
+ * other's. An item that was raised while another was open is a duplicate: it updates that review,
+ * and is neither listed nor counted.
+ */
+final class RelatedReviews {
+  /** A holder, and the id of the item that an engine version before 3 raised under it. */
+  private record UnindexedReview(String memberId, String reviewId) {}
+
+  private final Snapshot snapshot;
+  private final List<StoredReview> reviews;
+  private final FactHolders holders;
+  private final long indexStartTime;
+  private final Map<String, Map<ByteString, ReviewItem>> unindexedByMember = new HashMap<>();
+
+  RelatedReviews(Snapshot snapshot, List<StoredReview> reviews) {
+    this.snapshot = snapshot;
+    this.reviews = reviews;
+    holders =
+        new FactHolders(
+            snapshot,
+            reviews.stream()
+                .map(StoredReview::getItem)
+                .filter(ActionReviews::isUndermined)
+                .mapToLong(ReviewItem::getActionTime)
+                .min()
+                .orElse(0));
+    indexStartTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+  }
+
+  /** Returns for each item the id of one that it duplicates, or null. */
+  List<@Nullable String> findOriginalIds() {
+    List<List<Row>> references = readRows(this::planEarlierCauseReads);
+    List<List<Row>> resolutions = readRows(this::planUnindexedResolutionReads);
+    var originalIds = new ArrayList<@Nullable String>();
+    for (int index = 0; index < reviews.size(); index++) {
+      ReviewItem reference = Messages.parseFirst(ReviewItem.parser(), references.get(index));
+      originalIds.add(
+          reference != null
+              ? reference.getReviewId()
+              : findOpenUnindexedId(reviews.get(index), resolutions.get(index)));
+    }
+    return originalIds;
+  }
+
+  /** Returns the view of each review of an action, with its latest cause. */
+  List<ReviewView> readViews() {
+    Iterator<List<Row>> answers = readRows(this::planLatestCauseReads).iterator();
+    var views = new ArrayList<ReviewView>();
+    for (StoredReview review : reviews) {
+      ReviewView view = review.toView();
+      for (Row row : answers.next()) {
+        ReviewItem.Cause cause = Messages.parse(ReviewItem.parser(), row.value()).getCause();
+        view =
+            view.withUpdate(
+                cause == ReviewItem.Cause.SPLIT ? cause : view.cause(),
+                Math.max(view.updatedAt(), ReviewIndex.decodeTime(row.key())));
+      }
+      views.add(view);
+    }
+    return views;
+  }
+
+  private List<Read> planLatestCauseReads(StoredReview review) {
+    ReviewResolution resolution = review.resolution();
+    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime();
+    return Sets.union(Set.of(review.row().getMemberId()), listHolders(review, lastTime)).stream()
+        .map(holder -> planCauseRead(holder, review, review.row().getSystemTime(), lastTime + 1))
+        .toList();
+  }
+
+  private List<Read> planEarlierCauseReads(StoredReview review) {
+    long raisedAt = review.row().getSystemTime();
+    ReviewIndex index = snapshot.catalog().getReviewIndex();
+    // Of two items of one entry, that of the lower member id is the original.
+    return listOtherHolders(review).stream()
+        .map(holder ->
+            planCauseRead(
+                holder,
+                review,
+                index.findLastResolutionTime(review.getItem(), raisedAt),
+                holder.compareTo(review.row().getMemberId()) < 0 ? raisedAt + 1 : raisedAt))
+        .toList();
+  }
+
+  /** Plans a read of the last cause under {@code holder} in {@code [fromTime, toTime)}. */
+  private Read planCauseRead(String holder, StoredReview review, long fromTime, long toTime) {
+    byte[] prefix = ActionReviews.encodePrefix(holder, review.getItem());
+    return new Read.Scan(
+        snapshot.catalog().getPartition(holder),
+        Table.ACTION_REVIEWS,
+        Keys.append(prefix, fromTime),
+        Keys.append(prefix, toTime),
+        1,
+        true);
+  }
+
+  private List<Read> planUnindexedResolutionReads(StoredReview review) {
+    return listUnindexedReviews(review).stream()
+        .<Read>map(earlier ->
+            new Read.Get(
+                snapshot.catalog().getPartition(earlier.memberId()),
+                Table.REVIEW_RESOLUTIONS,
+                Keys.encode(earlier.reviewId())))
+        .toList();
+  }
+
+  private @Nullable String findOpenUnindexedId(StoredReview review, List<Row> resolutions) {
+    List<String> resolvedIds =
+        Messages.parseAll(ReviewResolution.parser(), resolutions).stream()
+            .filter(resolution -> resolution.getSystemTime() < review.row().getSystemTime())
+            .map(ReviewResolution::getReviewId)
+            .toList();
+    return listUnindexedReviews(review).stream()
+        .map(UnindexedReview::reviewId)
+        .filter(reviewId -> !resolvedIds.contains(reviewId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<UnindexedReview> listUnindexedReviews(StoredReview review) {
+    var found = new ArrayList<UnindexedReview>();
+    if (review.getItem().getActionTime() < indexStartTime) {
+      for (String holder : listOtherHolders(review)) {
+        ReviewItem reference =
+            unindexedByMember
+                .computeIfAbsent(holder, this::readUnindexedReviews)
+                .get(ByteString.copyFrom(ActionReviews.encodePrefix(holder, review.getItem())));
+        if (reference != null) {
+          found.add(new UnindexedReview(holder, reference.getReviewId()));
+        }
+      }
+    }
+    return found;
+  }
+
+  private Map<ByteString, ReviewItem> readUnindexedReviews(String memberId) {
+    return ActionReviews.readUnindexedReviews(
+        snapshot::readRows, snapshot.catalog().getPartition(memberId), memberId, 0, indexStartTime);
+  }
+
+  /** Lists the members whose open review would show the cause of {@code review}. */
+  private List<String> listOtherHolders(StoredReview review) {
+    String memberId = review.row().getMemberId();
+    Set<String> all = listHolders(review, review.row().getSystemTime());
+    return all.contains(memberId)
+        ? all.stream().filter(holder -> !holder.equals(memberId)).toList()
+        : List.of();
+  }
+
+  private Set<String> listHolders(StoredReview review, long lastTime) {
+    ReviewItem item = review.getItem();
+    return ActionReviews.isUndermined(item) && lastTime >= indexStartTime
+        ? holders.listHolders(
+            review.toView().action().getMemberId(), item.getActionTime(), lastTime)
+        : Set.of();
+  }
+
+  /** Returns for each item the rows of all its reads. Only undermined actions need any. */
+  private List<List<Row>> readRows(Function<StoredReview, List<Read>> planner) {
+    List<List<Read>> plans =
+        reviews.stream()
+            .map(review ->
+                ActionReviews.isUndermined(review.getItem())
+                    ? planner.apply(review)
+                    : List.<Read>of())
+            .toList();
+    Iterator<List<Row>> answers =
+        snapshot.readRows(plans.stream().flatMap(List::stream).toList()).iterator();
+    return plans.stream()
+        .map(reads -> reads.stream().flatMap(_ -> answers.next().stream()).toList())
+        .toList();
+  }
+}

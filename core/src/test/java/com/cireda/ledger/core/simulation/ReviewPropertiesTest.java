@@ -1,0 +1,129 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.ReviewIndexer;
+import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.view.ExplainedReview;
+import com.cireda.ledger.core.view.Page;
+import com.cireda.ledger.core.view.QueueItem;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Corrections and resolutions, while merges and splits move the cited facts among members. */
+class ReviewPropertiesTest {
+  private static final List<String> MEMBER_IDS = List.of("a", "m", "y", "z");
+  private static final Identifier CITED_IDENTIFIER =
+      Identifier.newBuilder().setSourceId("clinic").setPatientId("m").build();
+
+  private final ScenarioLedger scenario = new ScenarioLedger();
+  private final ReviewService reviews = scenario.ledger.getReviews();
+
+  /** An action is in the queue, once, exactly if its device has a notice after its resolution. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void actionHasOneOpenReviewWithItsLatestCause(long seed) {
+    var random = new Random(seed);
+    var indexer = new ReviewIndexer(scenario.cluster.connectGateway(_ -> {}));
+    var noticesBySequence = new TreeMap<Long, ExplainedReview>();
+    var pages = new ArrayList<Page<QueueItem>>();
+    MEMBER_IDS.forEach(scenario::enrollMember);
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=24; d fill rx:860975 5");
+    for (int step = 2; step < 90; step++) {
+      long startTime = scenario.getTime();
+      int choice = random.nextInt(10);
+      if (choice < 3) {
+        moveCitedFacts(random, "change" + step);
+      } else if (choice < 7 && !noticesBySequence.isEmpty()) {
+        Long sequence =
+            List.copyOf(noticesBySequence.keySet()).get(random.nextInt(noticesBySequence.size()));
+        reviews.resolveReview(
+            ROOT,
+            noticesBySequence.remove(sequence).review().reviewId(),
+            "Called.",
+            OptionalLong.of(startTime));
+      } else {
+        if (step < 10 || choice == 9) {
+          scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), startTime);
+        }
+        scenario.ingestFacts(
+            "m", "e lab loinc:33914-3 2 value=24.%d1 revision=%d".formatted(step, step));
+      }
+      scenario.syncDevice("tablet", List.of(), scenario.getTime());
+      long unindexedCount = reviews.countOpenReviews(ROOT);
+      scenario
+          .cluster
+          .getNodes()
+          .forEach(node -> node.advanceCatalog(scenario.cluster.getLastPosition().index()));
+      indexer.indexNewItems();
+      for (ExplainedReview notice : scenario.syncDevice("tablet", List.of(), startTime).notices()) {
+        noticesBySequence.put(getSequence(notice), notice);
+      }
+
+      assertThat(collectUpdateTimes(scenario.listOpenReviews()))
+          .as("step %d", step)
+          .isEqualTo(collectUpdateTimes(noticesBySequence.values()));
+      assertThat(reviews.countOpenReviews(ROOT))
+          .isEqualTo(unindexedCount)
+          .isEqualTo(noticesBySequence.size());
+      pages.add(listReviews(scenario.getTime()));
+    }
+    pages.forEach(page -> assertThat(listReviews(page.asOf())).isEqualTo(page));
+    // A lagging replica imports from a member that has been revived and acted on since.
+    assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
+        .as("distinct replica contents")
+        .isOne();
+  }
+
+  /** Merges their member into another, or splits them to a member that is merged away. */
+  private void moveCitedFacts(Random random, String changeId) {
+    var members = new ArrayList<Member>();
+    MEMBER_IDS.forEach(memberId -> members.add(scenario.readAdvice(memberId).member()));
+    Collections.shuffle(members, random);
+    Member holder =
+        members.stream()
+            .filter(member -> member.getIdentifiersList().contains(CITED_IDENTIFIER))
+            .findAny()
+            .orElseThrow();
+    members.remove(holder);
+    var change =
+        IdentityChange.newBuilder()
+            .setChangeId(changeId)
+            .setFromMemberId(holder.getMemberId())
+            .setIntoMemberId(members.getFirst().getMemberId());
+    if (!members.getFirst().getMergedInto().isEmpty()) {
+      change.setKind(IdentityChange.Kind.SPLIT).addIdentifiers(CITED_IDENTIFIER);
+    }
+    scenario.ledger.getIdentity().commitChange(ROOT, change.build());
+  }
+
+  private Page<QueueItem> listReviews(long asOf) {
+    return reviews.listReviews(ROOT, "", false, new PageRequest(OptionalLong.of(asOf), "", 200));
+  }
+
+  private static Map<Long, List<Long>> collectUpdateTimes(Collection<ExplainedReview> items) {
+    return items.stream()
+        .collect(
+            Collectors.groupingBy(
+                ReviewPropertiesTest::getSequence,
+                Collectors.mapping(item -> item.review().updatedAt(), Collectors.toList())));
+  }
+
+  private static long getSequence(ExplainedReview item) {
+    return item.review().action().action().getSequence();
+  }
+}
