@@ -50,7 +50,12 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    int exitCode = createCommandLine(arguments).execute(arguments);
+    if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
+      System.err.println("cireda: cannot write to standard output");
+      exitCode = CommandLine.ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   /**
