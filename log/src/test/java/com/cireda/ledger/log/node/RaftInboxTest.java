@@ -86,6 +86,26 @@ class RaftInboxTest {
     }
   }
 
+  @Test
+  void resentEntriesAreAcknowledgedOnlyOnceSynced() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls);
+        RaftSession session = startSession(cluster.createConfig(0), transport)) {
+      RaftServer.Division division = getDivision(session);
+      for (int offset = 0; offset < 200; offset++) {
+        byte[] request = encodeAppend(division, 1, offset, 1);
+        var _ = session.getInbox().appendEntries(request);
+        var resent =
+            session
+                .getInbox()
+                .appendEntries(request)
+                .thenApply(_ -> division.getRaftLog().getFlushIndex());
+
+        assertThat(resent.get()).isGreaterThan(INITIAL_ENTRY.getIndex() + offset);
+      }
+    }
+  }
+
   /** Each term overwrites the entries of the one before, in two pipelined requests. */
   @Test
   void entryThatFollowsATruncationIsAcknowledgedOnlyOnceSynced() throws Exception {

@@ -9,20 +9,24 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.log.Health;
+import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.LogStatus;
 import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.Update;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -208,6 +212,32 @@ class ReturningVoterTest {
       assertThat(readTexts(cluster.getLog(follower), truncatedIndex + 1)).isEqualTo(expected);
       assertThat(cluster.getLog(follower).submit(createIncrement("cursor", 1)).join().admitted())
           .isTrue();
+    }
+  }
+
+  @Test
+  void emptyDiskReceivesASnapshotOfSeveralChunks() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
+      List<Update> updates =
+          IntStream.range(0, 30_000)
+              .<Update>mapToObj(i -> new Update.ToValue("%0100d".formatted(i), 1))
+              .toList();
+      long index =
+          cluster
+              .getLog(0)
+              .submit(new LogEntry(List.of(), updates, List.of(), null))
+              .join()
+              .index();
+      truncateThrough(cluster.getLog(0), index);
+      truncateThrough(cluster.getLog(1), index);
+      cluster.crashNodes(2);
+      cluster.wipeDisk(2);
+
+      cluster.startNodes(2);
+
+      cluster.waitUntilHealthy();
+      assertThat(Files.size(cluster.findFile(2, "snapshot\\.\\d+_\\d+"))).isGreaterThan(2 << 20);
+      assertThat(cluster.getLog(2).exportState(index).registers().size()).isEqualTo(updates.size());
     }
   }
 
