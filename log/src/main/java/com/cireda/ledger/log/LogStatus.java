@@ -29,6 +29,10 @@ public record LogStatus(
     long retainedBytes,
     Map<String, Duration> clockSkews,
     List<String> waitingFor) {
+  /** Starts the item of {@code waitingFor} of a sole voter whose history has a successor. */
+  public static final String SUPERSEDED_PREFIX =
+      "a restart with the current node.json, because the cluster continues with historyId ";
+
   public enum Role {
     LEADER,
     FOLLOWER,

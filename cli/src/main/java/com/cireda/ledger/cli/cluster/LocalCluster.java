@@ -112,8 +112,9 @@ record LocalCluster(
     for (NodeAddress node : grown.selectNodes(addedIds)) {
       directory.writeNodeFiles(definition, node);
     }
-    grown.stopNodes(grown.selectNodes(growth.nodeIds()));
+    // Recorded first, so that any later start continues the growth.
     directory.recordSuccessorHistory(growth);
+    grown.stopNodes(grown.selectNodes(growth.nodeIds()));
     open(directory.root()).startNodes(grown.selectNodes(growth.nodeIds()));
   }
 

@@ -30,6 +30,10 @@ final class NodeProbe implements AutoCloseable {
     statusRequest = Request.get("/v1/status", clusterFile.adminToken());
   }
 
+  boolean isResponding(NodeAddress node) {
+    return transport.sendOnce(statusRequest, URI.create(node.toUrl())).join().reply() != null;
+  }
+
   Result probeNode(NodeAddress node) {
     Attempt attempt = transport.sendOnce(statusRequest, URI.create(node.toUrl())).join();
     Reply reply = attempt.reply();

@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,11 +48,15 @@ final class NodesCommand {
       })
   void addNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
-    Growth growth = planGrowth(target).orElse(null);
     var directory = new ClusterDirectory(target.path);
-    if (growth != null) {
-      prepareSoleVoter(target, growth);
-    }
+    Growth growth =
+        new GrowthPlanner(
+                directory,
+                target.nodeIds,
+                Duration.ofSeconds(target.timeoutSeconds),
+                command.commandLine().getErr())
+            .prepareGrowth()
+            .orElse(null);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       if (LocalCluster.exists(target.path)) {
         LocalCluster.open(target.path).addNodes(target.nodeIds, growth);
@@ -101,40 +104,6 @@ final class NodesCommand {
             .getErr()
             .println("The cluster still waits for: " + String.join(", ", joined.waitingFor()));
       }
-    }
-  }
-
-  private void prepareSoleVoter(Target target, Growth growth)
-      throws IOException, InterruptedException {
-    // An invalid id or secret must fail before the voter records the growth.
-    var _ =
-        LocalCluster.exists(target.path)
-            ? LocalCluster.open(target.path).settings().withNodes(target.nodeIds).getNodes()
-            : new ClusterDirectory(target.path).readAddresses(growth.nodeIds());
-    new ClusterDirectory(target.path).checkSecretsUnchanged(growth.nodeIds());
-    String voterId = growth.nodeIds().getFirst();
-    var poller =
-        new Poller(
-            Duration.ofSeconds(target.timeoutSeconds),
-            "timeout; nothing has changed, ",
-            command.commandLine().getErr());
-    try (var client = OperatorClient.connectTo(target.path, voterId)) {
-      while (!client.sendRequest("POST", "/v1/admin/growth").required("prepared").asBoolean()) {
-        poller.awaitNextPoll("waiting for: " + voterId + " to verify its stores");
-      }
-    }
-  }
-
-  private Optional<Growth> planGrowth(Target target) throws IOException, InterruptedException {
-    try (var client = OperatorClient.connectExcept(target.path, target.nodeIds)) {
-      var _ = client.fetchStatus();
-      Status status =
-          client.waitUntil(
-              Instant.EPOCH,
-              _ -> true,
-              Duration.ofSeconds(target.timeoutSeconds),
-              command.commandLine().getErr());
-      return Growth.planGrowth(status, target.nodeIds, LocalCluster.exists(target.path));
     }
   }
 

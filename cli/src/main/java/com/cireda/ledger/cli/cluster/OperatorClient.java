@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 /** Sends an operator's requests with the admin token of a cluster directory. */
 public final class OperatorClient implements AutoCloseable {
   record Status(
+      String nodeId,
       boolean ready,
       Instant systemTime,
       List<String> waitingFor,
@@ -84,13 +85,20 @@ public final class OperatorClient implements AutoCloseable {
   Status waitUntil(
       Instant changeTime, Predicate<Status> condition, Duration timeout, PrintWriter progress)
       throws IOException, InterruptedException {
+    return waitForStatus(
+        status -> status.reflectsChange(changeTime) && condition.test(status), timeout, progress);
+  }
+
+  /** As {@link #waitUntil}, but also tests the status of a node that is not ready. */
+  Status waitForStatus(Predicate<Status> condition, Duration timeout, PrintWriter progress)
+      throws IOException, InterruptedException {
     var poller = new Poller(timeout, "timeout; the change continues in the cluster, ", progress);
     while (true) {
       String summary;
       try {
         Status status =
             transport.execute(Request.get("/v1/status", adminToken)).parseBody(Status.class);
-        if (status.reflectsChange(changeTime) && condition.test(status)) {
+        if (condition.test(status)) {
           return status;
         }
         summary =

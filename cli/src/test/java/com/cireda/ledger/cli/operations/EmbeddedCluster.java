@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Real nodes inside the test's JVM, which starts and restarts them in about a second. */
 final class EmbeddedCluster implements AutoCloseable {
@@ -90,6 +91,12 @@ final class EmbeddedCluster implements AutoCloseable {
     for (String nodeId : nodeIds) {
       runningNodes.put(nodeId, Node.start(readConfig(nodeId)));
     }
+  }
+
+  /** Stops those of the nodes that run, and then starts all. */
+  void restartNodes(String... nodeIds) throws IOException {
+    Stream.of(nodeIds).filter(runningNodes::containsKey).forEach(this::stopNode);
+    startNodes(nodeIds);
   }
 
   void stopNode(String nodeId) {

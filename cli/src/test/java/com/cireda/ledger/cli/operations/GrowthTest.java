@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.contentOf;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.node.Node;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -35,6 +36,7 @@ class GrowthTest {
       cluster.stopNode("n2");
       cluster.waitForStatus("n1", status -> !status.at("/nodes/1/reachable").asBoolean());
       cluster.configureCluster(4, "configure");
+      cluster.startNodes("n3", "n4");
 
       assertThat(
               runCommand("cluster", "nodes", "add", "--timeout=5", "--dir", directory, "n3")
@@ -42,8 +44,7 @@ class GrowthTest {
           .contains("n2 is unreachable");
 
       CompletableFuture<CommandResult> adding = startGrowth(directory, "n3", "n4");
-      cluster.stopNode("n1");
-      cluster.startNodes("n1", "n3", "n4");
+      cluster.restartNodes("n1", "n3", "n4");
 
       adding.join().requireSuccess();
       writer.assertFacts(cluster, "n4", asOf);
@@ -74,9 +75,10 @@ class GrowthTest {
         }
       }
       cluster.configureCluster(4, "configure");
+      cluster.startNodes("n3", "n4");
 
       CompletableFuture<CommandResult> adding = startGrowth(directory, "n3", "n4");
-      List.of("n1", "n2").forEach(cluster::stopNode);
+      List.of("n1", "n2", "n3", "n4").forEach(cluster::stopNode);
 
       try (var _ = Node.start(oldConfig)) {
         cluster.waitForStatus("n1", GrowthTest::isFenced);
@@ -99,9 +101,9 @@ class GrowthTest {
       Fixture.copyTree(directory.resolve("n1"), copy.resolve("n1"));
       cluster.startNodes("n1");
       cluster.configureCluster(3, "configure");
+      cluster.startNodes("n2", "n3");
       CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
-      cluster.stopNode("n1");
-      cluster.startNodes("n1", "n2", "n3");
+      cluster.restartNodes("n1", "n2", "n3");
       adding.thenApply(CommandResult::requireSuccess).join();
       List.of("n1", "n2", "n3").forEach(cluster::stopNode);
 
@@ -121,18 +123,63 @@ class GrowthTest {
       cluster.startNodes("n1");
       cluster.waitUntilHealthy();
       cluster.configureCluster(3, "configure");
+      cluster.startNodes("n2", "n3");
       EmbeddedCluster.POLLING.waitUntil(
           "the command times out after asking for the restart",
           () ->
               runCommand("cluster", "nodes", "add", "--timeout=2", "--dir", directory, "n2", "n3")
                   .errorOutput()
                   .contains("restart the node"));
-      cluster.stopNode("n1");
 
-      cluster.startNodes("n1", "n2", "n3");
+      cluster.restartNodes("n1", "n2", "n3");
 
       cluster.waitUntilHealthy();
       assertThat(cluster.waitForStatus("n3", _ -> true).path("nodes")).hasSize(3);
+    }
+  }
+
+  @Test
+  void addedNodeThatIsDownChangesNothing(@TempDir Path directory) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.configureCluster(3, "configure");
+      cluster.startNodes("n1", "n2");
+
+      CommandResult result =
+          runCommand("cluster", "nodes", "add", "--timeout=60", "--dir", directory, "n2", "n3");
+
+      assertThat(result.errorOutput()).contains("n3 is unreachable");
+      assertThat(cluster.readConfig("n1").dataDir().resolve("log/successor")).doesNotExist();
+    }
+  }
+
+  @Test
+  void repeatedCommandContinuesAfterTheVoterWasPrepared(@TempDir Path directory) throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.configureCluster(3, "configure");
+      cluster.startNodes("n1", "n2", "n3");
+      String adminToken = cluster.readConfig("n1").adminToken();
+      var writer = new FactWriter(cluster.getTransport(), adminToken);
+      Instant asOf = writer.writeBatch();
+      var preparation = Request.of("POST", "/v1/admin/growth", adminToken, new byte[0]);
+      EmbeddedCluster.POLLING.waitUntil(
+          "n1 is prepared",
+          () ->
+              cluster
+                  .getTransport()
+                  .execute(preparation)
+                  .parseBody(JsonNode.class)
+                  .required("prepared")
+                  .asBoolean());
+      cluster.restartNodes("n1");
+      cluster.waitForStatus("n1", GrowthTest::isFenced);
+
+      CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
+      cluster.restartNodes("n1", "n2", "n3");
+
+      adding.join().requireSuccess();
+      writer.assertFacts(cluster, "n3", asOf);
     }
   }
 

@@ -91,6 +91,7 @@ class HistoryIdentityTest {
 
   private void growCluster() throws IOException {
     cluster.configureCluster(3, "configure");
+    cluster.startNodes("n2", "n3");
     var adding =
         CompletableFuture.supplyAsync(
             () ->
@@ -107,8 +108,7 @@ class HistoryIdentityTest {
     Path lastConfigFile = cluster.getDirectory().resolve("n3/node.json");
     EmbeddedCluster.POLLING.waitUntil(
         "the nodes are configured", () -> contentOf(lastConfigFile.toFile()).contains(".2\""));
-    cluster.stopNode("n1");
-    cluster.startNodes("n1", "n2", "n3");
+    cluster.restartNodes("n1", "n2", "n3");
     adding.join().requireSuccess();
   }
 

@@ -3,6 +3,7 @@ package com.cireda.ledger.log.voter;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.LogStatus;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -64,7 +65,6 @@ final class SuccessorFence {
     if (!Files.exists(file)) {
       recordSuccessor();
     }
-    return "a restart with the current node.json, because the cluster continues with historyId "
-        + successor;
+    return LogStatus.SUPERSEDED_PREFIX + successor;
   }
 }
