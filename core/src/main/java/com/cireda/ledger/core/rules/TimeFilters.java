@@ -71,6 +71,7 @@ final class TimeFilters {
     if (list.context().getEngineVersion() < 3) {
       return preceding.addDependencyOn(reference);
     }
+    preceding = preceding.filter(fact -> !hasEqualDate(fact, reference.facts().getLast()));
     var latestByPrecision = new HashMap<Boolean, IndexedFact>();
     selectLatest(reference)
         .facts()
@@ -103,10 +104,12 @@ final class TimeFilters {
     if (!other.hasDateOnlyStart()) {
       return fact.getLastInstantOfStart();
     }
+    return hasEqualDate(fact, other) ? other.start() : fact.start();
+  }
+
+  private static boolean hasEqualDate(IndexedFact fact, IndexedFact other) {
     return fact.hasDateOnlyStart()
-            && fact.fact().getValidFromDate().equals(other.fact().getValidFromDate())
-        ? other.start()
-        : fact.start();
+        && fact.fact().getValidFromDate().equals(other.fact().getValidFromDate());
   }
 
   static FactList selectSince(FactList list, FactList reference) {

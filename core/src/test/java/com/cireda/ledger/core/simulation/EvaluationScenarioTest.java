@@ -88,6 +88,23 @@ class EvaluationScenarioTest {
   }
 
   @Test
+  void weightsOfOneDateAreNoGainInAnyTimeZone() {
+    scenario.ingestFacts(
+        "m", "h condition icd:I50.9 90; a vital loinc:29463-7 @2027-01-05 value=80 unit=kg");
+    Fact.Builder western =
+        FactNotation.parseFact("b vital loinc:29463-7 @2027-01-05 value=83 unit=kg source=home")
+            .toBuilder()
+            .setPatientId("m")
+            .clearSystemTime();
+    scenario.ingestBatch(
+        "home",
+        List.of(western.setValidFrom(western.getValidFrom() + FactNotation.DAY / 4).build()),
+        OptionalLong.empty());
+
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
+  }
+
+  @Test
   void variantThatNoRuleReadsContradicts() {
     scenario.ingestFacts("m", LOW_EGFR + "; d fill rx:860975 5");
     assertThat(scenario.formatStanding("m", "metformin-renal")).isEqualTo("1 critical +e +d");

@@ -135,6 +135,7 @@ public final class FactTimeline {
         "=",
         validFrom,
         validFrom,
+        null,
         validTo,
         validTo,
         fact.daysSupply(),

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param validFromEnd the end of the year, month or day that a partial {@code validFrom} denotes,
  *     or {@code validFrom} itself
+ * @param validFromDay the text of a {@code validFrom} that is a full date without a time
  * @param validToStart the start of the day that a date-only {@code validTo} includes, or {@code
  *     validTo} itself
  * @param validTo {@link Micros#NEVER} if open
@@ -37,6 +38,7 @@ public record Fact(
     String comparator,
     long validFrom,
     long validFromEnd,
+    @Nullable String validFromDay,
     long validToStart,
     long validTo,
     @Nullable Integer daysSupply,
@@ -66,6 +68,7 @@ public record Fact(
         Objects.requireNonNullElse(row.comparator(), "="),
         parseTime(validFrom, zone, 0),
         parseTime(validFrom, zone, 1),
+        validFrom.length() == 10 ? validFrom : null,
         row.validTo() == null ? Micros.NEVER : parseTime(row.validTo(), zone, 0),
         row.validTo() == null ? Micros.NEVER : parseTime(row.validTo(), zone, 1),
         row.daysSupply(),
@@ -77,8 +80,8 @@ public record Fact(
   public static Fact ofTombstone(
       String sourceId, String patientId, String recordId, long revision, String status) {
     return new Fact(
-        sourceId, patientId, recordId, revision, status, "", "", "", null, null, "", "=", 0, 0, 0,
-        0, null, false, List.of());
+        sourceId, patientId, recordId, revision, status, "", "", "", null, null, "", "=", 0, 0,
+        null, 0, 0, null, false, List.of());
   }
 
   /** Parses a timestamp, or the start of the period {@code periodOffset} after a partial date. */
@@ -152,22 +155,6 @@ public record Fact(
     return validFromEnd - validFrom > 2 * Micros.DAY;
   }
 
-  /** Beside a time, a date may mean any instant of its day. */
-  long getLastStartBeside(Fact other) {
-    if (!hasDayPrecision()) {
-      return validFrom;
-    }
-    if (!other.hasDayPrecision()) {
-      return validFromEnd - 1;
-    }
-    // The workloads' time zones are less than half a day apart.
-    return Math.abs(validFrom - other.validFrom) < Micros.DAY / 2 ? other.validFrom : validFrom;
-  }
-
-  private boolean hasDayPrecision() {
-    return validFromEnd > validFrom && !hasYearOrMonthPrecision();
-  }
-
   long getSupplyEnd() {
     if (daysSupply != null && daysSupply != 0) {
       return validFrom + daysSupply * Micros.DAY;
@@ -195,6 +182,7 @@ public record Fact(
         comparator,
         time,
         time,
+        null,
         validToStart,
         validTo,
         daysSupply,

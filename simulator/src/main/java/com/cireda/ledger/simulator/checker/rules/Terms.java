@@ -310,7 +310,7 @@ final class Terms {
   }
 
   static boolean mayFollowAll(Fact fact, List<Fact> others) {
-    return others.stream().allMatch(other -> fact.getLastStartBeside(other) >= other.validFrom());
+    return others.stream().allMatch(other -> Lag.between(other, fact).max() >= 0);
   }
 
   static List<Fact> selectMaximal(List<Fact> facts, ToLongFunction<Fact> key) {
@@ -321,27 +321,25 @@ final class Terms {
     return filterFacts(facts, fact -> key.applyAsLong(fact) == maximum);
   }
 
-  /** Returns the facts that precede {@code reference} by at most {@code duration}. */
-  static List<Fact> selectPreceding(List<Fact> facts, Fact reference, long duration) {
+  /** Returns the facts that precede the newest of {@code latest} by at most {@code duration}. */
+  static List<Fact> selectPrecedingLatest(List<Fact> facts, List<Fact> latest, long duration) {
+    List<Fact> newest = selectMaximal(latest, Fact::validFrom);
     return filterFacts(
         facts,
         fact ->
-            fact.validFrom() < reference.getLastStartBeside(fact)
-                && fact.getLastStartBeside(reference) >= reference.validFrom() - duration);
-  }
-
-  static List<Fact> selectPrecedingLatest(List<Fact> facts, List<Fact> latest, long duration) {
-    long time = latest.stream().mapToLong(Fact::validFrom).max().orElse(Micros.MIN);
-    return filterFacts(
-        facts, fact -> fact.validFrom() < time && fact.validFrom() >= time - duration);
+            newest.stream()
+                .map(last -> Lag.between(fact, last).nominal())
+                .anyMatch(lag -> lag > 0 && lag <= duration));
   }
 
   /** As {@link #selectPrecedingLatest}, for any instant that a date can mean. */
   static List<Fact> selectPossiblyPreceding(List<Fact> facts, List<Fact> latest, long duration) {
-    return latest.stream()
-        .flatMap(reference -> selectPreceding(facts, reference, duration).stream())
-        .distinct()
-        .toList();
+    return filterFacts(
+        facts,
+        fact ->
+            latest.stream()
+                .map(last -> Lag.between(fact, last))
+                .anyMatch(lag -> lag.max() > 0 && lag.min() <= duration));
   }
 
   static List<Fact> subtractFacts(List<Fact> facts, List<Fact> excluded) {
