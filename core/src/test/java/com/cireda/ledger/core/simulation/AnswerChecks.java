@@ -53,6 +53,15 @@ record AnswerChecks(Coverage coverage) {
     assertThat(advice.member().getMergedInto()).isEqualTo(member.mergedInto);
     assertThat(advice.member().getIdentifiersList())
         .containsExactlyInAnyOrderElementsOf(member.identifiers);
+    if (member.mergedInto.isEmpty()) {
+      assertThat(advice.member().getDemographics())
+          .as("demographics of %s at %d", member.memberId, time)
+          .isEqualTo(member.computeDemographics());
+    }
+    if (model.patients.isDeceased(member.identifiers)) {
+      coverage.recordSituation("deceased member");
+      assertThat(advice.recommendations()).isEmpty();
+    }
     assertThat(advice.recommendations())
         .as("recommendations of %s at %d", member.memberId, time)
         .map(view -> convertVersion(view.version()))
@@ -148,6 +157,13 @@ record AnswerChecks(Coverage coverage) {
                                 && (!fact.hasValidTo() || time < fact.getValidTo())))
                 .map(fact -> new FactView(fact, model.facts.isContradicted(fact)))
                 .toList());
+    for (Fact fact : facts) {
+      if (fact.getRecordId().contains("^")) {
+        coverage.recordSituation("second namespace");
+      } else if (fact.getRecordId().startsWith("tied") && fact.getRevision() == 4) {
+        coverage.recordSituation("broken tie");
+      }
+    }
     views.stream()
         .filter(FactView::contradicted)
         .forEach(_ -> coverage.recordSituation("contradicted revision"));

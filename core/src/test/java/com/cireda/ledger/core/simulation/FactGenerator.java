@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.ArrayList;
@@ -13,6 +14,10 @@ import java.util.concurrent.TimeUnit;
 /** Generates new records, and redeliveries and revisions of earlier ones in any order. */
 final class FactGenerator {
   static final int PATIENT_COUNT = 5;
+  static final String METFORMIN = "860975";
+  static final String SIMVASTATIN = "314231";
+
+  private static final int TIE_END = 1000;
 
   /** Above 10, so that the prefixes differ in length. */
   private static final int GROUP_COUNT = 12;
@@ -21,7 +26,7 @@ final class FactGenerator {
 
   private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
   private static final Concept METFORMIN_FILL =
-      new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "860975");
+      new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, METFORMIN);
   private static final Concept DIABETES =
       new Concept(Fact.Type.CONDITION, "http://snomed.info/sct", "44054006");
   private static final Concept IRRELEVANT = new Concept(Fact.Type.PROCEDURE, "CPT", "1");
@@ -32,13 +37,13 @@ final class FactGenerator {
               List.of(
                   METFORMIN_FILL,
                   new Concept(Fact.Type.MEDICATION_DISPENSE, "urn:local", "unclassified"),
-                  new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "314231"),
+                  new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, SIMVASTATIN),
                   new Concept(Fact.Type.MEDICATION_DISPENSE, RXNORM, "308182")),
           "linkedPharmacy", List.of(METFORMIN_FILL),
           "clinic",
               List.of(
                   DIABETES,
-                  new Concept(Fact.Type.MEDICATION_ORDER, RXNORM, "860975"),
+                  new Concept(Fact.Type.MEDICATION_ORDER, RXNORM, METFORMIN),
                   new Concept(Fact.Type.ALLERGY, RXNORM, "7984")),
           "claims", List.of(DIABETES, IRRELEVANT));
 
@@ -73,6 +78,33 @@ final class FactGenerator {
     return fact;
   }
 
+  /** Returns a row whose id two issuers use, or whose revisions the source cannot order. */
+  Fact generateFiledFact(String sourceId, long now) {
+    int number = random.nextInt(2);
+    var fact =
+        Fact.newBuilder()
+            .setSourceId(sourceId)
+            .setPatientId("p" + number)
+            .setRevision(random.nextInt(1, 4));
+    boolean isRetraction = random.nextInt(6) == 0;
+    if (random.nextBoolean()) {
+      int issuer = random.nextInt(2);
+      fact.setRecordId("shared" + number)
+          .setPatientId("p" + number * issuer)
+          .getFilingBuilder()
+          .setNamespace("issuer" + issuer);
+    } else if (isRetraction) {
+      fact.setRecordId("tied" + number).setRevision(TIE_END);
+    } else {
+      fact.setRecordId("tied" + number)
+          .getFilingBuilder()
+          .setTieFrom(1)
+          .setTieTo(TIE_END)
+          .setTieRule(Filing.TieRule.ARRIVAL);
+    }
+    return isRetraction ? fact.setStatus(Fact.Status.RETRACTED).build() : fillContent(fact, now);
+  }
+
   String pickPatientId() {
     return "p" + random.nextInt(PATIENT_COUNT);
   }
@@ -103,7 +135,7 @@ final class FactGenerator {
             Coding.newBuilder().setSystem("urn:local").setCode("other").build(),
             Coding.newBuilder()
                 .setSystem(RXNORM)
-                .setCode(fact.getRecordId().hashCode() % 2 == 0 ? "860975" : "314231")
+                .setCode(fact.getRecordId().hashCode() % 2 == 0 ? METFORMIN : SIMVASTATIN)
                 .build());
     int maxCount = fact.getType() == Fact.Type.MEDICATION_DISPENSE ? 2 : 1;
     return fact.toBuilder()

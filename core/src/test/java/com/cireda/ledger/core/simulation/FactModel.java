@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 final class FactModel {
   final DisputeModel disputes = new DisputeModel();
 
+  private final FilingModel filing = new FilingModel();
   private final Map<Fact, Fact> stampedFactsByContent = new LinkedHashMap<>();
   private final Map<List<String>, Long> highestRevisions = new HashMap<>();
   private final Map<List<String>, Set<Fact>> factsByRecord = new HashMap<>();
@@ -52,7 +53,7 @@ final class FactModel {
   void ingestBatch(
       IngestionService.Batch batch, long time, Predicate<List<Identifier>> isOneMember) {
     String sourceId = batch.sourceId();
-    for (Fact fact : batch.facts()) {
+    for (Fact fact : batch.facts().stream().flatMap(row -> filing.fileRow(row).stream()).toList()) {
       if (sources.get(sourceId).getKind() == Source.Kind.CLAIMS) {
         disputes.addClaim(fact);
       } else {
@@ -102,9 +103,12 @@ final class FactModel {
     return fact.toBuilder().clearOtherCodings().clearSystemTime().build();
   }
 
+  Stream<Fact> streamRecord(Fact fact) {
+    return factsByRecord.get(getRecordKey(fact)).stream();
+  }
+
   private Stream<Fact> streamVariants(Fact fact) {
-    return factsByRecord.get(getRecordKey(fact)).stream()
-        .filter(other -> other.getRevision() == fact.getRevision());
+    return streamRecord(fact).filter(other -> other.getRevision() == fact.getRevision());
   }
 
   private void addFact(Fact fact, long time) {

@@ -53,17 +53,28 @@ final class MemberModel {
   final List<Version> versions = new ArrayList<>();
   final List<IssuedPackage> packages = new ArrayList<>();
   final List<SavedAction> actions = new ArrayList<>();
+
+  /** Without the death, which follows from the identifiers. */
   Demographics demographics;
+
   int identityVersion;
   String mergedInto = "";
   Map<String, Version> standing = Map.of();
 
   private final FactModel facts;
+  private final PatientModel patients;
   private EvaluationInput lastInput;
 
-  MemberModel(String memberId, FactModel facts) {
+  MemberModel(String memberId, FactModel facts, PatientModel patients) {
+    this.patients = patients;
     this.memberId = memberId;
     this.facts = facts;
+  }
+
+  Demographics computeDemographics() {
+    return patients.isDeceased(identifiers)
+        ? demographics.toBuilder().setDeceasedAt(PatientModel.DEATH_TIME).build()
+        : demographics;
   }
 
   void evaluateMember(RuleBundle bundle, long time) {
@@ -122,8 +133,17 @@ final class MemberModel {
       } else if (outcomes.get(index) instanceof RuleOutcome.Unknown
           && current != null
           && current.content.identityVersion == identityVersion) {
-        content = reviseContent(bundle, index, current.content, time);
+        content = reviseContent(bundle, index, current, time);
       }
+      new TransitionChecks(
+              facts,
+              rule,
+              facts.listBehindKinds(identifiers, time),
+              current != null && current.content.identityVersion == identityVersion
+                  ? current.content
+                  : null,
+              content)
+          .checkTransition(outcomes.get(index) instanceof RuleOutcome.Unknown);
       if (content != null) {
         result.put(
             rule.id(),
@@ -136,14 +156,16 @@ final class MemberModel {
   }
 
   /** Returns what stands while the rule is unknown, or null. It cites no replaced fact. */
-  private Content reviseContent(RuleBundle bundle, int ruleIndex, Content current, long time) {
+  private Content reviseContent(RuleBundle bundle, int ruleIndex, Version version, long time) {
+    Content current = version.content;
     Rule rule = bundle.getRules().get(ruleIndex);
     List<Fact> supporting = current.supporting.stream().map(facts::findRecoding).toList();
     Set<Source.Kind> behindKinds = facts.listBehindKinds(identifiers, time);
     List<Fact> retained =
         behindKinds.contains(Source.Kind.PHARMACY) ? listCitedFacts(current) : supporting;
     var input =
-        new RuleInput(demographics, listRelevantFacts(bundle), time, behindKinds, _ -> retained);
+        new RuleInput(
+            computeDemographics(), listRelevantFacts(bundle), time, behindKinds, _ -> retained);
     var finding =
         new RuleOutcome.Fires(
             current.severity,
@@ -156,10 +178,26 @@ final class MemberModel {
                 .map(facts::findRecoding)
                 .toList(),
             List.of());
+    RuleOutcome.Fires confirmed = current.ruleVersion == rule.version() ? finding : null;
+    // A new rule version also keeps what it would have issued.
+    List<Fact> cited =
+        Stream.concat(supporting.stream(), finding.contradicting().stream())
+            .filter(bundle::isRelevant)
+            .distinct()
+            .toList();
+    if (confirmed == null
+        && bundle
+                .evaluate(
+                    new RuleInput(demographics, cited, version.time, Set.of(), _ -> supporting))
+                .outcomes()
+                .get(ruleIndex)
+            instanceof RuleOutcome.Fires fires) {
+      confirmed = fires.withEvidence(supporting, finding.contradicting());
+    }
     return Stream.of(
             bundle.evaluateFactsInHand(ruleIndex, input, finding),
             bundle.evaluateStanding(
-                ruleIndex, input, finding, current.ruleVersion == rule.version()))
+                ruleIndex, input, confirmed == null ? finding : confirmed, confirmed != null))
         .map(assessment -> assessment.outcomes().getFirst())
         .filter(RuleOutcome.Fires.class::isInstance)
         .map(outcome -> createContent(rule, (RuleOutcome.Fires) outcome))
@@ -207,7 +245,7 @@ final class MemberModel {
 
   private RuleInput createInput(RuleBundle bundle, long time, Set<Source.Kind> behindKinds) {
     return new RuleInput(
-        demographics,
+        computeDemographics(),
         listRelevantFacts(bundle),
         time,
         behindKinds,

@@ -44,6 +44,7 @@ final class ReferenceModel {
       List<IssuedPackage> packages) {}
 
   final FactModel facts = new FactModel();
+  final PatientModel patients = new PatientModel();
   final Map<String, MemberModel> members = new TreeMap<>();
   final Map<String, Visit> visits = new HashMap<>();
   final Map<String, String> cliniciansByDevice = new HashMap<>();
@@ -76,6 +77,14 @@ final class ReferenceModel {
     this.packageIds = packageIds;
   }
 
+  /** Returns null for an unlinked identifier. */
+  MemberModel findHolder(Identifier identifier) {
+    return members.values().stream()
+        .filter(member -> member.identifiers.contains(identifier))
+        .findAny()
+        .orElse(null);
+  }
+
   Set<Code> validateEnrolment(Member request) {
     Set<Code> codes = EnumSet.noneOf(Code.class);
     for (MemberModel member : members.values()) {
@@ -92,7 +101,7 @@ final class ReferenceModel {
 
   void enrollMember(Member request, long time) {
     MemberModel member =
-        members.computeIfAbsent(request.getMemberId(), id -> new MemberModel(id, facts));
+        members.computeIfAbsent(request.getMemberId(), id -> new MemberModel(id, facts, patients));
     if (member.identifiers.addAll(request.getIdentifiersList())
         || !request.getDemographics().equals(member.demographics)) {
       member.identityVersion = Math.max(1, member.identityVersion);
@@ -135,7 +144,8 @@ final class ReferenceModel {
     boolean isMerge = request.getKind() == IdentityChange.Kind.MERGE;
     MemberModel from = members.get(request.getFromMemberId());
     MemberModel into =
-        members.computeIfAbsent(request.getIntoMemberId(), id -> new MemberModel(id, facts));
+        members.computeIfAbsent(
+            request.getIntoMemberId(), id -> new MemberModel(id, facts, patients));
     if (into.demographics == null) {
       into.demographics = findOrigin(from, request.getIdentifiersList()).demographics;
       creations.put(

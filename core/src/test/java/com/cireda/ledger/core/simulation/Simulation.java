@@ -52,6 +52,10 @@ final class Simulation {
       addRequest(7, new SimulatedDevice(principal, random, client, checks, packages)::performSync);
     }
     addRequest(25, writers::ingestBatch);
+    addRequest(6, writers::ingestFiledRow);
+    var patients = new PatientWriters(random, client, cluster, coverage);
+    addRequest(random.nextInt(4), patients::sendStatement);
+    addRequest(random.nextInt(2), patients::sendEvent);
     addRequest(6, writers::sendHeartbeats);
     addRequest(3, writers::advanceClock);
     addRequest(2, writers::putVisits);

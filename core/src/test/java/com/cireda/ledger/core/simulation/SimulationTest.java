@@ -54,6 +54,11 @@ class SimulationTest {
             "sync on a worker",
             "sync that passes a slice",
             "memo rejected",
+            "deceased member",
+            "source's MERGE",
+            "source's LINK",
+            "second namespace",
+            "broken tie",
             "recall",
             "traced action");
   }

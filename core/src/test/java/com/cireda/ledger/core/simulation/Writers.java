@@ -14,6 +14,7 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.rules.RuleBundles;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.terminology.SmallDrugTable;
 import java.util.ArrayList;
@@ -107,6 +108,12 @@ final class Writers {
         sourceId,
         rows,
         random.nextInt(3) == 0 ? OptionalLong.of(drawTime(-60, 4)) : OptionalLong.empty());
+  }
+
+  void ingestFiledRow() {
+    String sourceId = pickItem(List.of("lab", "pharmacy"));
+    ingestRows(
+        sourceId, List.of(facts.generateFiledFact(sourceId, getNow())), OptionalLong.empty());
   }
 
   void sendHeartbeats() {
@@ -246,12 +253,16 @@ final class Writers {
                     .setBirthDate(pickItem(List.of("1960-03-04", "1951-01-20"))))
             .build();
     client.executeWrite(
-        ledger -> ledger.getSetup().enrollMembers(ROOT, List.of(member)),
+        ledger ->
+            ledger
+                .getSetup()
+                .applyEnrolments(
+                    ROOT, List.of(new MemberPatch(member, true, /* alive= */ false, false))),
         model -> model.validateEnrolment(member),
         (model, time) -> model.enrollMember(member, time));
   }
 
-  private static Identifier createIdentifier(String sourceId, String patientId) {
+  static Identifier createIdentifier(String sourceId, String patientId) {
     return Identifier.newBuilder().setSourceId(sourceId).setPatientId(patientId).build();
   }
 
