@@ -6,6 +6,6 @@
 
 **Cause.** The enrolment marked a contradicting report as overruled.
 
-**Fix.** It leaves the report unapplied, and a repeat applies it.
+**Fix.** That enrolment is refused (HC11), and the corrected one takes the death.
 
-**Test.** `DemographicsTest#deathThatAnEnrolmentContradictedAppliesWhenRepeated`.
+**Test.** `DemographicsTest#enrolmentThatContradictsItsSourceIsRefusedAndLosesNoDeath`.

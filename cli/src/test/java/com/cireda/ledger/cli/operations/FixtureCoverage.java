@@ -209,7 +209,7 @@ final class FixtureCoverage {
       case ARCHIVED_MESSAGES -> parseMessage(ArchivedMessage.parser(), value);
       case CHART_FINGERPRINTS, QUARANTINED_FACT_DIGESTS, NEARLY_FULL_CHARTS, ARCHIVED_MESSAGE_IDS ->
           List.of();
-      case SOURCE_PATIENTS -> parseMessage(SourcePatient.parser(), value);
+      case SOURCE_PATIENTS, SOURCE_PATIENT_VERSIONS -> parseMessage(SourcePatient.parser(), value);
       case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);
       case PATIENT_REPLIES -> parseMessage(PatientReply.parser(), value);
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);

@@ -65,10 +65,10 @@ public final class Catalog {
         environments.get(position.systemTime()).engineVersion() == 1
             ? writer
             : new HistoryArchiver(reader, writer, systemTime);
-    directory.applyChange(change, systemTime, historyWriter);
+    int engineVersion = environments.get(systemTime).engineVersion();
+    directory.applyChange(change, systemTime, engineVersion, historyWriter);
     schedule.applyVisits(change.getVisitsList(), systemTime, historyWriter);
-    reviewIndex.applyChange(
-        change, systemTime, environments.get(systemTime).engineVersion(), writer);
+    reviewIndex.applyChange(change, systemTime, engineVersion, writer);
     credentials.applyChange(change, systemTime, writer);
     environments.applyChange(change, systemTime, writer);
     appliedRequests.applyChange(change, systemTime, writer);

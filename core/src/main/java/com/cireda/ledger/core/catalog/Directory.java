@@ -171,7 +171,8 @@ public final class Directory {
         row -> Keys.decodeId(row.value()));
   }
 
-  void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+  void applyChange(
+      CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
     for (Member member : change.getMembersList()) {
       members.put(writer, Keys.encode(member.getMemberId()), systemTime, member.toByteString());
     }
@@ -184,6 +185,7 @@ public final class Directory {
       sourcePatients.applyChange(
           change,
           systemTime,
+          engineVersion,
           id -> getHolder(id.getSourceId(), id.getPatientId(), systemTime - 1),
           writer);
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,12 +43,30 @@ public final class SourcePatients {
         : Messages.parse(SourcePatient.parser(), stored);
   }
 
-  /** As {@link #get}, for those of {@code identifiers} about which their source has spoken. */
-  public List<SourcePatient> listStored(Collection<Identifier> identifiers) {
+  /** Lists those of {@code identifiers} about which their source had spoken by {@code asOf}. */
+  public List<SourcePatient> listStored(Collection<Identifier> identifiers, long asOf) {
     return identifiers.stream()
-        .map(identifier -> get(identifier.getSourceId(), identifier.getPatientId()))
+        .map(identifier -> getVersion(identifier, asOf))
         .filter(SourcePatient::hasIdentifier)
         .toList();
+  }
+
+  private SourcePatient getVersion(Identifier identifier, long asOf) {
+    SourcePatient latest = get(identifier.getSourceId(), identifier.getPatientId());
+    if (latest.getChangedAt() <= asOf) {
+      return latest;
+    }
+    byte[] key = Keys.encode(identifier.getSourceId(), identifier.getPatientId());
+    return Objects.requireNonNullElse(
+        Messages.parseFirst(
+            SourcePatient.parser(),
+            reader.scan(
+                Table.SOURCE_PATIENT_VERSIONS,
+                Keys.append(key, 0L),
+                Keys.append(key, asOf + 1),
+                1,
+                true)),
+        SourcePatient.getDefaultInstance());
   }
 
   /** Lists the strong identifiers that have had several holders and pass {@code filter}. */
@@ -57,9 +76,14 @@ public final class SourcePatients {
         Keys.getSuccessor(Keys.encode(afterId)), Keys.LAST, asOf, ScanLimit.ofPage(limit), filter);
   }
 
+  private static SourcePatient removeTimes(SourcePatient patient) {
+    return patient.toBuilder().clearUpdatedAt().clearFieldUpdatedAt().clearChangedAt().build();
+  }
+
   void applyChange(
       CatalogChange change,
       long systemTime,
+      int engineVersion,
       Function<Identifier, String> getHolder,
       KeyValueWriter writer) {
     var changed = new TreeMap<String, List<Identifier>>();
@@ -75,8 +99,8 @@ public final class SourcePatients {
                 });
     for (SourcePatient patient : change.getSourcePatientsList()) {
       Identifier identifier = patient.getIdentifier();
-      List<String> before =
-          get(identifier.getSourceId(), identifier.getPatientId()).getStrongIdsList();
+      SourcePatient replaced = get(identifier.getSourceId(), identifier.getPatientId());
+      List<String> before = replaced.getStrongIdsList();
       List<String> after = patient.getStrongIdsList();
       before.stream()
           .filter(id -> !after.contains(id))
@@ -89,10 +113,18 @@ public final class SourcePatients {
       if (change.hasIdentityChange()) {
         separatedIds.addAll(after.stream().filter(id -> editHolders.apply(id).size() > 1).toList());
       }
-      writer.put(
-          Table.SOURCE_PATIENTS,
-          Keys.encode(identifier.getSourceId(), identifier.getPatientId()),
-          patient.toByteArray());
+      byte[] patientKey = Keys.encode(identifier.getSourceId(), identifier.getPatientId());
+      SourcePatient.Builder written = patient.toBuilder().setChangedAt(replaced.getChangedAt());
+      if (engineVersion >= 3 && !removeTimes(patient).equals(removeTimes(replaced))) {
+        written.setChangedAt(systemTime);
+        if (replaced.hasIdentifier()) {
+          writer.put(
+              Table.SOURCE_PATIENT_VERSIONS,
+              Keys.append(patientKey, replaced.getChangedAt()),
+              replaced.toByteArray());
+        }
+      }
+      writer.put(Table.SOURCE_PATIENTS, patientKey, written.build().toByteArray());
     }
     changed.values().removeIf(holders -> holders.size() > MAX_HOLDER_COUNT);
     changed.forEach((strongId, holders) -> {

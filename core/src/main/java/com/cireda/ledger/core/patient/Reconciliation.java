@@ -9,6 +9,8 @@ import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -20,6 +22,7 @@ import java.util.stream.Stream;
 public final class Reconciliation {
   private static final int MAX_ACCEPTED_COUNT = 8;
   private static final int MAX_CORRECTION_COUNT = 16;
+  private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(5);
   private static final List<DemographicField> FIELDS = List.of(DemographicField.values());
   private static final int VITAL_STATUS_INDEX = FIELDS.size();
 
@@ -30,6 +33,12 @@ public final class Reconciliation {
 
     /** Returns whether release 0.1.0 had the member at or after {@code systemTime}. */
     boolean hasUnattributedPeriod(long systemTime);
+
+    /**
+     * Returns whether a time under release 0.1.0 follows the source's last watermark there, or else
+     * the member's last change.
+     */
+    boolean mayBeUndelivered(String sourceId, long statedAt);
 
     /** Returns whether a death was ever removed from the member, or from one merged into it. */
     boolean hasRemovedDeath();
@@ -89,6 +98,34 @@ public final class Reconciliation {
         : Optional.of(match.describeDifferences());
   }
 
+  /** Returns why the statement would be ignored although it may be the source's latest. */
+  public Optional<String> findOrderError(long now) {
+    long statedAt = statement.statedAt().orElse(Long.MAX_VALUE);
+    boolean isUpdate = statement.purpose() == Purpose.UPDATE;
+    boolean isChange =
+        (isUpdate
+                && FIELDS.stream()
+                    .anyMatch(field ->
+                        field.isStated(stated)
+                            && !field.hasEqualValues(stated, known.getCurrent())))
+            || (statement.vitalStatus() != VitalStatus.UNCHANGED
+                && statement.withdrawsDeath() == known.getCurrent().hasDeceasedAt());
+    if (isChange
+        && statedAt >= known.getChangedAt() - CLOCK_TOLERANCE_MICROS
+        && statedAt <= now + CLOCK_TOLERANCE_MICROS
+        && known.getFieldUpdatedAtList().stream()
+            .anyMatch(time -> time > now + CLOCK_TOLERANCE_MICROS)) {
+      return Optional.of("an earlier statement is dated in the future");
+    }
+    return isUpdate
+            && known.getCurrent().getName().isEmpty()
+            && Set.of(Agreement.PARTIAL, Agreement.DIFFERENT)
+                .contains(DemographicField.NAME.compareValues(stated, member))
+            && history.mayBeUndelivered(known.getIdentifier().getSourceId(), statedAt)
+        ? Optional.of("release 0.1.0 may have received a later name")
+        : Optional.empty();
+  }
+
   public boolean isOutdated() {
     return statement.statedAt().orElse(Long.MAX_VALUE) < known.getUpdatedAt();
   }
@@ -113,11 +150,11 @@ public final class Reconciliation {
       } else {
         disputesDeath = reverseDeath(statedAt, systemTime);
       }
-      recordUpdate(VITAL_STATUS_INDEX, systemTime);
+      recordUpdate(VITAL_STATUS_INDEX);
     }
     if (statement.purpose() == Purpose.UPDATE && !isOutdated()) {
       initializeUpdateTimes();
-      known.setUpdatedAt(computeUpdateTime(known.getUpdatedAt(), systemTime));
+      known.setUpdatedAt(computeUpdateTime(known.getUpdatedAt()));
     }
     addAccepted(stated);
     return disputesDeath;
@@ -130,10 +167,9 @@ public final class Reconciliation {
         : statement.statedAt().orElse(Long.MAX_VALUE) >= known.getFieldUpdatedAt(fieldIndex);
   }
 
-  private void recordUpdate(int fieldIndex, long systemTime) {
+  private void recordUpdate(int fieldIndex) {
     initializeUpdateTimes();
-    known.setFieldUpdatedAt(
-        fieldIndex, computeUpdateTime(known.getFieldUpdatedAt(fieldIndex), systemTime));
+    known.setFieldUpdatedAt(fieldIndex, computeUpdateTime(known.getFieldUpdatedAt(fieldIndex)));
   }
 
   private void initializeUpdateTimes() {
@@ -142,9 +178,8 @@ public final class Reconciliation {
     }
   }
 
-  /** A time in the future would outrank every later correction. */
-  private long computeUpdateTime(long previous, long systemTime) {
-    return Math.clamp(statement.statedAt().orElse(previous), 1, systemTime);
+  private long computeUpdateTime(long previous) {
+    return Math.max(statement.statedAt().orElse(previous), 1);
   }
 
   private void mergeFields(long systemTime) {
@@ -157,7 +192,7 @@ public final class Reconciliation {
           field.setValue(correction.getValuesBuilder(), field.getValue(stated));
         }
         if (statement.purpose() == Purpose.UPDATE) {
-          recordUpdate(FIELDS.indexOf(field), systemTime);
+          recordUpdate(FIELDS.indexOf(field));
         }
       }
     }
@@ -207,13 +242,20 @@ public final class Reconciliation {
                 ? DeathStatus.EFFECTIVE
                 : DeathStatus.REDUNDANT);
       }
-    } else if (!confirmed && streamEarlierImports().anyMatch(Demographics::hasDeceasedAt)) {
+    } else if (!confirmed && streamEarlierImports().anyMatch(this::mayHaveStatedDeath)) {
       known.setDeathStatus(DeathStatus.OVERRULED);
     } else {
       member.setDeceasedAt(time);
       known.setDeathStatus(DeathStatus.EFFECTIVE);
     }
     known.setDeathChangedAt(systemTime).getCurrentBuilder().setDeceasedAt(time);
+  }
+
+  private boolean mayHaveStatedDeath(Demographics stored) {
+    return stored.hasDeceasedAt()
+        && (statement.statedAt().isPresent()
+            || !stated.hasDeceasedAt()
+            || DeathReports.hasEqualDeaths(stored, stated));
   }
 
   /** Release 0.2.0 did not carry a reported death over a merge, a split or an enrolment. */
@@ -254,7 +296,8 @@ public final class Reconciliation {
 
   /** Streams what release 0.1.0 may have stored from this same statement. */
   private Stream<Demographics> streamEarlierImports() {
-    return history.streamUnattributed(statement.statedAt().orElse(Long.MAX_VALUE));
+    boolean isFirst = known.getUpdatedAt() == 0;
+    return history.streamUnattributed(statement.statedAt().orElse(isFirst ? 0 : Long.MAX_VALUE));
   }
 
   /**
@@ -262,7 +305,8 @@ public final class Reconciliation {
    */
   private boolean mayCorrectAsFirst() {
     String sourceId = known.getIdentifier().getSourceId();
-    return !history.hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE))
+    return (confirmed
+            || !history.hasUnattributedPeriod(statement.statedAt().orElse(Long.MAX_VALUE)))
         && otherPatients
             .get()
             .noneMatch(other ->

@@ -80,6 +80,8 @@ public enum Table {
   LINKS(36),
   /** Catalog: identifier to its latest {@code SourcePatient}. */
   SOURCE_PATIENTS(54),
+  /** Catalog: identifier and {@code changed_at} to a replaced {@code SourcePatient}. */
+  SOURCE_PATIENT_VERSIONS(63),
   /** Catalog: pair id to a history of {@code PatientPair}. */
   PATIENT_PAIRS(62),
   /**

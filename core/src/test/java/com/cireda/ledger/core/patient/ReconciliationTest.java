@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReconciliationTest {
+  private static final long UNDATED = -1;
   private static final long STORED_AT = 1000;
   private static final long UPGRADED_AT = 1500;
   private static final Demographics CORRECTED =
@@ -19,12 +20,28 @@ class ReconciliationTest {
 
   @Test
   void statementThatTheFirstReleaseStoredUndoesNoCorrection() {
+    assertThat(applyMistakenStatement(UNDATED)).isEqualTo(CORRECTED);
     assertThat(applyMistakenStatement(STORED_AT - 1)).isEqualTo(CORRECTED);
     assertThat(applyMistakenStatement(STORED_AT + 1).getBirthDate()).isEqualTo("1958-03-04");
     assertThat(applyMistakenStatement(UPGRADED_AT)).isEqualTo(MISTAKEN);
   }
 
+  @Test
+  void nameThatMayHaveWaitedDuringTheUpgradeNeedsASteward() {
+    Demographics.Builder member = MISTAKEN.toBuilder().setName("Jo Roe");
+
+    assertThat(createReconciliation(STORED_AT + 1, member).findOrderError(2 * STORED_AT))
+        .isPresent();
+    assertThat(createReconciliation(STORED_AT - 1, member).findOrderError(2 * STORED_AT)).isEmpty();
+  }
+
   private static Demographics applyMistakenStatement(long statedAt) {
+    Demographics.Builder member = CORRECTED.toBuilder();
+    createReconciliation(statedAt, member).applyStatement(2 * STORED_AT);
+    return member.build();
+  }
+
+  private static Reconciliation createReconciliation(long statedAt, Demographics.Builder member) {
     var history =
         new Reconciliation.History() {
           @Override
@@ -35,6 +52,11 @@ class ReconciliationTest {
           @Override
           public boolean hasUnattributedPeriod(long systemTime) {
             return systemTime < UPGRADED_AT;
+          }
+
+          @Override
+          public boolean mayBeUndelivered(String sourceId, long statedAt) {
+            return statedAt > STORED_AT && statedAt < UPGRADED_AT;
           }
 
           @Override
@@ -53,11 +75,9 @@ class ReconciliationTest {
             PatientStatement.Purpose.UPDATE,
             MISTAKEN,
             PatientStatement.VitalStatus.DECEASED,
-            OptionalLong.of(statedAt),
+            statedAt == UNDATED ? OptionalLong.empty() : OptionalLong.of(statedAt),
             List.of());
-    Demographics.Builder member = CORRECTED.toBuilder();
-    new Reconciliation(statement, SourcePatient.newBuilder(), member, Stream::empty, history, false)
-        .applyStatement(2 * STORED_AT);
-    return member.build();
+    return new Reconciliation(
+        statement, SourcePatient.newBuilder(), member, Stream::empty, history, false);
   }
 }

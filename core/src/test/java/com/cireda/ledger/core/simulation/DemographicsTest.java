@@ -71,9 +71,9 @@ class DemographicsTest {
     ledger.sendUpdate("ehr", "c", DECEASED);
     ledger.sendUpdate("ehr", "d", DECEASED);
     ledger.putMember("c", MARY);
-    ledger.putMember("d", withBirthDate("1985-03-04"));
     assertThat(ledger.readDemographics("c")).isEqualTo(DECEASED);
-    assertThat(ledger.readDemographics("d").hasDeceasedAt()).isFalse();
+    assertThatThrownBy(() -> ledger.putMember("d", withBirthDate("1985-03-04")))
+        .hasMessageContaining("birth date");
   }
 
   @Test
@@ -148,11 +148,13 @@ class DemographicsTest {
   }
 
   @Test
-  void deathThatAnEnrolmentContradictedAppliesWhenRepeated() {
+  void enrolmentThatContradictsItsSourceIsRefusedAndLosesNoDeath() {
     ledger.sendUpdate("ehr", "c", DECEASED);
-    ledger.putMember("c", withBirthDate("1958-04-03"));
+
+    assertThatThrownBy(() -> ledger.putMember("c", withBirthDate("1958-04-03")))
+        .hasMessageContaining("birth date");
     ledger.putMember("c", MARY);
-    ledger.sendUpdate("ehr", "c", DECEASED);
+
     assertThat(ledger.readDemographics("c")).isEqualTo(DECEASED);
   }
 

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
@@ -374,6 +375,34 @@ class SplitTest {
 
     assertThat(ledger.ledger.getReads().listAudit(ROOT, "a", FIRST_PAGE).items())
         .anyMatch(record -> record.getDetail().equals("urgent"));
+  }
+
+  @Test
+  void previewKeepsItsAnswerAsOfOneTime() {
+    IdentityChange split =
+        IdentityChange.newBuilder()
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("a")
+            .setIntoMemberId("new")
+            .addIdentifiers(listIdentifiers("a").getFirst())
+            .build();
+    var expectedByTime = new HashMap<Long, Demographics>();
+    expectedByTime.put(ledger.readSnapshot().asOf(), MARY);
+    for (Demographics stated : List.of(DECEASED, MARY, addDeath(MARY, 9))) {
+      ledger.sendUpdate("ehr", "a", stated);
+      expectedByTime.put(ledger.readSnapshot().asOf(), stated);
+    }
+
+    expectedByTime.forEach((asOf, expected) ->
+        assertThat(
+                ledger
+                    .ledger
+                    .getIdentity()
+                    .previewChange(ROOT, split, new PageRequest(OptionalLong.of(asOf), "", 100))
+                    .value()
+                    .target()
+                    .getDemographics())
+            .isEqualTo(expected));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
@@ -35,6 +36,31 @@ class StatementOrderTest {
           .as("%s", statements.stream().map(statement -> statement.apply("p")).toList())
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void fastClockLetsNoRedeliveredDeathReturn() {
+    ledger.putMember("a", MARY);
+
+    sendStatus(VitalStatus.DECEASED, NOW + HOUR);
+    sendStatus(VitalStatus.ALIVE, NOW + 2 * HOUR);
+    sendStatus(VitalStatus.DECEASED, NOW + HOUR);
+
+    assertThat(sendStatus(VitalStatus.DECEASED, NOW)).isEqualTo(Status.CONTRADICTED);
+    assertThat(sendStatus(VitalStatus.DECEASED, NOW + 48 * HOUR)).isEqualTo(Status.CONTRADICTED);
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  private Status sendStatus(VitalStatus status, long statedAt) {
+    var statement =
+        new PatientStatement(
+            List.of(new PatientStatement.Id("a", "")),
+            Purpose.REFERENCE,
+            Demographics.getDefaultInstance(),
+            status,
+            OptionalLong.of(statedAt),
+            List.of());
+    return ledger.sendStatement(null, "ehr", statement).value().getFirst().status();
   }
 
   private static Function<String, PatientStatement> generateStatement(Random random, int hoursAgo) {

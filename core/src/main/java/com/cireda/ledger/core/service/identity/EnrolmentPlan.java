@@ -72,7 +72,7 @@ final class EnrolmentPlan {
       for (Identifier identifier : enrolment.added()) {
         proposal.claimExclusive(ClaimKeys.hashIdentifier(identifier));
         String holder = Keys.formatHolder(identifier);
-        if (holdersWithFacts.contains(holder) && !enrolment.confirmed()) {
+        if (!enrolment.confirmed()) {
           requireSamePerson(snapshot, identifier, enrolment.member());
         }
         if (mayHaveFacts.test(holder)) {
@@ -84,7 +84,9 @@ final class EnrolmentPlan {
     return proposal;
   }
 
-  /** Facts that arrived before the link were compared only with their source's own description. */
+  /**
+   * Facts that arrive before the link, or without demographics, are not compared with the member.
+   */
   private static void requireSamePerson(Snapshot snapshot, Identifier identifier, Member member) {
     SourcePatient patient =
         snapshot
@@ -96,7 +98,7 @@ final class EnrolmentPlan {
     if (match.isContradiction()) {
       throw new LedgerException(
           Code.IDENTIFIER_TAKEN,
-          "%s has facts of a person whose demographics (%s) contradict those of member '%s'; if it is the same person, send the member with confirm: true"
+          "%s is a person whose demographics (%s) contradict those of member '%s'; if it is the same person, send the member with confirm: true"
               .formatted(
                   IdentityPlan.describeIdentifier(identifier),
                   match.describeDifferences(),
@@ -169,7 +171,7 @@ final class EnrolmentPlan {
             .catalog()
             .getDirectory()
             .getSourcePatients()
-            .listStored(member.getIdentifiersList())) {
+            .listStored(member.getIdentifiersList(), snapshot.asOf())) {
       if (patient.getCurrent().hasDeceasedAt()) {
         proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
         proposal
@@ -195,21 +197,19 @@ final class EnrolmentPlan {
     }
     var reports = new ArrayList<SourcePatient>();
     for (SourcePatient patient :
-        snapshot.catalog().getDirectory().getSourcePatients().listStored(identifiers)) {
-      if (!patch.alive()
-          && (patch.confirmed()
-              || !DemographicMatch.of(patient.getCurrent(), demographics.build())
-                  .isContradiction())) {
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(identifiers, snapshot.asOf())) {
+      if (!patch.alive()) {
         reports.add(patient);
       } else if (DeathReports.isStanding(patient)) {
-        // A report without its time of change applies when its source repeats it.
         proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
         proposal
             .editCatalog()
             .addSourcePatients(
-                patch.alive()
-                    ? patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED)
-                    : patient.toBuilder().clearDeathChangedAt());
+                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED));
       }
     }
     DeathReports.applyEarliest(demographics, reports.stream());

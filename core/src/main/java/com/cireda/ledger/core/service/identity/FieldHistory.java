@@ -88,6 +88,10 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
   }
 
   private List<SourcePatient> listPatients(List<Identifier> identifiers) {
-    return snapshot.catalog().getDirectory().getSourcePatients().listStored(identifiers);
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .getSourcePatients()
+        .listStored(identifiers, snapshot.asOf());
   }
 }

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.catalog.Directory.MemberVersion;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
@@ -117,7 +118,10 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     Member written = snapshot.rewindTo(writtenAt).getMember(memberId);
     Member previous = snapshot.rewindTo(writtenAt - 1).findMember(memberId);
     boolean isReported =
-        getDirectory().getSourcePatients().listStored(written.getIdentifiersList()).stream()
+        getDirectory()
+            .getSourcePatients()
+            .listStored(written.getIdentifiersList(), snapshot.asOf())
+            .stream()
             .anyMatch(patient ->
                 patient.getDeathReversedAt() >= writtenAt
                     || (patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT
@@ -147,6 +151,18 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   public boolean hasUnattributedPeriod(long systemTime) {
     return systemTime <= getUnattributedEnd()
         && getDirectory().getMember(memberId, getUnattributedEnd()) != null;
+  }
+
+  @Override
+  public boolean mayBeUndelivered(String sourceId, long statedAt) {
+    if (!hasUnattributedPeriod(statedAt)) {
+      return false;
+    }
+    Source source =
+        snapshot.rewindTo(getUnattributedEnd()).getEnvironment().sources().get(sourceId);
+    return (source != null && source.hasWatermark())
+        ? statedAt > source.getWatermark()
+        : streamUnattributed(statedAt).findAny().isEmpty();
   }
 
   private long getUnattributedEnd() {

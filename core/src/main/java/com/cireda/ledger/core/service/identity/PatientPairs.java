@@ -26,7 +26,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
       Pattern.compile("(\\d{12})-(LINK|UNLINK|MERGE|RENAME)");
 
   /** Covers a sender with the wrong time zone. */
-  private static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
+  static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
 
   private static final long MAX_OFFSET_MICROS = TimeUnit.HOURS.toMicros(14);
   private static final long OFFSET_STEP_MICROS = TimeUnit.MINUTES.toMicros(30);

@@ -186,6 +186,12 @@ final class PatientPlan {
     if (authorityConflict.isPresent()) {
       return new PatientOutcome(patientId, Status.CONTRADICTED, authorityConflict.get());
     }
+    if (statement.statedAt().orElse(0) > snapshot.asOf() + PatientPairs.MAX_FUTURE_MICROS) {
+      return new PatientOutcome(
+          patientId,
+          Status.CONTRADICTED,
+          "patient '" + patientId + "': statedAt is more than a day in the future");
+    }
     if (member != null) {
       if (known.getMemberId().isEmpty()
           || !snapshot
@@ -224,6 +230,20 @@ final class PatientPlan {
           patientId,
           Status.CONTRADICTED,
           describeContradiction(statement, patientId, fields.get()));
+    }
+    Optional<String> orderError = reconciliation.findOrderError(snapshot.asOf());
+    if (orderError.isPresent() && !options.confirm()) {
+      return new PatientOutcome(
+          patientId,
+          Status.CONTRADICTED,
+          "patient '"
+              + patientId
+              + "': "
+              + orderError.get()
+              + "; a steward must confirm the statement or resolve the item");
+    }
+    if (orderError.isPresent()) {
+      known.clearUpdatedAt().clearFieldUpdatedAt();
     }
     boolean isOutdated = reconciliation.isOutdated();
     if (reconciliation.hasLatestVitalStatus()

@@ -62,8 +62,13 @@ final class SplitDemographics {
             .catalog()
             .getDirectory()
             .getSourcePatients()
-            .listStored(change.getIdentifiersList());
-    kept = snapshot.catalog().getDirectory().getSourcePatients().listStored(keptIdentifiers);
+            .listStored(change.getIdentifiersList(), snapshot.asOf());
+    kept =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(keptIdentifiers, snapshot.asOf());
     Member target = snapshot.findMember(change.getIntoMemberId());
     origin = target == null ? findOrigin() : target.getMergedInto().isEmpty() ? null : target;
     keptDemographics = computeKept(keptIdentifiers);
