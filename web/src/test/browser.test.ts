@@ -6,14 +6,12 @@ import type { Schemas } from "../main/shared/schemas";
 import {
   CONSOLE_URL,
   callAsAdmin,
-  clickButton,
   launchBrowser,
   openConsole,
-  openPage,
   saveScreenshot,
   startTabletLink,
-  waitForText,
 } from "./demo";
+import { clickButton, openPage, waitForText } from "./pages";
 
 const MARKUP = '<img src="x" alt="injected"><b>bold</b> &amp;';
 

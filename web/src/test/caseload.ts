@@ -2,7 +2,8 @@ import { randomUUID } from "node:crypto";
 import type { TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
-import { callAsAdmin, openPage, startTabletLink, TABLET_URL } from "./demo";
+import { callAsAdmin, startTabletLink, TABLET_URL } from "./demo";
+import { openPage } from "./pages";
 
 export const HOUR_MS = 3_600_000;
 

@@ -1,17 +1,12 @@
 // Runs against `cireda demo`, which DemoTest in the cli module starts.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, describe, test } from "node:test";
 import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import { HOUR_MS, openCaseload } from "./caseload";
-import {
-  callAsAdmin,
-  clickButton,
-  launchBrowser,
-  openConsole,
-  saveScreenshot,
-  waitForText,
-} from "./demo";
+import { CONSOLE_URL, callAsAdmin, launchBrowser, openConsole, saveScreenshot } from "./demo";
+import { clickButton, openPage, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -55,6 +50,38 @@ describe("the console", { concurrency: 3 }, () => {
     await waitForText(row.getByRole("alert"), /not saved.* user:steward.*Called the nurse/);
     assert.equal(await row.getByLabel("Resolution note").inputValue(), "Called the prescriber");
     await saveScreenshot(second, "review-conflict");
+  });
+
+  test("keeps a filter and a typed note after Back", async (context) => {
+    const { id, tablet, card, sendEgfr } = await openCaseload(context, browser);
+    await clickButton(tablet, "Work offline");
+    await dismissRecommendation(card);
+    await sendEgfr(2, 19);
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "was not applied");
+    const page = await openConsole(context, browser, "steward", `reviews/${id}`);
+    const note = page.getByLabel("Resolution note");
+    await note.fill("Called the nurse");
+    await page.getByPlaceholder("All").fill("nobody");
+    await clickButton(page, "Filter");
+    await note.waitFor({ state: "detached" });
+    await page.goBack();
+    assert.equal(await note.inputValue(), "Called the nurse");
+    assert.equal(await page.getByPlaceholder("All").inputValue(), id);
+  });
+
+  test("shows the sign-in form once its token is revoked", async (context) => {
+    const page = await openPage(context, browser, new URL("/console/", CONSOLE_URL));
+    const userId = randomUUID();
+    const { token } = await callAsAdmin<Schemas["Registration"]>(page, "/v1/users", {
+      userId,
+      role: "steward",
+    });
+    await page.goto(`${page.url()}#token=${token}`);
+    await waitForText(page, "Leader");
+    await callAsAdmin(page, "/v1/credentials/revocations", { kind: "user", id: userId });
+    await page.goto(`${page.url()}#/reviews`);
+    await waitForText(page, "Admin, auditor or steward token");
   });
 
   test("lists duplicate members and unlinked patients for a steward", async (context) => {

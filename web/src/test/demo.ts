@@ -5,9 +5,8 @@ import { readFileSync } from "node:fs";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
 import { pipeline } from "node:stream";
 import type { TestContext } from "node:test";
-import { type Browser, chromium, type Locator, type Page } from "playwright-core";
-
-const TIMEOUT_MS = 90_000;
+import { type Browser, chromium, type Page } from "playwright-core";
+import { openPage, waitForText } from "./pages";
 
 function findDemoOutput(pattern: RegExp): string {
   const file = process.env.CIREDA_DEMO_OUTPUT;
@@ -30,34 +29,6 @@ export function launchBrowser(): Promise<Browser> {
       "--disable-quic",
     ],
   });
-}
-
-/** Opens `url` in a new profile. A script error or a CSP violation in any tab fails the test. */
-export async function openPage(test: TestContext, browser: Browser, url: URL, width = 1360) {
-  const context = await browser.newContext({ viewport: { width, height: 900 }, locale: "en-US" });
-  const errors: string[] = [];
-  context.setDefaultTimeout(TIMEOUT_MS);
-  context.on("weberror", (error) => errors.push(error.error().message));
-  context.on("console", (message) => {
-    if (message.text().includes("Content Security Policy")) {
-      errors.push(message.text());
-    }
-  });
-  test.after(async () => {
-    await context.close();
-    assert.deepEqual(errors, []);
-  });
-  const page = await context.newPage();
-  await page.goto(url.href);
-  return page;
-}
-
-export function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
-  return scope.getByText(text).first().waitFor();
-}
-
-export function clickButton(scope: Page | Locator, name: string): Promise<void> {
-  return scope.getByRole("button", { name }).first().click();
 }
 
 export async function saveScreenshot(page: Page, name: string): Promise<void> {

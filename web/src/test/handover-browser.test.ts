@@ -1,9 +1,9 @@
 // Runs against `cireda demo`, which DemoTest in the cli module starts.
 import assert from "node:assert/strict";
 import { after, describe, type TestContext, test } from "node:test";
-import type { Page } from "playwright-core";
 import { HOUR_MS, openCaseload } from "./caseload";
-import { clickButton, launchBrowser, openConsole, waitForText } from "./demo";
+import { launchBrowser, openConsole } from "./demo";
+import { clickButton, signOut, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -34,12 +34,6 @@ async function openDecided(context: TestContext, isOffline = false) {
         reason: "Another person",
       }),
   };
-}
-
-async function signOut(tablet: Page): Promise<void> {
-  tablet.once("dialog", (dialog) => dialog.accept());
-  await clickButton(tablet, "Sign out and erase");
-  await waitForText(tablet, "Cireda Ledger tablet");
 }
 
 describe("a change of clinician, identity or advice", { concurrency: 4 }, () => {
@@ -83,6 +77,40 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     await signIn(id);
     await resend;
     await waitForText(tablet, "Last accepted");
+  });
+
+  test("a correction during another clinician's shift is announced on return", async (context) => {
+    const { tablet, signIn, sendEgfr, id } = await openDecided(context);
+    await signOut(tablet);
+    await sendEgfr(2, 74);
+    await signIn(`${id}-b`);
+    await waitForText(tablet, /Downloaded .* ago/);
+    await signOut(tablet);
+    await signIn(id);
+    await waitForText(tablet, "Recheck your decision for Ruth Berger");
+  });
+
+  test("an unread recall returns after a sign-out", async (context) => {
+    const { tablet, signIn, splitMember, id } = await openDecided(context);
+    await splitMember("lab");
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Package recalled");
+    await signOut(tablet);
+    await signIn(id);
+    await waitForText(tablet, "Package recalled");
+  });
+
+  test("another device's sign-out keeps this device's unread conflict", async (context) => {
+    const { tablet, callApi, signIn, sendEgfr, id } = await openDecided(context, true);
+    await sendEgfr(2, 74);
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "was not applied");
+    await signOut(tablet);
+    const { token } = await callApi("/v1/devices", { deviceId: `${id}-2`, clinicianId: `${id}-b` });
+    await tablet.goto(`${tablet.url()}#device=${id}-2&token=${token}`);
+    await signOut(tablet);
+    await signIn(id);
+    await waitForText(tablet, "was not applied");
   });
 
   test("a correction during a handover is announced after the sign-in", async (context) => {

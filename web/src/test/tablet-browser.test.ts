@@ -6,7 +6,8 @@ import type { Locator, Page } from "playwright-core";
 import type { Schemas } from "../main/shared/schemas";
 import type { TabletState } from "../main/tablet/storage";
 import { HOUR_MS, openCaseload } from "./caseload";
-import { clickButton, launchBrowser, saveScreenshot, waitForText } from "./demo";
+import { launchBrowser, saveScreenshot } from "./demo";
+import { clickButton, waitForText } from "./pages";
 
 const browser = await launchBrowser();
 after(() => browser.close());

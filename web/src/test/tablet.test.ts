@@ -200,3 +200,20 @@ test("a date of death is not moved into the browser's time zone", () => {
   const member = { name: "", birthDate: "", sex: "female", deceasedAt: "2027-01-05T00:00:00Z" };
   assert.match(formatDemographics(member), /Deceased 2027-01-05$/);
 });
+
+test("a package is flagged once time alone may have changed its advice", () => {
+  const payload = {
+    stale: false,
+    reassessAt: "2027-01-05T01:00:00Z",
+    staleAt: "2027-01-06T00:00:00Z",
+    expiresAt: "2027-01-09T00:00:00Z",
+  };
+  const explainAt = (ageMs: number) =>
+    explainAging(payload, payload, {
+      ageMs,
+      systemTimeMs: Date.parse("2027-01-05T00:00:00Z") + ageMs,
+      wasSetBack: false,
+    });
+  assert.equal(explainAt(0), null);
+  assert.match(explainAt(HOUR_MS) ?? "", /advice may have changed/);
+});

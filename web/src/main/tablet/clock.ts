@@ -45,7 +45,7 @@ export function isExpired(payload: { expiresAt: string }, clock: ClockReading): 
 
 /** Returns why `item` has become stale since its download, or null if it has not. */
 export function explainAging(
-  item: Pick<Schemas["Staleness"], "stale" | "staleAt">,
+  item: Pick<Schemas["Staleness"], "stale" | "staleAt"> & { reassessAt?: string },
   payload: { expiresAt: string },
   clock: ClockReading,
 ): string | null {
@@ -54,6 +54,9 @@ export function explainAging(
   }
   if (clock.wasSetBack) {
     return "This tablet's clock was set back, so the age of this package is unknown.";
+  }
+  if (item.reassessAt && clock.systemTimeMs >= Date.parse(item.reassessAt)) {
+    return "The advice may have changed since the download, for example because an order has started.";
   }
   const staleAtMs = Date.parse(item.staleAt);
   if (item.stale && staleAtMs <= clock.systemTimeMs - clock.ageMs) {

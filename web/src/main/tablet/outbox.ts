@@ -13,6 +13,8 @@ export interface OutboxEntry {
 
   /** The earlier clinician who has not seen the verdict of a hidden action. */
   unreadBy?: string;
+  /** The clinician of a hidden action, who must see its new verdict after a restore. */
+  decidedBy?: string;
 }
 
 /** A device's actions in sequence order: pending ones, and decided ones kept for a restore. */
@@ -41,7 +43,8 @@ export function isUnreadVerdict({ result, isRead, isHidden }: OutboxEntry): bool
 }
 
 /** Erases who and what the action was about. It may still have to be sent, or resent. */
-export function hideEntry({ action, result }: OutboxEntry): OutboxEntry {
+export function hideEntry(entry: OutboxEntry, clinicianId?: string): OutboxEntry {
+  const { action, result } = entry;
   return {
     action,
     result: result && {
@@ -52,6 +55,7 @@ export function hideEntry({ action, result }: OutboxEntry): OutboxEntry {
     memberName: "",
     summary: "",
     isHidden: true,
+    decidedBy: entry.isHidden ? entry.decidedBy : clinicianId,
   };
 }
 
@@ -95,7 +99,13 @@ export function rewindOutbox(outbox: Outbox, acknowledgedThrough: number): void 
     };
     const action =
       entry.result?.outcome === "conflict" ? { ...entry.action, wasConflict: true } : entry.action;
-    outbox.entries.push({ ...entry, action, result: undefined, isRead: false });
+    outbox.entries.push({
+      ...entry,
+      action,
+      result: undefined,
+      isRead: false,
+      unreadBy: entry.decidedBy,
+    });
   }
 }
 

@@ -2,7 +2,7 @@ import { formatLabel } from "../shared/format";
 import type { Schemas } from "../shared/schemas";
 import { hideEntry, isUnreadVerdict } from "./outbox";
 import type { SyncReply } from "./protocol";
-import type { TabletState } from "./storage";
+import { findUnreadCursor, type TabletState } from "./storage";
 
 export function hasOtherClinician(state: TabletState, { clinicianId }: SyncReply): boolean {
   return (state.clinicianId ?? clinicianId) !== clinicianId;
@@ -14,9 +14,10 @@ export function removeRecalled(state: TabletState, reply: SyncReply): void {
     hasOtherClinician(state, reply) ||
     reply.recalls.some(({ reason }) => reason === "deviceReassigned")
   ) {
+    state.noticesAfter = findUnreadCursor(state);
     Object.assign(state, { packages: [], recalls: [], notices: [], visitsOmittedFrom: undefined });
     state.outbox.entries = state.outbox.entries.map((entry) => ({
-      ...hideEntry(entry),
+      ...hideEntry(entry, state.clinicianId),
       unreadBy:
         isUnreadVerdict(entry) || !(entry.result || entry.isHidden)
           ? state.clinicianId
@@ -33,6 +34,15 @@ export function removeRecalled(state: TabletState, reply: SyncReply): void {
       eraseEvidence(state, memberId, reply.systemTime);
     }
   }
+}
+
+/** The cluster sends only the current clinician's notices, so each has their own cursor. */
+export function switchClinician(state: TabletState, clinicianId?: string): void {
+  if ((state.clinicianId ?? clinicianId) !== clinicianId) {
+    state.earlierCursors = new Map(state.earlierCursors).set(state.clinicianId, state.noticesAfter);
+    state.noticesAfter = state.earlierCursors.get(clinicianId);
+  }
+  state.clinicianId = clinicianId;
 }
 
 /** Shows a clinician who gets the tablet back the verdicts that they missed. */

@@ -31,6 +31,8 @@ export interface TabletState {
   recalls: { packageId: string; memberName: string }[];
   notices: StoredNotice[];
   noticesAfter?: string;
+  /** The `noticesAfter` of each earlier clinician. */
+  earlierCursors?: Map<string | undefined, string | undefined>;
   /** Present if the last download left out the visits from this time on. */
   visitsOmittedFrom?: string;
   lastDownload: ClockReference | null;
@@ -95,7 +97,12 @@ export function subscribeToState(listener: (wasCleared: boolean) => void): () =>
 async function replaceState(compute: (state: TabletState | null) => TabletState | null) {
   const transaction = (await database).transaction(STORE, "readwrite", { durability: "strict" });
   const state = compute(completeState(await transaction.store.get(KEY)));
-  await Promise.all([transaction.store.put(state, KEY), transaction.done]);
+  await Promise.all([transaction.store.put(state, KEY), transaction.done]).catch((cause) => {
+    // The browser's own error has no message.
+    throw cause?.name === "QuotaExceededError"
+      ? new Error("Nothing was saved, because this tablet's storage is full", { cause })
+      : cause;
+  });
   changePublisher.postMessage(null);
 }
 
@@ -120,15 +127,26 @@ function checkNothingPending(state: TabletState | null): void {
   }
 }
 
-/** Keeps what exists nowhere else: decisions, and the verdicts that nobody has read. */
-function eraseState(state: TabletState): TabletState {
-  const { deviceId, clinicianId, outbox, earlierDevices } = state;
-  const unreadTime = state.notices
+/** Returns the `noticesAfter` with which the cluster sends the unread notices again. */
+export function findUnreadCursor({ notices, noticesAfter }: TabletState): string | undefined {
+  const unreadTime = notices
     .filter(({ isRead }) => !isRead)
     .map(({ systemTime }) => systemTime)
     .sort()[0];
+  return unreadTime ? new Date(Date.parse(unreadTime) - 1).toISOString() : noticesAfter;
+}
+
+function hasUniqueData({ outbox, recalls }: TabletState): boolean {
+  return outbox.entries.length > 0 || recalls.length > 0;
+}
+
+/** Keeps what exists nowhere else: decisions, and the verdicts and recalls that nobody has read. */
+function eraseState(state: TabletState): TabletState {
+  const { deviceId, clinicianId, outbox, recalls, earlierDevices, earlierCursors } = state;
   const entries = outbox.entries.map((entry) =>
-    !entry.result || entry.isHidden || isUnreadVerdict(entry) ? entry : hideEntry(entry),
+    !entry.result || entry.isHidden || isUnreadVerdict(entry)
+      ? entry
+      : hideEntry(entry, clinicianId),
   );
   return {
     ...createState(),
@@ -136,10 +154,9 @@ function eraseState(state: TabletState): TabletState {
     token: "",
     clinicianId,
     earlierDevices,
-    // The cluster sends the unread notices again.
-    noticesAfter: unreadTime
-      ? new Date(Date.parse(unreadTime) - 1).toISOString()
-      : state.noticesAfter,
+    earlierCursors,
+    recalls,
+    noticesAfter: findUnreadCursor(state),
     outbox: { ...outbox, entries },
   };
 }
@@ -163,7 +180,7 @@ export function saveCredentials(
       worksOffline: false,
       wasReassigned: false,
       earlierDevices: known
-        .filter((other) => !isSameDevice(other) && other.outbox.entries.length > 0)
+        .filter((other) => !isSameDevice(other) && hasUniqueData(other))
         .map(eraseState),
     };
     mutate(state);
@@ -178,7 +195,7 @@ export function signOut(keepsUnsent: boolean): Promise<void> {
       if (!keepsUnsent) {
         checkNothingPending(state);
       }
-      return state?.outbox.entries.length || state?.earlierDevices?.length
+      return state && (hasUniqueData(state) || state.earlierDevices?.length)
         ? eraseState(state)
         : null;
     }),

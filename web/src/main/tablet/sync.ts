@@ -18,6 +18,7 @@ import {
   hasOtherClinician,
   removeRecalled,
   revealUnreadVerdicts,
+  switchClinician,
 } from "./recalls";
 import {
   loadState,
@@ -45,7 +46,7 @@ export function signIn(credentials: Credentials): Promise<void> {
     });
     await saveCredentials(credentials, (current) => {
       removeRecalled(current, reply);
-      current.clinicianId = reply.clinicianId;
+      switchClinician(current, reply.clinicianId);
       revealUnreadVerdicts(current);
       current.noticesAfter ??= new Date(Date.parse(reply.systemTime) - RETENTION_MS).toISOString();
     });
@@ -150,6 +151,7 @@ async function exchangeBatch(
   // One write: verdicts beside the earlier packages would show withdrawn items as current.
   await updateState((current) => {
     recordResults(current.outbox, reply);
+    revealUnreadVerdicts(current);
     recordNotices(current, reply);
     eraseMovedEvidence(current);
     for (const { outbox } of current.earlierDevices ?? []) {

@@ -1,0 +1,172 @@
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { type Page, request } from "playwright-core";
+import type { Schemas } from "../main/shared/schemas";
+import { clickButton } from "./pages";
+
+interface ClusterFile {
+  adminToken: string;
+  nodes: { id: string; url: string; pid: number }[];
+}
+
+export const runProgram = promisify(execFile);
+
+export function getVariable(name: string): string {
+  const value = process.env[name];
+  assert(value, `${name} must be set, as TabletAppFaultTest in the cli module does`);
+  return value;
+}
+
+/** Node processes that a test may stop, back up and restore. */
+export class TestCluster {
+  readonly rootDirectory = mkdtempSync(join(tmpdir(), "cireda-web-"));
+  readonly basePort = Number(getVariable("CIREDA_BASE_PORT"));
+  directory = join(this.rootDirectory, "cluster");
+  #backupPath = "";
+  #backupCount = 0;
+  readonly #startTime = new Date().toISOString();
+
+  /** Runs `cireda cluster` with `args` on this cluster. */
+  async runCommand(...args: string[]): Promise<string> {
+    const [program, ...options] = JSON.parse(getVariable("CIREDA_COMMAND"));
+    return (await runProgram(program, [...options, "cluster", ...args, "--dir", this.directory]))
+      .stdout;
+  }
+
+  async startNodes(...options: string[]): Promise<void> {
+    await this.runCommand(
+      "start",
+      `--base-port=${this.basePort}`,
+      "--partitions=2",
+      "--heap-mib=512",
+      "--memory-budget-mib=64",
+      "--timeout=180",
+      ...options,
+    );
+  }
+
+  async deleteNodes(): Promise<void> {
+    await this.runCommand("stop");
+    rmSync(this.rootDirectory, { recursive: true, maxRetries: 5 });
+  }
+
+  async createBackup(): Promise<void> {
+    const output = await this.runCommand("backup", "--node=n1", `b${++this.#backupCount}`);
+    this.#backupPath = output.replace(/ +as of .*/s, "");
+  }
+
+  /** Starts one node at n1's address, with new certificates and tokens but the same admin token. */
+  async restoreBackup(): Promise<void> {
+    await this.runCommand("stop");
+    const definition = join(this.directory, "definition.json");
+    this.directory += "-restored";
+    await this.runCommand(
+      "restore",
+      "--backup",
+      this.#backupPath,
+      "--definition",
+      definition,
+      "--nodes=1",
+      `--base-port=${this.basePort}`,
+    );
+    await this.runCommand("start", "--timeout=180");
+  }
+
+  readClusterFile(): ClusterFile {
+    return JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8"));
+  }
+
+  async callApi<Reply = Schemas["Registration"]>(
+    path: string,
+    data?: object,
+    {
+      method = data ? "POST" : "GET",
+      token = this.readClusterFile().adminToken,
+    }: { method?: string; token?: string } = {},
+  ): Promise<Reply> {
+    const client = await request.newContext({ ignoreHTTPSErrors: true, timeout: 0 });
+    try {
+      const response = await client.fetch(`https://127.0.0.1:${this.basePort}${path}`, {
+        method,
+        data,
+        headers: { Authorization: `Bearer ${token}` },
+        failOnStatusCode: true,
+      });
+      return await response.json();
+    } finally {
+      await client.dispose();
+    }
+  }
+
+  /** Enrols a member with an alert, whom the clinician of the same `id` visits. */
+  async createCaseload(id: string): Promise<void> {
+    await this.callApi("/v1/sources/lab", { kind: "lab" }, { method: "PUT" });
+    const identifiers = [{ sourceId: "lab", patientId: id }];
+    await this.callApi("/v1/members", {
+      members: [{ memberId: id, name: id, birthDate: "1950", sex: "female", identifiers }],
+    });
+    await this.callApi("/v1/visits", {
+      visits: [{ visitId: id, clinicianId: id, memberId: id, start: this.#startTime }],
+    });
+    await this.sendPotassium(id, 1);
+  }
+
+  /** Each `revision` supersedes the member's alert. */
+  async sendPotassium(patientId: string, revision: number): Promise<void> {
+    const result = {
+      patientId,
+      recordId: patientId,
+      revision,
+      type: "lab",
+      system: "http://loinc.org",
+      code: "2823-3",
+      value: 6.5 + revision / 100,
+      unit: "mmol/L",
+      validFrom: this.#startTime,
+    };
+    const order = {
+      patientId,
+      recordId: `${patientId}-lisinopril`,
+      revision: 1,
+      type: "medicationOrder",
+      system: "http://www.nlm.nih.gov/research/umls/rxnorm",
+      code: "314076",
+      validFrom: this.#startTime,
+    };
+    await this.callApi(
+      "/v1/sources/lab/observations",
+      { observations: [result, order] },
+      await this.callApi<Schemas["Registration"]>("/v1/sources/lab/token"),
+    );
+  }
+
+  /** Returns the fragment of a sign-in link. */
+  async registerDevice(deviceId: string, clinicianId: string): Promise<string> {
+    const { token } = await this.callApi("/v1/devices", { deviceId, clinicianId });
+    return `#device=${deviceId}&token=${token}`;
+  }
+
+  async listActions(memberId: string): Promise<Schemas["DecidedAction"][]> {
+    return (await this.callApi<Schemas["ActionPage"]>(`/v1/members/${memberId}/actions`)).actions;
+  }
+
+  async listNotes(memberId: string): Promise<(string | undefined)[]> {
+    return (await this.listActions(memberId)).map(({ note }) => note);
+  }
+}
+
+export async function submitDecision(tablet: Page, note: string): Promise<void> {
+  await clickButton(tablet, "Accept");
+  await tablet.getByLabel("Note (optional)").fill(note);
+  await clickButton(tablet, "Confirm accept");
+}
+
+/** Returns once the app reports the decision as stored. */
+export async function recordDecision(tablet: Page, note: string): Promise<void> {
+  await submitDecision(tablet, note);
+  await tablet.getByLabel("Note (optional)").waitFor({ state: "detached" });
+}

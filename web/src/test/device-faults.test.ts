@@ -1,0 +1,135 @@
+// Started by TabletAppFaultTest in the cli module.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { mkdirSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, type TestContext, test } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import { getVariable, recordDecision, runProgram, submitDecision, TestCluster } from "./cluster";
+import { clickButton, TIMEOUT_MS, waitForText } from "./pages";
+
+const PUBLIC_NAME = "127.0.0.2";
+const cluster = new TestCluster();
+const origin = `https://${PUBLIC_NAME}:${cluster.basePort + 98}`;
+const balancerStop = new AbortController();
+
+before(async () => {
+  await cluster.startNodes(`--public-name=${PUBLIC_NAME}`);
+  const caFile = join(cluster.directory, "ca.pem");
+  const nodeVariables = cluster
+    .readClusterFile()
+    .nodes.map(({ id, url }) => [`CIREDA_${id.toUpperCase()}`, new URL(url).host]);
+  const balancer = spawn(
+    getVariable("CIREDA_HAPROXY"),
+    ["-db", "-n", "256", "-f", "../docs/haproxy.cfg"],
+    {
+      env: {
+        ...Object.fromEntries(nodeVariables),
+        CIREDA_LISTEN: new URL(origin).host,
+        CIREDA_CA: caFile,
+      },
+      stdio: "ignore",
+    },
+  );
+  balancerStop.signal.onabort = () => balancer.kill();
+  // Chromium reads the user's trusted authorities from this directory of $HOME.
+  const database = join(cluster.rootDirectory, ".pki/nssdb");
+  mkdirSync(database, { recursive: true });
+  for (const args of [
+    ["-N", "--empty-password"],
+    ["-A", "-n", "cireda", "-t", "C,,", "-i", caFile],
+  ]) {
+    await runProgram(getVariable("CIREDA_CERTUTIL"), ["-d", `sql:${database}`, ...args]);
+  }
+});
+
+after(async () => {
+  balancerStop.abort();
+  await cluster.deleteNodes();
+});
+
+/** Starts a browser on the profile `id`, with no option that relaxes the checks of TLS. */
+async function launchProfile(context: TestContext, id: string, args: string[] = []): Promise<Page> {
+  const profile = await chromium.launchPersistentContext(join(cluster.rootDirectory, id), {
+    executablePath: getVariable("CIREDA_CHROMIUM"),
+    args: ["--disable-gpu", "--disable-quic", ...args],
+    env: { ...process.env, HOME: cluster.rootDirectory },
+  });
+  context.after(() => profile.close());
+  profile.setDefaultTimeout(TIMEOUT_MS);
+  return profile.newPage();
+}
+
+async function openTablet(context: TestContext, id: string): Promise<Page> {
+  await cluster.createCaseload(id);
+  const tablet = await launchProfile(context, id);
+  await tablet.goto(`${origin}/tablet/${await cluster.registerDevice(id, id)}`);
+  await tablet.getByRole("article").first().waitFor();
+  await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
+  return tablet;
+}
+
+test("a decision survives a kill of the browser", async (context) => {
+  const tablet = await openTablet(context, "killed");
+  const session = await tablet.context().browser()?.newBrowserCDPSession();
+  assert(session);
+  const { processInfo } = await session.send("SystemInfo.getProcessInfo");
+  const browserId = processInfo.find(({ type }) => type === "browser")?.id;
+  assert(browserId);
+  await tablet.route("**/sync", (route) => route.abort());
+  await recordDecision(tablet, "before the kill");
+  // Playwright starts the browser as the leader of a new process group.
+  process.kill(-browserId, "SIGKILL");
+  await tablet.context().waitForEvent("close");
+
+  const restarted = await launchProfile(context, "killed");
+  await restarted.goto(`${origin}/tablet/`);
+  await waitForText(restarted, "Last accepted");
+  assert.deepEqual(await cluster.listNotes("killed"), ["before the kill"]);
+});
+
+test("each address of the app loads offline after a restart of the browser", async (context) => {
+  await (await openTablet(context, "offline")).context().close();
+  const tablet = await launchProfile(context, "offline", ["--host-resolver-rules=MAP * ~NOTFOUND"]);
+  for (const path of ["/tablet/", "/tablet/index.html", "/tablet"]) {
+    await tablet.goto(origin + path);
+    await waitForText(tablet, "The server cannot be reached");
+    await recordDecision(tablet, path);
+  }
+  await waitForText(tablet, "3 decisions to send");
+});
+
+test("full storage refuses a decision visibly, and keeps its form", async (context) => {
+  await (await openTablet(context, "full")).context().close();
+  // A running browser caches the space that is left.
+  const tablet = await launchProfile(context, "full");
+  const session = await tablet.context().newCDPSession(tablet);
+  await session.send("Storage.overrideQuotaForOrigin", { origin, quotaSize: 1 });
+  await tablet.goto(`${origin}/tablet/`);
+  await submitDecision(tablet, "on a full disk");
+  await waitForText(tablet.getByRole("article"), "storage is full");
+  await waitForText(tablet, "Nothing to send");
+
+  await session.send("Storage.overrideQuotaForOrigin", { origin });
+  await clickButton(tablet, "Confirm accept");
+  await waitForText(tablet, "Last accepted");
+  assert.deepEqual(await cluster.listNotes("full"), ["on a full disk"]);
+});
+
+test("the app fails over from each killed node behind the load balancer", async (context) => {
+  const tablet = await openTablet(context, "balanced");
+  const { nodes } = cluster.readClusterFile();
+  for (const { id, pid } of nodes) {
+    process.kill(pid, "SIGKILL");
+    await clickButton(tablet, "Work offline");
+    await recordDecision(tablet, id);
+    await waitForText(tablet, "1 decision to send");
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "Nothing to send");
+    await cluster.runCommand("start", "--timeout=180");
+  }
+  assert.deepEqual(
+    await cluster.listNotes("balanced"),
+    nodes.map(({ id }) => id),
+  );
+});

@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import type { TestContext } from "node:test";
+import type { Browser, Locator, Page } from "playwright-core";
+
+export const TIMEOUT_MS = 90_000;
+
+/** Opens `url` in a new profile. A script error or a CSP violation in any tab fails the test. */
+export async function openPage(test: TestContext, browser: Browser, url: URL, width = 1360) {
+  const context = await browser.newContext({ viewport: { width, height: 900 }, locale: "en-US" });
+  const errors: string[] = [];
+  context.setDefaultTimeout(TIMEOUT_MS);
+  context.on("weberror", (error) => errors.push(error.error().message));
+  context.on("console", (message) => {
+    if (message.text().includes("Content Security Policy")) {
+      errors.push(message.text());
+    }
+  });
+  test.after(async () => {
+    await context.close();
+    assert.deepEqual(errors, []);
+  });
+  const page = await context.newPage();
+  await page.goto(url.href);
+  return page;
+}
+
+export function waitForText(scope: Page | Locator, text: string | RegExp): Promise<void> {
+  return scope.getByText(text).first().waitFor();
+}
+
+export function clickButton(scope: Page | Locator, name: string): Promise<void> {
+  return scope.getByRole("button", { name }).first().click();
+}
+
+export async function signOut(tablet: Page): Promise<void> {
+  tablet.once("dialog", (dialog) => dialog.accept());
+  await clickButton(tablet, "Sign out and erase");
+  await waitForText(tablet, "Cireda Ledger tablet");
+}

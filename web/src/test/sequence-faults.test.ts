@@ -1,0 +1,215 @@
+// Started by TabletAppFaultTest in the cli module.
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import { getVariable, recordDecision, TestCluster } from "./cluster";
+import { clickButton, signOut, TIMEOUT_MS, waitForText } from "./pages";
+
+const SEEDS = [1, 2, 3];
+const ROUND_COUNT = 2;
+const STEPS_PER_PHASE = 10;
+
+const cluster = new TestCluster();
+const appUrl = new URL(`https://127.0.0.1:${cluster.basePort}/tablet/`);
+
+/** Returns once a sync that uploads every decision has completed. */
+async function signIn(tablet: Page, deviceId: string, clinicianId: string): Promise<void> {
+  await tablet.goto("about:blank");
+  await tablet.unrouteAll({ behavior: "ignoreErrors" });
+  const fragment = await cluster.registerDevice(deviceId, clinicianId);
+  // The first request only checks the token.
+  let requestCount = 0;
+  const syncStart = tablet.waitForResponse(
+    (reply) => reply.url().endsWith("/sync") && ++requestCount === 2,
+  );
+  await tablet.goto(appUrl + fragment);
+  await syncStart;
+  await tablet.getByRole("button", { name: "Sync now", disabled: false }).waitFor();
+  await waitForText(tablet, "Nothing to send");
+  await tablet.getByRole("heading", { name: clinicianId }).first().waitFor();
+}
+
+/** Seeded events on browser profiles that share a device id. A clinician has one patient. */
+class DeviceSequence {
+  readonly #deviceId: string;
+  readonly #notes: { tablet: Page; memberId: string; note: string }[] = [];
+  readonly #holders = new Map<Page, string>();
+  #assignedId: string;
+  #otherId: string;
+  #drawCount = 0;
+
+  constructor(
+    seed: number,
+    private readonly tablets: [Page, Page],
+  ) {
+    this.#deviceId = `device-${seed}`;
+    this.#assignedId = `first-${seed}`;
+    this.#otherId = `second-${seed}`;
+  }
+
+  async createCaseloads(): Promise<void> {
+    await cluster.createCaseload(this.#assignedId);
+    await cluster.createCaseload(this.#otherId);
+    await this.signInAll();
+  }
+
+  async signInAll(): Promise<void> {
+    for (const tablet of this.tablets) {
+      await this.#signIn(tablet);
+    }
+  }
+
+  async runSteps(): Promise<void> {
+    for (let index = 0; index < STEPS_PER_PHASE; index++) {
+      const tablet = this.tablets[this.#drawNumber(2) === 0 ? 0 : 1];
+      await this.#runStep(tablet);
+      const strangerId =
+        this.#holders.get(tablet) === this.#assignedId ? this.#otherId : this.#assignedId;
+      await clickButton(tablet, "Recent decisions");
+      assert(
+        !(await tablet.content()).includes(strangerId),
+        `${strangerId} is shown after ${this.#drawCount} draws`,
+      );
+    }
+  }
+
+  async checkSavedNotes(): Promise<void> {
+    assert(this.#notes.length > 0);
+    for (const memberId of [this.#assignedId, this.#otherId]) {
+      const saved = await cluster.listNotes(memberId);
+      for (const tablet of this.tablets) {
+        const expected = this.#notes
+          .filter((entry) => entry.tablet === tablet && entry.memberId === memberId)
+          .map(({ note }) => note);
+        assert.deepEqual(
+          saved.filter((note) => note && expected.includes(note)),
+          expected,
+        );
+      }
+    }
+  }
+
+  #drawNumber(limit: number): number {
+    return (
+      createHash("sha256")
+        .update(`${this.#deviceId} ${++this.#drawCount}`)
+        .digest()
+        .readUInt32BE() % limit
+    );
+  }
+
+  async #runStep(tablet: Page): Promise<unknown> {
+    switch (this.#drawNumber(10)) {
+      case 0:
+        return cluster.callApi("/v1/credentials/revocations", {
+          kind: "device",
+          id: this.#deviceId,
+        });
+      case 1:
+        [this.#assignedId, this.#otherId] = [this.#otherId, this.#assignedId];
+        return this.#signIn(tablet);
+      case 2:
+        return cluster.sendPotassium(this.#assignedId, this.#drawCount);
+      case 3:
+        await this.#signIn(tablet);
+        await signOut(tablet);
+        return this.#signIn(tablet);
+      case 4:
+        await this.#recordDecision(tablet);
+        return this.#loseReply(tablet);
+      case 5:
+      case 6:
+        await this.#recordDecision(tablet);
+        return this.#signIn(tablet);
+      default:
+        return this.#recordDecision(tablet);
+    }
+  }
+
+  /** Leaves the tablet without a connection, so that only the steps sync. */
+  async #signIn(tablet: Page): Promise<void> {
+    await signIn(tablet, this.#deviceId, this.#assignedId);
+    this.#holders.set(tablet, this.#assignedId);
+    await tablet.route("**/sync", (route) => route.abort());
+  }
+
+  async #recordDecision(tablet: Page): Promise<void> {
+    const memberId = this.#holders.get(tablet) ?? "";
+    const note = `${memberId} draw ${this.#drawCount}`;
+    await clickButton(tablet.getByRole("navigation"), memberId);
+    await recordDecision(tablet, note);
+    this.#notes.push({ tablet, memberId, note });
+  }
+
+  async #loseReply(tablet: Page): Promise<void> {
+    await tablet.goto("about:blank");
+    const delivery = new Promise((resolve) => {
+      void tablet.route("**/sync", (route) => resolve(route.fetch().then(() => route.abort())), {
+        times: 1,
+      });
+    });
+    await tablet.goto(appUrl.href);
+    await delivery;
+  }
+}
+
+test("a restored cluster", async (context) => {
+  const browser = await chromium.launch({
+    executablePath: getVariable("CIREDA_CHROMIUM"),
+    args: ["--disable-gpu", "--disable-quic"],
+  });
+  context.after(() => browser.close().finally(() => cluster.deleteNodes()));
+  await cluster.startNodes("--nodes=1");
+
+  /** Each restore has a new certificate authority. */
+  async function openProfile(): Promise<Page> {
+    const page = await browser.newPage({ ignoreHTTPSErrors: true, serviceWorkers: "block" });
+    page.setDefaultTimeout(TIMEOUT_MS);
+    return page;
+  }
+
+  await context.test(
+    "gets each decision once, and a clinician sees only their own patients",
+    async () => {
+      const sequences: DeviceSequence[] = [];
+      for (const seed of SEEDS) {
+        const sequence = new DeviceSequence(seed, [await openProfile(), await openProfile()]);
+        await sequence.createCaseloads();
+        sequences.push(sequence);
+      }
+      for (let round = 0; round < ROUND_COUNT; round++) {
+        await Promise.all(sequences.map((sequence) => sequence.runSteps()));
+        await cluster.createBackup();
+        await Promise.all(sequences.map((sequence) => sequence.runSteps()));
+        await cluster.restoreBackup();
+      }
+      for (const sequence of sequences) {
+        await sequence.signInAll();
+        await sequence.checkSavedNotes();
+      }
+    },
+  );
+
+  await context.test(
+    "makes the tablet say which decision is in review and which is lost",
+    async () => {
+      await cluster.createCaseload("lost");
+      await cluster.createBackup();
+      const [discarded, tablet] = [await openProfile(), await openProfile()];
+      for (const page of [discarded, tablet]) {
+        await signIn(page, "device", "lost");
+        await clickButton(page, "Work offline");
+        await recordDecision(page, "after the backup");
+        await signIn(page, "device", "lost");
+      }
+      await discarded.close();
+      await signOut(tablet);
+      await cluster.restoreBackup();
+      await signIn(tablet, "device", "lost");
+      await waitForText(tablet, "the decision is in review");
+      await waitForText(tablet, "this tablet no longer has decision 1");
+      assert.doesNotMatch(await tablet.content(), /malformed|Unknown member/);
+    },
+  );
+});
