@@ -28,4 +28,16 @@ class PackageViewTest {
         .isEqualTo("deferred");
     assertThat(later.getDisposition(payload.recommendations().getFirst())).isEqualTo("open");
   }
+
+  @Test
+  void aPackageIsStaleOnceTimeAloneMayHaveChangedItsAdvice() throws IOException {
+    MemberPackage payload =
+        Json.MAPPER.readValue(
+            """
+            {"systemTime": "2027-01-05T00:00:00Z", "expiresAt": "2027-01-09T00:00:00Z", "reassessAt": "2027-01-05T01:00:00Z"}
+            """,
+            MemberPackage.class);
+    assertThat(new PackageView(payload, payload.systemTime()).isStale()).isFalse();
+    assertThat(new PackageView(payload, payload.reassessAt()).isStale()).isTrue();
+  }
 }

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tablets and connectors that continue after a restore has lost their writes. */
+/** Tablets and connectors that continue after a restore or a reassignment. */
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)
 class RestoredClientTest {
@@ -82,6 +82,19 @@ class RestoredClientTest {
         .containsExactly("lost", "new");
   }
 
+  @Test
+  void aReturningClinicianGetsTheirActionsAndTheNoticesThatTheyMissed() {
+    cluster.createCaseload("b");
+    recordDecision(syncTablet("shared"), "undermined");
+    syncTablet("shared");
+    cluster.sendEgfr("a", 2);
+    assertThat(syncTablet("shared", "b").getOutbox()).isEmpty();
+
+    Tablet returned = syncTablet("shared");
+    assertThat(returned.getOutbox()).hasSize(1);
+    assertThat(returned.getUnreadNotices()).hasSize(1);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWatermarkIsHeldUntilTheLostFactsAreResent(boolean isListener) throws IOException {
@@ -134,8 +147,13 @@ class RestoredClientTest {
   }
 
   private Tablet syncTablet(String installation) {
+    return syncTablet(installation, "a");
+  }
+
+  private Tablet syncTablet(String installation, String clinicianId) {
     var client =
-        new DeviceClient(cluster.getTransport(), "d", cluster.getAdmin().registerDevice("d", "a"));
+        new DeviceClient(
+            cluster.getTransport(), "d", cluster.getAdmin().registerDevice("d", clinicianId));
     var tablet =
         new Tablet(
             client, new FileTabletStorage(directory.resolve(installation)), InstantSource.system());

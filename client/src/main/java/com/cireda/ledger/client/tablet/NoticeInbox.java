@@ -3,8 +3,12 @@ package com.cireda.ledger.client.tablet;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncReply.Notice;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -15,17 +19,56 @@ import org.jspecify.annotations.Nullable;
  *
  * @param read kept for a while, because a later reply may repeat them
  * @param receivedThrough the system time of the last complete reply
+ * @param earlierCursors by earlier clinician, the system time after which their notices are unread
  */
 public record NoticeInbox(
     List<Notice> unread,
     List<Notice> read,
     @Nullable Instant receivedThrough,
-    @Nullable String clinicianId) {
-  static final NoticeInbox EMPTY = new NoticeInbox(List.of(), List.of(), null, null);
+    @Nullable String clinicianId,
+    Map<String, Instant> earlierCursors) {
+  static final NoticeInbox EMPTY = new NoticeInbox(List.of(), List.of(), null, null, Map.of());
 
-  /** Drops the notices of the earlier clinician. */
+  /** Defaults the field that an earlier release did not store. */
+  public NoticeInbox {
+    earlierCursors = Objects.requireNonNullElse(earlierCursors, Map.of());
+  }
+
+  /** Creates the inbox of a device that has had one clinician. */
+  public NoticeInbox(
+      List<Notice> unread,
+      List<Notice> read,
+      @Nullable Instant receivedThrough,
+      @Nullable String clinicianId) {
+    this(unread, read, receivedThrough, clinicianId, Map.of());
+  }
+
+  /** Returns the {@code noticesAfter} of the next sync. */
+  @Nullable Instant getCursor() {
+    return clinicianId == null
+        ? receivedThrough
+        : earlierCursors.getOrDefault(clinicianId, receivedThrough);
+  }
+
+  /** Call once the current clinician's own token has received a reply. */
+  NoticeInbox removeEarlierCursor() {
+    var cursors = new HashMap<>(earlierCursors);
+    cursors.remove(clinicianId);
+    return new NoticeInbox(unread, read, receivedThrough, clinicianId, cursors);
+  }
+
+  /** Drops the notices of the earlier clinician, who gets the unread ones again on returning. */
   NoticeInbox withClinician(@Nullable String newClinicianId) {
-    return new NoticeInbox(List.of(), List.of(), receivedThrough, newClinicianId);
+    var cursors = new HashMap<>(earlierCursors);
+    if (clinicianId != null && receivedThrough != null) {
+      cursors.putIfAbsent(
+          clinicianId,
+          unread.stream()
+              .map(notice -> notice.systemTime().minusMillis(1))
+              .min(Comparator.naturalOrder())
+              .orElse(receivedThrough));
+    }
+    return new NoticeInbox(List.of(), List.of(), receivedThrough, newClinicianId, cursors);
   }
 
   NoticeInbox withReply(SyncReply reply) {
@@ -38,7 +81,8 @@ public record NoticeInbox(
             .toList(),
         read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
         reply.systemTime(),
-        reply.clinicianId());
+        reply.clinicianId(),
+        earlierCursors);
   }
 
   NoticeInbox withRead(Notice notice) {

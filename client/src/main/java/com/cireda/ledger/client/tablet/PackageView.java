@@ -25,7 +25,13 @@ public record PackageView(MemberPackage payload, Instant now, boolean isAgeUnkno
 
   /** Whether the member as a whole must be flagged, even with no recommendation to show. */
   public boolean isStale() {
-    return isStale(payload.stale(), payload.staleAt());
+    return isStale(payload.stale(), payload.staleAt()) || isReassessmentDue();
+  }
+
+  /** Whether time alone may have changed a rule's outcome since the download. */
+  public boolean isReassessmentDue() {
+    Instant reassessAt = payload.reassessAt();
+    return reassessAt != null && !now.isBefore(reassessAt);
   }
 
   public boolean isStale(Recommendation recommendation) {

@@ -242,7 +242,7 @@ public final class Tablet {
               actions,
               Stream.concat(packages.getHeld().stream(), undeleted.stream()).toList(),
               download && lastBatch ? null : "none",
-              notices.receivedThrough(),
+              notices.getCursor(),
               outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null));
     }
     DecodedReply decoded;
@@ -274,11 +274,14 @@ public final class Tablet {
       };
     }
     SyncReply reply = decoded.body();
-    applyReassignment(reply);
+    boolean isReassigned = applyReassignment(reply);
     recalls.addAll(reply.recalls());
     deleteRecalled(reply.recalls());
     if (reply.acknowledgedThrough() < sentThrough) {
       return rewindOutbox(reply.acknowledgedThrough());
+    }
+    if (isReassigned) {
+      return Progress.RESEND; // The request had the earlier clinician's noticesAfter.
     }
     boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
@@ -331,7 +334,7 @@ public final class Tablet {
   }
 
   /** Hides the earlier clinician's actions and notices, even if the reply is otherwise unusable. */
-  private synchronized void applyReassignment(SyncReply reply) {
+  private synchronized boolean applyReassignment(SyncReply reply) {
     String earlierId = notices.clinicianId();
     boolean isReassigned =
         earlierId == null
@@ -349,6 +352,7 @@ public final class Tablet {
               .toList());
       saveState(outbox, packages);
     }
+    return isReassigned;
   }
 
   /** A recalled package must not be shown again, even if the rest of the reply is unusable. */
@@ -372,16 +376,18 @@ public final class Tablet {
     synchronized (this) {
       Outbox newOutbox = outbox.copy();
       newOutbox.recordResults(reply.body());
+      NoticeInbox newNotices = notices.withReply(reply.body());
       // A replaced token's reply also names the new clinician, but never has packages.
       if (hasPackages && !newPackages.getPackages().isEmpty()) {
         newOutbox.revealEntries(reply.body().clinicianId());
+        newNotices = newNotices.removeEarlierCursor();
       }
       Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
       long lagMillis =
           hasPackages
               ? Math.max(0, Duration.between(deviceTime, reply.body().systemTime()).toMillis())
               : clockLagMillis;
-      saveState(newOutbox, newPackages, notices.withReply(reply.body()), deviceTime, lagMillis);
+      saveState(newOutbox, newPackages, newNotices, deviceTime, lagMillis);
     }
   }
 
