@@ -1261,6 +1261,7 @@ components:
         timeZone: {type: [string, "null"]}
         mayEnroll: {const: true}
         quarantinedCount: {type: integer}
+        statedWatermark: {$ref: "#/components/schemas/Time", description: Present while a quarantine item holds the watermark below it.}
         restoredAt:
           $ref: "#/components/schemas/SystemTime"
           description: Present from a restore until the source states a later watermark. It must first resend everything since its watermark.

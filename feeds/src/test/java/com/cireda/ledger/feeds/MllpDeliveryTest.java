@@ -102,6 +102,17 @@ class MllpDeliveryTest {
   }
 
   @Test
+  void aMessageThatAsksOnlyForErrorsIsRetried() throws Exception {
+    String result = createMessage("1", "ER|NE");
+    var isAvailable = new AtomicBoolean(false);
+    MllpServer server = startServer(isAvailable);
+    assertThat(exchangeText(openConnection(server), toFrame(result))).contains("MSA|CE");
+    isAvailable.set(true);
+    assertThat(exchangeText(openConnection(server), toFrame(ANSWERED))).contains("MSA|AA");
+    assertThat(saved).containsExactly(result, ANSWERED);
+  }
+
+  @Test
   void idleConnectionsDoNotExcludeANewSender() throws Exception {
     MllpServer server = startServer(new AtomicBoolean(true));
     for (int index = 0; index < 64; index++) {

@@ -47,7 +47,7 @@ class MllpServerTest {
     "AL,ER,quarantined,CA AE,1",
     "SU,SU,quarantined,CA,1",
     "AL,AL,unavailable,CE,1",
-    "NE,ER,unavailable,AR,1",
+    "NE,ER,unavailable,AR,2",
     "SU,NE,unavailable,'',1",
     "NE,NE,unavailable,'',2"
   })

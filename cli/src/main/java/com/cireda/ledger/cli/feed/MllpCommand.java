@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,10 +52,7 @@ public final class MllpCommand implements Callable<Integer> {
           try (var server =
               new MllpServer(
                   new InetSocketAddress(bindAddress, port),
-                  source
-                      .getStateDirectory()
-                      .resolve("mllp")
-                      .resolve(URLEncoder.encode(source.sourceId, StandardCharsets.UTF_8)),
+                  source.resolveSpoolDirectory(),
                   frame ->
                       loader.commitFrame(
                           frame, counts -> counts.formatNotes().forEach(messages::println)))) {

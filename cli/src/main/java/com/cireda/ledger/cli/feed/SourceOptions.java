@@ -7,8 +7,12 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.feeds.load.SourceSession;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -96,6 +100,22 @@ final class SourceOptions {
             ".cache",
             "cireda",
             urls.getFirst().getHost() + "-" + urls.getFirst().getPort());
+  }
+
+  /** By default, every URL of the cluster that {@code --ca-file} identifies leads to one spool. */
+  Path resolveSpoolDirectory() throws IOException {
+    Path spools = getStateDirectory().resolve("mllp");
+    if (stateDirectory == null && directory == null && caFile != null) {
+      Path link =
+          getStateDirectory()
+              .resolveSibling("mllp-" + Hashing.sha256().hashBytes(Files.readAllBytes(caFile)));
+      try {
+        Files.createSymbolicLink(link, Files.createDirectories(spools).toAbsolutePath());
+      } catch (FileAlreadyExistsException _) {
+        spools = Files.readSymbolicLink(link);
+      }
+    }
+    return spools.resolve(URLEncoder.encode(sourceId, StandardCharsets.UTF_8));
   }
 
   int runWithExistingSource(Task task) throws IOException {

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.CommandResult;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +82,7 @@ class ImportWatermarkTest {
     for (String text :
         List.of(
             "{'resourceType': 'OperationOutcome', 'issue': [{'severity': 'fatal'}]}",
+            "{'resourceType': 'Bundle', 'entry': [{'resource': {'resourceType': 'OperationOutcome', 'issue': [{'severity': 'error'}]}}]}",
             "{'resourceType': 'Bundle', 'link': [{'relation': 'next'}], 'entry': [{'resource': "
                 + RESULT
                 + "}]}")) {
@@ -88,5 +91,45 @@ class ImportWatermarkTest {
     }
 
     assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
+  @Test
+  void anExportContinuesFromAWatermarkThatAnItemHolds() throws IOException {
+    feed.createSource("lab");
+    feed.runCommand(
+        "import", "--watermark", "2026-03-02T00:00:00Z", feed.writeFile("a.ndjson", "not JSON\n"));
+    importExport(feed, "https://east.example/$export?_since=2026-03-02T00:00:00Z", RESULT)
+        .requireSuccess();
+    feed.runCommand(
+        "quarantine resolve",
+        "--reason=empty",
+        feed.readQuarantine().getFirst().required("quarantineId").asText());
+    assertThat(feed.readWatermark()).isEqualTo(WATERMARK);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "self=O?p=1 next=O?p=2, self=Patient, false",
+    "self=O?p=1 next=O?p=2, self=O?p=3, false",
+    "self=O next=O?p=2&n=%31, self=O?n=1&p=2, true",
+    "self=O next=O?p=2, self=page-2 previous=O, true",
+    "next=O?p=2, first=O, true"
+  })
+  void aSearchSetsTheWatermarkOnlyWithItsNextPage(
+      String firstLinks, String secondLinks, boolean isComplete) throws IOException {
+    String bundles =
+        Stream.of(firstLinks, secondLinks)
+            .map(links ->
+                links.replaceAll("(\\w+)=(\\S+)", "{'relation':'$1','url':'$2'}").replace(' ', ','))
+            .map(links ->
+                "{'resourceType':'Bundle','type':'searchset','link':["
+                    + links
+                    + "],'entry':[{'resource':"
+                    + RESULT
+                    + "}]}")
+            .collect(Collectors.joining());
+    feed.runCommand(
+        "import", "--watermark", WATERMARK, feed.writeFile("a.json", bundles.replace('\'', '"')));
+    assertThat(feed.readWatermark()).isEqualTo(isComplete ? WATERMARK : "none");
   }
 }

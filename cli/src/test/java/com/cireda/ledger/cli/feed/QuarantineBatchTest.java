@@ -9,6 +9,7 @@ import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -52,5 +53,22 @@ class QuarantineBatchTest {
     assertThat(feed.admin.getAllPages("/v1/audit?limit=10000", "records"))
         .anySatisfy(
             record -> assertThat(record.toString()).contains("replayQuarantine", feed.sourceId));
+  }
+
+  @Test
+  void otherContentUnderAnIdOfTheSameBatchOpensAnItem() {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    var batch =
+        new ObservationBatch(
+            List.of(),
+            null,
+            Stream.of("first", "second", "first")
+                .map(content ->
+                    new QuarantineItem("line-1", "a.csv", 1, "unreadable", "csv", content))
+                .toList(),
+            null);
+    client.sendBatch(batch);
+    client.sendBatch(batch);
+    assertThat(feed.readQuarantine()).hasSize(2);
   }
 }

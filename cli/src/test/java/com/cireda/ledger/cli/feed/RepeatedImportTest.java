@@ -7,6 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.Main;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Member;
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +19,7 @@ import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,6 +95,48 @@ class RepeatedImportTest {
     feed.runCommand("import", "--enroll", file).requireSuccess();
 
     assertThat(feed.readJson("/v1/members/@/facts?history=true").get("facts")).hasSize(2);
+  }
+
+  @Test
+  void aLateAttemptOfABatchDoesNotUndoTheNextOne() {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("clinic"));
+    feed.admin.enrollMembers(
+        List.of(
+            new Member(
+                feed.sourceId,
+                "Ann Lee",
+                "1950",
+                "female",
+                null,
+                List.of(new Identifier(feed.sourceId, feed.sourceId)))));
+    for (String status : List.of("on-hold", "active", "on-hold")) {
+      Observation order =
+          Observation.builder(feed.sourceId, "1", status.equals("active") ? 1 : 2)
+              .type("medicationOrder")
+              .code("L", status)
+              .validFrom("2026-03-05")
+              .tie(new Observation.Tie(1, 100, "arrival"))
+              .build();
+      client.sendBatch(ObservationBatch.of(List.of(order), null), feed.sourceId + status);
+    }
+    assertThat(feed.readFactField("@", "code")).containsExactly("active");
+  }
+
+  @Test
+  void aReplayFlagsARebillThatEqualsItsBill() throws IOException {
+    Path mapping = feed.writeFile("mapping.yaml", MAPPING);
+    String bill = "@,1,03/05/2026,B1,860975,90\n";
+    feed.runCommand(
+        "import",
+        "--enroll",
+        "--mapping",
+        mapping,
+        feed.writeFile(
+            "a.csv", "Member,Rx,Date,Type,Drug,Days\n" + bill + bill.replace("B1", "B2") + bill));
+    feed.runCommand(
+            "quarantine replay", "--enroll", "--mapping", mapping, "--date-format=MM/dd/yyyy")
+        .requireSuccess();
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("after its retraction");
   }
 
   @Test

@@ -314,6 +314,7 @@ public final class FhirReader implements FeedReader {
   private void emitEntry(
       long line, JsonNode entry, List<String> bundleIds, long entryIndex, EntryConsumer entries) {
     JsonNode resource = entry.path("resource");
+    references.addDocument(resource);
     if (resource.path("resourceType").asText().equals("Bundle")
         && resource.path("entry").isArray()) {
       List<String> nestedIds =

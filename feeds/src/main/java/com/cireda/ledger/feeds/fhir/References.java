@@ -10,8 +10,6 @@ import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -42,18 +40,12 @@ public final class References {
 
   private static final String TEST_LABEL = "HTEST";
 
-  private enum DownloadState {
-    FAILED,
-    NEXT_PAGE,
-    LAST_PAGE
-  }
-
   private record Match(String url, ReferenceTarget target) {}
 
   private final Map<String, String> targets;
   private final Map<String, String> medicationUses;
   private final List<String> fileScopes;
-  private final Set<DownloadState> downloadStates;
+  private final Downloads downloads;
   private final List<String> baseUrls = new ArrayList<>();
 
   /** The base URLs of all of the import's files. */
@@ -71,12 +63,7 @@ public final class References {
    *     an empty string if the resource depends on no Medication
    */
   public References(Map<String, String> targets, Map<String, String> medicationUses) {
-    this(
-        targets,
-        medicationUses,
-        List.of(IMPORT_SCOPE),
-        new HashSet<>(),
-        EnumSet.noneOf(DownloadState.class));
+    this(targets, medicationUses, List.of(IMPORT_SCOPE), new HashSet<>(), new Downloads());
   }
 
   private References(
@@ -84,8 +71,8 @@ public final class References {
       Map<String, String> medicationUses,
       List<String> fileScopes,
       Set<String> knownBaseUrls,
-      Set<DownloadState> downloadStates) {
-    this.downloadStates = downloadStates;
+      Downloads downloads) {
+    this.downloads = downloads;
     this.targets = targets;
     this.medicationUses = medicationUses;
     this.fileScopes = fileScopes;
@@ -95,11 +82,7 @@ public final class References {
   /** Returns the view of one file. The ids are unique in the import and have no spaces. */
   public References selectFile(String fileId, String exportId) {
     return new References(
-        targets,
-        medicationUses,
-        List.of(fileId, exportId, IMPORT_SCOPE),
-        knownBaseUrls,
-        downloadStates);
+        targets, medicationUses, List.of(fileId, exportId, IMPORT_SCOPE), knownBaseUrls, downloads);
   }
 
   /**
@@ -198,28 +181,14 @@ public final class References {
     }
   }
 
-  /** Notes what a top-level resource says about the completeness of its download. */
+  /** Notes what a resource says about the completeness of its download. */
   void addDocument(JsonNode document) {
-    if (document.path("resourceType").asText().equals("OperationOutcome")
-        && !Collections.disjoint(
-            document.path("issue").findValuesAsText("severity"), Set.of("error", "fatal"))) {
-      downloadStates.add(DownloadState.FAILED);
-    } else if (document.path("resourceType").asText().equals("Bundle")) {
-      downloadStates.add(
-          document.path("link").findValuesAsText("relation").contains("next")
-              ? DownloadState.NEXT_PAGE
-              : DownloadState.LAST_PAGE);
-    }
+    downloads.addResource(document);
   }
 
   /** Returns how the input so far shows that it is incomplete, if it does. */
   public Optional<String> findDownloadFailure() {
-    if (downloadStates.contains(DownloadState.FAILED)) {
-      return Optional.of("an OperationOutcome reports an error");
-    }
-    return downloadStates.equals(EnumSet.of(DownloadState.NEXT_PAGE))
-        ? Optional.of("every Bundle links to a next page, so the last page is missing")
-        : Optional.empty();
+    return downloads.findFailure();
   }
 
   void addTestBundle(String bundleId) {

@@ -67,7 +67,7 @@ final class FrameCommitter implements AutoCloseable {
   void acceptFrame(String frame, Consumer<List<String>> replier) throws InterruptedException {
     var acknowledgements = new Acknowledgements(frame);
     if (acknowledgements.isSuccessAnswered()) {
-      replier.accept(answerFrame(frame, true));
+      replier.accept(answerFrame(frame));
       return;
     }
     while (isOpen) {
@@ -166,28 +166,42 @@ final class FrameCommitter implements AutoCloseable {
     }
     Optional<String> frame = readFrame(file);
     if (frame.isPresent() && replier != null) {
-      replier.accept(answerFrame(frame.get(), false));
+      try {
+        replier.accept(formatReplies(frame.get(), commitFrame(frame.get())));
+      } catch (IOException | RuntimeException e) {
+        replier.accept(formatFailure(frame.get(), e));
+        // The sender may never read that reply, so the frame stays queued.
+        if (!isRevocation(e)) {
+          throw e;
+        }
+      }
     } else if (frame.isPresent()) {
       commitFrame(frame.get());
     }
     queued.removeFile(file);
   }
 
-  private List<String> answerFrame(String frame, boolean followsQueue) {
+  private List<String> answerFrame(String frame) {
     try {
-      if (followsQueue) {
-        drainQueueWithRetry();
-      }
+      drainQueueWithRetry();
       return formatReplies(frame, commitFrame(frame));
     } catch (IOException | RuntimeException e) {
       logFailure(e);
-      // What arrives for a revoked source must never be loaded.
-      if (!(e instanceof ApiException refusal && refusal.getStatus() == 401)) {
+      if (!isRevocation(e)) {
         keepRejected(frame);
       }
-      return new Acknowledgements(frame)
-          .formatReplies(Outcome.NOT_SAVED, "Not saved, resend: " + e.getMessage());
+      return formatFailure(frame, e);
     }
+  }
+
+  /** What arrives for a revoked source must never be loaded. */
+  private static boolean isRevocation(Exception failure) {
+    return failure instanceof ApiException refusal && refusal.getStatus() == 401;
+  }
+
+  private static List<String> formatFailure(String frame, Exception failure) {
+    return new Acknowledgements(frame)
+        .formatReplies(Outcome.NOT_SAVED, "Not saved, resend: " + failure.getMessage());
   }
 
   private void keepRejected(String frame) {

@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * A record with its origin and its translation.
  *
- * @param disputeId the quarantine id of a patient's record that may describe another person
+ * @param assignedId its quarantine id, if that is not the digest of its content
  */
 record LoadItem(
     String file,
     Format format,
     FeedRecord record,
     Translation translation,
-    @Nullable String disputeId) {
-  /** Starts the quarantine id of such a record. */
+    @Nullable String assignedId) {
+  /** Starts the quarantine id of a patient's record that may describe another person. */
   static final String DISPUTE_PREFIX = "patient-";
 
   private static final int PATIENT_COUNT_MAX = 10_000;
@@ -63,7 +63,7 @@ record LoadItem(
     Observation.Namespace namespace = translation.getNamespace();
     // A truncated record could be replayed as a different one, so it is archived instead.
     return new QuarantineItem(
-        disputeId != null ? disputeId : computeDigest(content),
+        assignedId != null ? assignedId : computeDigest(content),
         file,
         record.line(),
         toWellFormed(cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH_MAX))),

@@ -6,6 +6,7 @@ import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -28,6 +29,7 @@ final class Loader {
   private static final int BATCH_ROW_COUNT = 5000;
   private static final int BATCH_SIZE_BYTES = 4 << 20;
   private static final int IN_FLIGHT_BATCH_COUNT_MAX = 12;
+  private static final int DIGEST_COUNT_MAX = 100_000;
 
   /** Order keys that no record id can equal. */
   private static final String TIE_KEY = "\0tie";
@@ -50,6 +52,9 @@ final class Loader {
   private final PatientRegistrar registrar;
   private final List<LoadItem> previewedItems = new ArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
+  private final Set<String> quarantinedDigests =
+      Collections.newSetFromMap(
+          CacheBuilder.newBuilder().maximumSize(DIGEST_COUNT_MAX).<String, Boolean>build().asMap());
   private List<LoadItem> openItems = new ArrayList<>();
 
   /** The batch whose patients are being registered while the next is read. */
@@ -219,6 +224,7 @@ final class Loader {
   }
 
   private void startBatch(List<LoadItem> items) {
+    items.replaceAll(this::distinguishRepeat);
     Set<String> orderKeys = listOrderKeys(items);
     String requestKey = completedRequestKey;
     for (Batch batch : inFlight) {
@@ -236,6 +242,24 @@ final class Loader {
     var sender = new BatchSender(session.feed(), requestKey);
     inFlight.add(
         new Batch(items, orderKeys, sender, Tasks.startTask(() -> sender.commitItems(items))));
+  }
+
+  /** Equal records of one file may be a bill and its rebill, so each needs its own item. */
+  private LoadItem distinguishRepeat(LoadItem item) {
+    if (!item.hasErrors() || item.assignedId() != null) {
+      return item;
+    }
+    QuarantineItem first = item.toQuarantineItem();
+    // An item without content is archived under its digest.
+    return quarantinedDigests.add(LoadItem.computeDigest(first.file() + first.quarantineId()))
+            || first.content().isEmpty()
+        ? item
+        : new LoadItem(
+            item.file(),
+            item.format(),
+            item.record(),
+            item.translation(),
+            first.quarantineId() + "-line-" + first.line());
   }
 
   private static Set<String> listOrderKeys(List<LoadItem> items) {

@@ -109,9 +109,11 @@ public record SourceSession(
     }
   }
 
-  /** Returns the source's watermark, or {@link Instant#MIN}. */
+  /** Returns the source's watermark, as if no quarantine item held it, or {@link Instant#MIN}. */
   public Instant readWatermark() {
-    JsonNode watermark = getStatus().path("watermark");
+    JsonNode status = getStatus();
+    JsonNode watermark =
+        status.path(status.has("statedWatermark") ? "statedWatermark" : "watermark");
     return watermark.isTextual() ? Instant.parse(watermark.asText()) : Instant.MIN;
   }
 

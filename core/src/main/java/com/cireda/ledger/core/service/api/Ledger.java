@@ -98,6 +98,14 @@ public final class Ledger {
         : OptionalLong.empty();
   }
 
+  /**
+   * Whether a quarantine item holds the watermark of {@code source} below the one that it stated.
+   */
+  public boolean hasHeldWatermark(Source source, long asOf) {
+    return source.getStatedWatermark() != source.getWatermark()
+        && cluster.getCatalog().getEnvironments().get(asOf).engineVersion() >= 3;
+  }
+
   public SyncService getSync() {
     return sync;
   }

@@ -27,8 +27,10 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.view.Page;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -320,11 +322,13 @@ public final class IngestionService {
     }
 
     /** Other content under a used id is another item, which would otherwise be dropped. */
-    private QuarantineItem assignId(Snapshot snapshot, QuarantineItem item) {
+    private QuarantineItem assignId(
+        Snapshot snapshot, QuarantineItem item, Map<String, QuarantineItem> firstById) {
       String id = item.getQuarantineId();
       QuarantineItem stored =
           snapshot.catalog().getQuarantine().get(batch.sourceId(), id, snapshot.asOf());
-      return (stored == null || formatSubject(stored).equals(formatSubject(item)))
+      QuarantineItem first = stored != null ? stored : firstById.computeIfAbsent(id, _ -> item);
+      return formatSubject(first).equals(formatSubject(item))
           ? item
           : item.toBuilder()
               .setQuarantineId(Keys.computeDigest(id + '\n' + formatSubject(item)))
@@ -350,11 +354,14 @@ public final class IngestionService {
     }
 
     private void addProgress(Snapshot snapshot, Proposal proposal) {
+      var firstById = new HashMap<String, QuarantineItem>();
       var progress =
           SourceProgress.newBuilder()
               .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
               .addAllQuarantined(
-                  batch.quarantined().stream().map(item -> assignId(snapshot, item)).toList())
+                  batch.quarantined().stream()
+                      .map(item -> assignId(snapshot, item, firstById))
+                      .toList())
               .addAllResolvedIds(batch.resolvedIds())
               .setResolution("replayed");
       batch.watermark().ifPresent(progress::setWatermark);

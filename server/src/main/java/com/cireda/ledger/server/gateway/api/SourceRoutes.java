@@ -108,6 +108,9 @@ public final class SourceRoutes {
 
   private void writeSource(JsonWriter json, Source source, long asOf) throws IOException {
     SourceJson.writeSource(json, source, asOf);
+    if (ledger.hasHeldWatermark(source, asOf)) {
+      json.putTime("statedWatermark", source.getStatedWatermark());
+    }
     OptionalLong restoreTime = ledger.findRestoreSinceWatermark(source, asOf);
     if (restoreTime.isPresent()) {
       json.putSystemTime("restoredAt", restoreTime.getAsLong());
