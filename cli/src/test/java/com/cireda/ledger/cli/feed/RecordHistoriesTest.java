@@ -44,4 +44,17 @@ class RecordHistoriesTest {
 
     assertThat(histories.findDifferences()).isEmpty();
   }
+
+  @Test
+  void onePatientsResourcesGiveTheirFactsInAClaimsSource() throws IOException {
+    feed.createSource("claims");
+    var histories = new RecordHistories(feed.cluster.getDirectory(), feed.admin, feed.sourceId,
+        RecordHistoryCase.readAll().stream().filter(history -> history.records().stream().allMatch(record -> record.matches("[A-Za-z]+ a .*"))).toList());
+    for (int repeat = 0; repeat < 2; repeat++) {
+      for (List<String> step : histories.listSteps()) {
+        assertThat(feed.importText("step.ndjson", String.join("", step)).output()).contains("Imported");
+      }
+      assertThat(histories.findDifferences()).isEmpty();
+    }
+  }
 }

@@ -33,8 +33,11 @@ public record RecordHistoryCase(
           "'status':'active','type':{'coding':[{'code':'pharmacy'}]},'billablePeriod':{'start':'2026-03-01'},'item':[{'productOrService':{'text':'drug'}}]");
 
   public static List<RecordHistoryCase> readAll() throws IOException {
-    return Stream.of(
-            Files.readString(Path.of("src/test/resources/record-histories.txt")).split("\n\n"))
+    return readCases("record-histories.txt");
+  }
+
+  public static List<RecordHistoryCase> readCases(String fileName) throws IOException {
+    return Stream.of(Files.readString(Path.of("src/test/resources", fileName)).split("\n\n"))
         .skip(1)
         .map(text -> text.lines().toList())
         .map(lines ->

@@ -58,7 +58,15 @@ class ImportUpgradeTest {
             sourceId.equals(STARTED_SOURCE_ID)
                 ? steps.subList(1, steps.size())
                 : steps.subList(0, 1));
-        assertThat(histories.findDifferences().keySet()).as(sourceId).isSubsetOf(MISREAD_TITLES);
+        Map<String, String> differences = histories.findDifferences();
+        differences.keySet().removeAll(MISREAD_TITLES);
+        // Until its addition is repeated, the stored allergy may be the one that was deleted.
+        assertThat(differences)
+            .as(sourceId)
+            .isEqualTo(
+                sourceId.equals(STARTED_SOURCE_ID)
+                    ? Map.of("deleting a duplicate allergy keeps the other", "a: pen 03-01; ?")
+                    : Map.of());
         histories.importSteps(steps);
         assertThat(histories.findDifferences()).as("%s after a repeat", sourceId).isEmpty();
       }
@@ -77,18 +85,8 @@ class ImportUpgradeTest {
   void recordImports() throws IOException, InterruptedException {
     try (var cluster = new EmbeddedCluster(parent.resolve("cluster"))) {
       Path dataDirectory = Fixture.configureNode(cluster, "configure");
-      Path configFile = cluster.getDirectory().resolve(Fixture.NODE_ID, "node.json");
-      var config = (ObjectNode) Json.MAPPER.readTree(configFile.toFile());
-      if (System.getProperty("release").equals("0.1.0")) {
-        config.remove("historyId");
-      }
-      Process node =
-          startRelease(
-              List.of(
-                  "node",
-                  "--config",
-                  Files.writeString(configFile.resolveSibling("released.json"), config.toString())
-                      .toString()));
+      String command = System.getProperty("imports.command");
+      Process node = startNode(cluster, System.getProperty("release"), command);
       try {
         cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
         for (String sourceId : List.of(STARTED_SOURCE_ID, FINISHED_SOURCE_ID)) {
@@ -96,6 +94,7 @@ class ImportUpgradeTest {
           List<List<String>> steps = histories.listSteps();
           assertThat(
                   startRelease(
+                          command,
                           histories.prepareImport(
                               sourceId.equals(STARTED_SOURCE_ID) ? steps.subList(0, 1) : steps))
                       .waitFor())
@@ -103,6 +102,7 @@ class ImportUpgradeTest {
         }
         assertThat(
                 startRelease(
+                        command,
                         createHistories(cluster, FINISHED_SOURCE_ID)
                             .prepareImport(listMergeSteps()))
                     .waitFor())
@@ -140,10 +140,24 @@ class ImportUpgradeTest {
                 "020900-0600 ADT^A40 kept MRG 1=other / EVN 2=202603020900", "")));
   }
 
-  private Process startRelease(List<String> arguments) throws IOException {
-    return new ProcessBuilder(
-            Stream.concat(Stream.of(System.getProperty("imports.command")), arguments.stream())
-                .toList())
+  static Process startNode(EmbeddedCluster cluster, String release, String command)
+      throws IOException {
+    Path configFile = cluster.getDirectory().resolve(Fixture.NODE_ID, "node.json");
+    var config = (ObjectNode) Json.MAPPER.readTree(configFile.toFile());
+    if (release.equals("0.1.0")) {
+      config.remove("historyId");
+    }
+    return startRelease(
+        command,
+        List.of(
+            "node",
+            "--config",
+            Files.writeString(configFile.resolveSibling("released.json"), config.toString())
+                .toString()));
+  }
+
+  static Process startRelease(String command, List<String> arguments) throws IOException {
+    return new ProcessBuilder(Stream.concat(Stream.of(command), arguments.stream()).toList())
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
         .redirectError(ProcessBuilder.Redirect.INHERIT)
         .start();

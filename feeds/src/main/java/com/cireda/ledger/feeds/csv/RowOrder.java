@@ -179,6 +179,7 @@ final class RowOrder {
             .build();
     // Every release has read the other rows alike.
     return observation.qualifiers() != null
+            || (version.tie() != null && version.time() == null)
             || (observation.validTo() != null && observation.daysSupply() != null)
         ? observation.withEarlierReading(new Observation.EarlierReading(null, null))
         : observation;

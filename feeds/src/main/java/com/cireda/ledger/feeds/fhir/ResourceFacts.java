@@ -168,9 +168,9 @@ final class ResourceFacts {
               null));
     }
     row = fact.order(createOrder(row.revision())).build();
-    // Every release has read a claim's diagnoses and services alike.
+
     translation.addObservation(
-        "claim".equals(row.type()) || row.status() != null
+        row.status() != null
             ? row
             : row.withEarlierReading(new Observation.EarlierReading(null, null)));
   }

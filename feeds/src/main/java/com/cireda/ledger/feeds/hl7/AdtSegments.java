@@ -267,7 +267,12 @@ final class AdtSegments {
                 .orElse("")
             : getVisitId(context.getSegment("PV1"), context.getSegment("PID"), patientId);
     return Observation.Instance.of(
-        action.equals("U") || action.equals("D") ? "update" : "original",
+        switch (action) {
+          case "U", "D" -> "update";
+          case "A" -> "original";
+          // An item of a list may repeat one that was added before.
+          default -> "provisional";
+        },
         itemId.isEmpty() ? "" : String.join("/", type, patientId, scope, itemId),
         isAllergy && coding.isLocal() ? Objects.toString(coding.display(), "") : "");
   }

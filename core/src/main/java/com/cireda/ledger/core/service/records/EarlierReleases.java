@@ -9,6 +9,8 @@ import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,6 +51,18 @@ final class EarlierReleases {
 
   boolean isFromEarlierRelease(Fact stored) {
     return stored.getSystemTime() != 0 && stored.getSystemTime() < lastUpgradeTime.get();
+  }
+
+  /** Whether an earlier release may have read {@code stored} from the input of {@code row}. */
+  boolean isEarlierReading(Fact stored, Fact row) {
+    return row.getFiling().hasEarlierReading()
+        && isFromEarlierRelease(stored)
+        && RecordContents.isActive(stored)
+        && stored.getRevision() == row.getRevision()
+        && stored.getValidFrom() == row.getValidFrom()
+        && stored.getPatientId().equals(row.getPatientId())
+        && (!stored.hasDaysSupply() || stored.getDaysSupply() == row.getDaysSupply())
+        && mayHaveSameInput(stored, row);
   }
 
   boolean hasUpgraded() {
@@ -93,6 +107,55 @@ final class EarlierReleases {
       }
     }
     return result;
+  }
+
+  /**
+   * Adds the retraction of each result of release 0.1.0 whose correction release 0.2.0 stored under
+   * the id with its namespace.
+   */
+  List<Fact> withdrawUnqualified(List<Fact> rows, RecordEntries entries) {
+    var result = new ArrayList<>(rows);
+    var plainIds = new HashSet<String>();
+    for (Fact row : rows) {
+      String qualifier = row.getFiling().getNamespace() + '^';
+      if (!row.getRecordId().startsWith(qualifier)
+          || row.getPrefix()
+          || !row.getFiling().hasInstance()
+          || firstUpgradeTime.get() == 0) {
+        continue;
+      }
+      String plainId = row.getRecordId().substring(qualifier.length());
+      entries.loadEntries(List.of(plainId, row.getRecordId()));
+      Comparator<Fact> order = Comparator.comparingLong(Fact::getRevision);
+      Fact original = entries.readRevisions(List.of(plainId)).stream().max(order).orElse(null);
+      Fact correction =
+          entries.readRevisions(List.of(row.getRecordId())).stream().min(order).orElse(null);
+      if (original != null
+          && correction != null
+          && isMissedCorrection(original, correction)
+          && plainIds.add(plainId)) {
+        result.add(
+            Fact.newBuilder()
+                .setSourceId(row.getSourceId())
+                .setPatientId(original.getPatientId())
+                .setRecordId(plainId)
+                .setRevision(Math.max(original.getRevision() + 1, correction.getRevision()))
+                .setStatus(Fact.Status.RETRACTED)
+                .build());
+      }
+    }
+    return result;
+  }
+
+  private boolean isMissedCorrection(Fact original, Fact correction) {
+    return isFromFirstRelease(original)
+        && isFromEarlierRelease(correction)
+        && RecordContents.isActive(original)
+        && RecordContents.isActive(correction)
+        && ReusedNumbers.isChange(correction)
+        && original.getCode().equals(correction.getCode())
+        && Math.abs(original.getValidFrom() - correction.getValidFrom())
+            <= InstanceMatcher.TIME_TOLERANCE_MICROS;
   }
 
   private static String getEarlierId(Fact row) {

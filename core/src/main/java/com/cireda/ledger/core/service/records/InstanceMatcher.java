@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 /** Finds, among the instances of one base id, those of the record that a row describes. */
 record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /** A report may restate its time by this much, which also covers an error of the time zone. */
-  private static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
+  static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
 
   boolean isChange() {
     return row.getRole() == Role.UPDATE || row.getRole() == Role.CORRECTION;

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** Completes a version that states only a change, such as a new dose, from the one before it. */
 final class PartialVersions {
@@ -58,23 +57,41 @@ final class PartialVersions {
   /** As {@link #completeStored}, for an ending, which has no content if it follows a retraction. */
   static Optional<Fact> completeEnding(
       Fact ending, Fact row, List<Fact> earlier, ToLongFunction<Fact> getSentRevision) {
-    long rank = Math.max(row.getReissueRevision(), row.getRevision());
-    Stream<Fact> intermediate =
+    ToLongFunction<Fact> getRank =
+        stored -> Math.max(stored.getReissueRevision(), getSentRevision.applyAsLong(stored));
+    boolean isLast =
         earlier.stream()
-            .filter(stored ->
-                Math.max(stored.getReissueRevision(), getSentRevision.applyAsLong(stored)) > rank);
+            .noneMatch(
+                stored -> isActive(stored) && getRank.applyAsLong(stored) > row.getRevision());
+    Fact stop =
+        Fact.newBuilder()
+            .setSourceId(ending.getSourceId())
+            .setPatientId(ending.getPatientId())
+            .setRecordId(ending.getRecordId())
+            .setStatus(Fact.Status.RETRACTED)
+            .setValidTo(ending.getValidTo())
+            .setValidToDate(ending.getValidToDate())
+            .addAllQualifiers(
+                ending.getQualifiersList().stream().filter("stopped"::equals).toList())
+            .build();
     if (isPlainRetraction(row)) {
-      return isActive(ending) && intermediate.noneMatch(RecordContents::isActive)
-          ? Optional.of(
-              row.toBuilder()
-                  .setValidTo(ending.getValidTo())
-                  .setValidToDate(ending.getValidToDate())
-                  .addAllQualifiers(ending.getQualifiersList())
-                  .build())
-          : Optional.empty();
+      return isActive(ending) && isLast ? Optional.of(stop) : Optional.empty();
     }
-    return intermediate.anyMatch(PartialVersions::isPlainRetraction)
-        ? Optional.empty()
+    long rank = Math.max(row.getReissueRevision(), row.getRevision());
+    if (earlier.stream()
+        .anyMatch(stored -> isPlainRetraction(stored) && getRank.applyAsLong(stored) > rank)) {
+      return Optional.empty();
+    }
+    return isActive(ending) && isActive(row) && isChange(row) && isLast
+        ? Optional.of(
+                combineVersions(
+                    stop,
+                    row.getFiling().getInherits() == Inheritance.START
+                        ? combineVersions(row, ending, false)
+                        : row,
+                    true))
+            .filter(completed ->
+                !RecordContents.getContent(completed).equals(RecordContents.getContent(ending)))
         : completeStored(ending, row);
   }
 

@@ -90,6 +90,7 @@ public final class RecordDirectory {
       Proposal proposal) {
     List<Fact> facts = releases.adoptRecordIds(rows, entries);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
+    facts = releases.withdrawUnqualified(facts, entries);
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);

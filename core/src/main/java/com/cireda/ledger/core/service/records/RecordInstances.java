@@ -120,6 +120,7 @@ final class RecordInstances {
             matcher.matchOwn(own), other -> other.getPatientId().equals(row.getPatientId()));
     List<String> suffixes = listSuffixes(matches);
     if (!suffixes.isEmpty()) {
+      checkUnidentified(row, known, suffixes);
       if (!isActive && !instance.hasTime() && instance.getLabel().isEmpty()) {
         return suffixes;
       }
@@ -257,6 +258,43 @@ final class RecordInstances {
             .noneMatch(stored ->
                 stored.getRevision() == row.getRevision()
                     || stored.getRevision() == row.getFiling().getEarlierReading().getRevision());
+  }
+
+  /** A change by a second id may also be meant for a record that was stored without its id. */
+  private void checkUnidentified(
+      Fact row, List<RecordInstance> known, List<String> matchedSuffixes) {
+    if (row.getFiling().getInstance().getId().isEmpty() || !releases.hasUpgraded()) {
+      return;
+    }
+    List<String> identified = listSuffixes(select(known, other -> !other.getId().isEmpty()));
+    for (String suffix :
+        listSuffixes(
+            select(
+                known,
+                other ->
+                    other.getSentAt() == 0
+                        && isOwn(other, row)
+                        && !identified.contains(other.getStoredSuffix())))) {
+      String recordId = getBaseId(row) + suffix;
+      String itemId = "unidentified-" + Keys.computeDigest(recordId);
+      if (matchedSuffixes.contains(suffix)) {
+        RecordConflicts.proposeResolution(itemId, row, proposal);
+      } else if (PartialVersions.isChange(row)) {
+        RecordConflicts.proposeItem(
+            RecordConflicts.createItem(
+                    itemId,
+                    row,
+                    List.of(),
+                    "record '"
+                        + recordId
+                        + "' was stored without its identifier by an earlier release, and stays effective. If this change is meant for it, delete it without an identifier; then resolve this item")
+                .toBuilder()
+                .addDisputedRecordIds(recordId)
+                .build(),
+            row,
+            proposal);
+      }
+    }
   }
 
   /** Retracts records one by one if the prefix also covers another use of the number. */

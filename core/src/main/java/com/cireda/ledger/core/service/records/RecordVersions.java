@@ -165,7 +165,9 @@ final class RecordVersions {
                     || filing.getRestatementRevision() != 0
                 ? sent
                 : PartialVersions.completeRow(
-                    sent, listRevisions(), stored -> getSentRevision(stored, sent)));
+                    sent,
+                    new EarlierOrders(releases, listRevisions()).restoreStarts(sent.getPatientId()),
+                    stored -> getSentRevision(stored, sent)));
     switch (zoneRelation.orElseGet(() -> compareVersions(row, current))) {
       case NEWER -> {
         checkFutureChange(sent);
@@ -247,6 +249,9 @@ final class RecordVersions {
   private Relation compareVersions(Fact row, LatestVersion current) {
     VersionOrder own = row.getFiling().getOrder();
     VersionOrder other = current.getOrder();
+    if (mayFollowEarlierRejection(row)) {
+      return Relation.UNKNOWN;
+    }
     if (own.getCounter() != 0
         && other.getCounter() != 0
         && own.getCounter() != other.getCounter()
@@ -280,11 +285,37 @@ final class RecordVersions {
       return compareSendings(row, current, relation);
     }
     // Earlier releases accepted revisions from future times, which no correction can outrank.
-    return relation == Relation.OLDER
-            && isCorrectionOfUnorderedVersion(row, current)
-            && !hasContent(row, _ -> true)
-        ? Relation.UNKNOWN
-        : relation;
+    if (relation != Relation.OLDER || !isCorrectionOfUnorderedVersion(row, current)) {
+      return relation;
+    }
+    if (isRecreation(row)) {
+      return Relation.NEWER;
+    }
+    return isRepeat(row) ? Relation.OLDER : Relation.UNKNOWN;
+  }
+
+  /** Earlier releases stored the rejection of an undated fill as a cancellation, which is final. */
+  private boolean mayFollowEarlierRejection(Fact row) {
+    return row.getType() == Fact.Type.MEDICATION_DISPENSE
+        && !row.getGroupPrefix().isEmpty()
+        && row.getFiling().getTieTo() != 0
+        && highestRevision >= row.getFiling().getTieTo()
+        && listRevisions().stream()
+            .limit(1)
+            .anyMatch(first ->
+                !isActive(first)
+                    && first.getRevision() == highestRevision
+                    && releases.isFromEarlierRelease(first));
+  }
+
+  /** Whether {@code row} was the source's current version after the record's retraction arrived. */
+  private boolean isRecreation(Fact row) {
+    return isActive(row)
+        && listRevisions().stream()
+            .filter(stored -> stored.getRevision() == highestRevision)
+            .allMatch(stored ->
+                !isActive(stored)
+                    && stored.getSystemTime() < row.getFiling().getOrder().getCurrentAt());
   }
 
   private boolean isCorrectionOfUnorderedVersion(Fact row, LatestVersion current) {
@@ -305,7 +336,7 @@ final class RecordVersions {
   private Relation comparePatients(Fact row, LatestVersion current) {
     List<String> patientIds =
         Stream.concat(
-                entries.getStoredEntry(row.getRecordId()).getHoldersList().stream()
+                entries.getStoredEntry(entryId).getHoldersList().stream()
                     .filter(holder -> holder.getHighestRevision() == current.getStoredRevision())
                     .map(RecordHolders.Holder::getPatientId),
                 added.stream()
@@ -321,7 +352,15 @@ final class RecordVersions {
         || (current.getOrder().getSentAt() == 0 && patientIds.contains(row.getPatientId()))) {
       return Relation.SAME;
     }
-    return compareNumbers(sentAt, current.getOrder().getSentAt());
+    // A version without an order is an earlier release's, which may have stored this row below it.
+    boolean isSuperseded =
+        current.getOrder().getSentAt() == 0
+            && listRevisions().stream()
+                .anyMatch(stored ->
+                    isActive(stored)
+                        && stored.getPatientId().equals(row.getPatientId())
+                        && getSentRevision(stored, row) == row.getRevision());
+    return isSuperseded ? Relation.OLDER : compareNumbers(sentAt, current.getOrder().getSentAt());
   }
 
   /**
@@ -348,7 +387,7 @@ final class RecordVersions {
     if (hasContent(row, stored -> stored.getRevision() == highestRevision)) {
       return Relation.OLDER;
     }
-    if (hasContent(row, _ -> true)) {
+    if (isRepeat(row)) {
       boolean isEffective =
           actives.stream().anyMatch(stored -> stored.getRevision() == highestRevision);
       return sending == Relation.NEWER && isEffective != isActive(row)
@@ -471,6 +510,7 @@ final class RecordVersions {
     if (row.getReissueRevision() == 0 || !releases.hasUpgraded()) {
       return row;
     }
+    var orders = new EarlierOrders(releases, listRevisions());
     for (Fact stored : listRevisions()) {
       boolean isShifted =
           (getShift(row) != 0
@@ -485,10 +525,23 @@ final class RecordVersions {
           && (getSentRevision(stored, row) == row.getRevision()
               || Reissues.isSameReport(
                   isShifted ? stored.toBuilder().setValidFrom(row.getValidFrom()).build() : stored,
-                  row))) {
+                  row))
+          && !orders.isNewOrder(stored)) {
         return row.toBuilder().clearReissueRevision().build();
       }
     }
+    orders
+        .findOriginal(row.getPatientId())
+        .filter(original -> original.getReissueRevision() == 0)
+        .ifPresent(original ->
+            entries.putEntry(
+                entryId,
+                Reissues.addEarlierReport(
+                    entries.getEntry(entryId),
+                    original.toBuilder()
+                        .clearSystemTime()
+                        .setReissueRevision(original.getRevision())
+                        .build())));
     return row;
   }
 
@@ -505,6 +558,11 @@ final class RecordVersions {
     }
     entries.countComparedRevisions(revisions.size());
     return revisions;
+  }
+
+  private boolean isRepeat(Fact row) {
+    return hasContent(row, _ -> true)
+        || listRevisions().stream().anyMatch(stored -> releases.isEarlierReading(stored, row));
   }
 
   private boolean hasContent(Fact row, Predicate<Fact> filter) {

@@ -56,6 +56,13 @@ final class RevisionTies {
     List<Fact> storedContents =
         stored.stream()
             .sorted(Comparator.comparingLong(Fact::getSystemTime))
+            .map(fact ->
+                releases.isFromEarlierRelease(fact)
+                    ? rows.stream()
+                        .filter(row -> releases.isEarlierReading(fact, row))
+                        .findFirst()
+                        .orElse(fact)
+                    : fact)
             .map(RecordContents::getContent)
             .toList();
     List<Fact> contents = rows.stream().map(RecordContents::getContent).toList();
@@ -112,7 +119,10 @@ final class RevisionTies {
     return assignRevisions(
         facts,
         getKey,
-        row -> entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0,
+        // Earlier releases marked only the retractions that they read with a tie.
+        row ->
+            entries.getStoredEntry(getKey.apply(row)).getHoldersCount() > 0
+                || (row.getFiling().hasEarlierReading() && releases.hasUpgraded()),
         rows -> entries.readRecords(rows.stream().map(RecordKey::of).toList()),
         releases,
         proposal);
