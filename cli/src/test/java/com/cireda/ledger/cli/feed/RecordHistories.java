@@ -78,7 +78,9 @@ public record RecordHistories(
   static void importRecords(FeedFixture feed, String... notations) throws IOException {
     for (String notation : notations) {
       String record = RecordHistoryCase.formatRecord(notation, "@");
-      CommandResult result = feed.importText(record.startsWith("MSH") ? "record.hl7" : "record.ndjson", record); assertThat(result.output()).as("%s", result).contains("Imported");
+      CommandResult result =
+          feed.importText(record.startsWith("MSH") ? "record.hl7" : "record.ndjson", record);
+      assertThat(result.output()).as("%s", result).contains("Imported");
     }
   }
 

@@ -48,11 +48,21 @@ class RecordHistoriesTest {
   @Test
   void onePatientsResourcesGiveTheirFactsInAClaimsSource() throws IOException {
     feed.createSource("claims");
-    var histories = new RecordHistories(feed.cluster.getDirectory(), feed.admin, feed.sourceId,
-        RecordHistoryCase.readAll().stream().filter(history -> history.records().stream().allMatch(record -> record.matches("[A-Za-z]+ a .*"))).toList());
-    for (int repeat = 0; repeat < 2; repeat++) {
-      for (List<String> step : histories.listSteps()) {
-        assertThat(feed.importText("step.ndjson", String.join("", step)).output()).contains("Imported");
+    var histories =
+        new RecordHistories(
+            feed.cluster.getDirectory(),
+            feed.admin,
+            feed.sourceId,
+            RecordHistoryCase.readAll().stream()
+                .filter(history ->
+                    history.records().stream().allMatch(record -> record.matches("[A-Za-z]+ a .*")))
+                .toList());
+    List<List<String>> steps = histories.listSteps();
+    for (List<List<String>> files :
+        List.of(steps, List.of(steps.stream().flatMap(List::stream).toList()))) {
+      for (List<String> step : files) {
+        assertThat(feed.importText("step.ndjson", String.join("", step)).output())
+            .contains("Imported");
       }
       assertThat(histories.findDifferences()).isEmpty();
     }

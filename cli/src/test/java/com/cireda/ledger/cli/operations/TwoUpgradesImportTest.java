@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -55,24 +54,24 @@ class TwoUpgradesImportTest {
       var differences = new TreeMap<String, String>();
       for (String sourceId : SOURCE_IDS) {
         RecordHistories histories = createHistories(cluster, sourceId, 3);
-        List<String> records =
-            new ArrayList<>(histories.listSteps().stream().flatMap(List::stream).toList());
-        if (usesFrames) {
-          String token =
-              histories.admin().putSource(sourceId, new Source(sourceId, null, "all", TIME_ZONE));
-          var loader =
-              new TextLoader(
-                  SourceSession.open(cluster.getTransport(), sourceId, token, null),
-                  new ReadOptions(null, Mapping.readBuiltIn(), null, null, false, false));
-          List<String> messages =
-              records.stream().filter(record -> record.startsWith("MSH")).toList();
-          messages.forEach(
-              message -> loader.commitFrame(message.getBytes(StandardCharsets.UTF_8), _ -> {}));
-          records.removeAll(messages);
+        String token =
+            histories.admin().putSource(sourceId, new Source(sourceId, null, "all", TIME_ZONE));
+        var loader =
+            new TextLoader(
+                SourceSession.open(cluster.getTransport(), sourceId, token, null),
+                new ReadOptions(null, Mapping.readBuiltIn(), null, null, false, false));
+        List<List<String>> steps = histories.listSteps();
+        for (List<String> step : steps) {
+          List<String> frames =
+              step.stream().filter(record -> usesFrames && record.startsWith("MSH")).toList();
+          frames.forEach(
+              frame -> loader.commitFrame(frame.getBytes(StandardCharsets.UTF_8), _ -> {}));
+          step.removeAll(frames);
         }
-        CommandResult result =
-            CommandResult.runCommand(prepareImport(histories, records).toArray());
-        assertThat(result.output()).as("%s", result).contains("Imported");
+        for (List<String> step : steps.stream().filter(records -> !records.isEmpty()).toList()) {
+          CommandResult result = CommandResult.runCommand(prepareImport(histories, step).toArray());
+          assertThat(result.output()).as("%s", result).contains("Imported");
+        }
         differences.putAll(histories.findDifferences());
       }
       assertThat(differences).isEmpty();

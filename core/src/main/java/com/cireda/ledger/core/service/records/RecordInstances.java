@@ -420,7 +420,7 @@ final class RecordInstances {
         }
       }
       new ReusedNumbers(releases, row.getFiling().getInstance().getRecurring(), this::isOwn)
-          .separateRecords(instances)
+          .separateRecords(instances, entries.readRevisions(recordIds))
           .forEach(instance -> addInstance(baseId, instance));
     }
     return entries.getEntry(baseId).getInstancesList();

@@ -5,14 +5,17 @@ import static com.cireda.ledger.core.service.records.InstanceMatcher.select;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Separates the HL7 records that an earlier release stored as the revisions of one, because they
@@ -45,7 +48,7 @@ record ReusedNumbers(
   }
 
   /** Returns the {@code instances} of the active stored revisions, with their stored suffixes. */
-  List<RecordInstance> separateRecords(Map<Fact, RecordInstance> instances) {
+  List<RecordInstance> separateRecords(Map<Fact, RecordInstance> instances, List<Fact> history) {
     if (!instances.keySet().stream()
         .allMatch(stored ->
             releases.isFromEarlierRelease(stored)
@@ -72,10 +75,12 @@ record ReusedNumbers(
               .build());
       highestRevisions.put(stored.getRecordId(), stored.getRevision());
     }
+    Set<RecordKey> wrongPatients = findWrongPatients(history);
     var effectiveSuffixes = new HashSet<String>();
     for (int index = 0; index < revisions.size(); index++) {
       Fact stored = revisions.get(index);
-      if (highestRevisions.getOrDefault(stored.getRecordId(), -1L) == stored.getRevision()) {
+      if (highestRevisions.getOrDefault(stored.getRecordId(), -1L) == stored.getRevision()
+          || wrongPatients.contains(RecordKey.of(stored))) {
         effectiveSuffixes.add(separated.get(index).getStoredSuffix());
       }
     }
@@ -101,6 +106,22 @@ record ReusedNumbers(
             ? matcher.matchOthers(select(numbered, other -> !hasSameMember.test(other, stored)))
             : own;
     return matches.isEmpty() && matcher.isChange() ? numbered : matches;
+  }
+
+  /**
+   * Finds the withdrawals that the source sent, which unlike derived ones have a revision of their
+   * own.
+   */
+  private static Set<RecordKey> findWrongPatients(List<Fact> history) {
+    Set<Long> sentRevisions =
+        history.stream()
+            .filter(stored -> stored.getStatus() != Fact.Status.REASSIGNED)
+            .map(Fact::getRevision)
+            .collect(Collectors.toSet());
+    return history.stream()
+        .filter(stored -> !sentRevisions.contains(stored.getRevision()))
+        .map(RecordKey::of)
+        .collect(Collectors.toSet());
   }
 
   private static Role getRole(Fact stored) {
