@@ -108,7 +108,9 @@ paths:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ObservationBatch"}}}
       responses:
-        "200": {$ref: "#/components/responses/Commit"}
+        "200":
+          description: The write is durable.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BatchReceipt"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine:
     parameters:
@@ -1223,6 +1225,19 @@ components:
       required: [systemTime]
       properties:
         systemTime: {$ref: "#/components/schemas/SystemTime"}
+    BatchReceipt:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      properties:
+        quarantined:
+          description: The first 100 open items for rows that the cluster itself quarantined, without those that only dispute an effective record.
+          type: array
+          items:
+            type: object
+            required: [quarantineId, cause]
+            properties:
+              quarantineId: {type: string}
+              cause: {type: string}
     Registration:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]
@@ -1591,6 +1606,7 @@ components:
             to: {type: integer}
             currentAt: {$ref: "#/components/schemas/TimeOrDate", description: When this was the source's latest version.}
             sentAt: {$ref: "#/components/schemas/TimeOrDate", description: When it was sent or resent.}
+            revisionsPerLocalSecond: {type: integer, minimum: 1, description: "For a revision that counts a time in the source's time zone, so that it can be compared across a change of that zone."}
         inherits:
           description: >-
             What a change takes from the version before it. With start, that version's validFrom if it is earlier. With content, which
