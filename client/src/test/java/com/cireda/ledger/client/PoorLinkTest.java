@@ -27,7 +27,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A tablet drains its queue whatever the link can carry. */
@@ -134,6 +137,20 @@ class PoorLinkTest {
                 .withGateways(List.of(gateway))
                 .withTimeouts(timeout, timeout.multipliedBy(2)))) {
       assertThat(transport.execute(Request.get("/", null)).decodeBody()).hasSize(30_000);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  @EnabledOnOs(OS.LINUX)
+  void anUploadThatProgressesOutlivesBothTimeouts() throws IOException {
+    URI gateway = startProxy(stubs.startGateway((request, _) -> request.response().end("{}")));
+    throttleLink(500_000);
+    Duration timeout = Duration.ofSeconds(15);
+    try (var transport =
+        new Transport(options.withGateways(List.of(gateway)).withTimeouts(timeout, timeout))) {
+      Request upload = Request.of("POST", "/", null, List.of(createText(1_700_000)));
+      assertThat(transport.execute(upload).status()).isEqualTo(200);
     }
   }
 

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection over TLS, with one exchange at a time. Confined to its event loop. */
 final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+  /** Otherwise the kernel takes a whole upload at once, and a slow one shows no progress. */
+  private static final long MAX_UNSENT_BYTES = 16 << 10;
+
   private static final int MAX_CHUNK_BYTES = 64 << 10;
 
   private final EventLoop eventLoop;
@@ -161,7 +164,8 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
       // One packet then carries both the last ACK of the TCP handshake and the ClientHello.
       bootstrap
           .channelFactory(EpollSocketChannel::new)
-          .option(EpollChannelOption.TCP_QUICKACK, false);
+          .option(EpollChannelOption.TCP_QUICKACK, false)
+          .option(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES);
     } else {
       bootstrap.channelFactory(NioSocketChannel::new);
     }
