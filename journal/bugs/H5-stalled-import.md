@@ -10,4 +10,4 @@
 request's large charts and rows. A connection queues no large reply behind 32 MiB, and `waitingFor` names a replica whose import
 takes over a second.
 
-**Test.** `ReadRouterTest`, `RpcServerHandlerTest`. The line in the status has no test.
+**Test.** `ReadRouterTest`, `RpcServerHandlerTest`, `StalledImportStatusTest`.

@@ -6,7 +6,13 @@
 
 **Cause.** Engine 1 had no chart limit, and a replay must write the same rows.
 
-**Fix.** None. Such loads now run one at a time (I5, C14), and an import carries only the moved facts (I11). A limit would change
-history, and a streaming evaluation and append were not attempted. Only entries that 0.1.0 had not flushed are affected.
+**Fix.** None. Such loads run one at a time (I5, C14), and an import carries only the moved facts (I11). Only entries that 0.1.0 had not flushed
+are affected. A million weights were measured: 74 MB serialized, 229 MB as parsed facts with interned texts, and 417 MB as a timeline.
+
+| Option | Verdict |
+|---|---|
+| Apply the chart limits | The replay would contradict answers that 0.1.0 gave, and replicas that had flushed the entry. |
+| Resolve records in windows, and keep only the effective facts | Saves at most 190 MB per million, so it moves the threshold and bounds nothing. |
+| Evaluate from a sorted file | The only bound. Rules filter, sort and index their lists freely, so it is a second rule engine. A merge of 0.1.0 also appends all facts as one value of one transaction. Not built. |
 
 **Test.** `MovedFactsReadTest#replayOfEngineVersionOneLoadsNoMoreThanAFullChart`, which is expected to fail.

@@ -1,12 +1,24 @@
-# K49: The scan for undermined actions delays its partition (open)
+# K49: The scan for undermined actions delayed its partition
 
 **Who found it.** A model tester, from what the journal and the manual of 0.2.0 recorded.
 
-**How it showed.** A retraction under 800 MB of actions delayed another tablet's sync by up to 3.7 s.
+**How it showed.** A retraction or merge under 800 MB of one member's actions delayed another tablet's sync by up to 3.7 s.
 
-**Cause.** Apply reads the member's events with their notes, up to 1 GiB, to count every undermined action.
+**Cause.** Apply read and decoded all of the member's actions with their notes, mostly only to count them.
 
-**Fix.** None. A lower limit would drop reviews. It needs an index of actions by version, written by every sync and built for
-stored events, which was not attempted. Memory is bounded, and the wait ends by itself.
+**Fix.** An event with over 4 KiB of actions gets a copy with abridged texts, if that is under half its size (engine version 3). After 8 MiB of
+events the scan reads the copies. Actions that it does not select are counted per citation without being decoded, which writes the same rows
+in every engine version. It costs up to half again the storage of such events, and reviews beyond those 8 MiB show 200 characters of a note.
 
-**Test.** `LargeRowTest#findingAMembersActionsReadsLittleMoreThanItSelects`, which is expected to fail.
+| Slowest other sync during a merge; three nodes on six cores of a busy machine | Before | After |
+|---|---|---|
+| 100,000 actions with notes of 8 KB; the copies alone; three runs after, two before | 1.7 to 1.8 s | 0.7 s |
+| 2 million actions without notes; the counting alone; one run each | 1.8 s | 0.9 s |
+
+The retractions took 0.05 to 0.23 s, except in the two runs that shared their cores with each other: 1.8 s before and 10.9 s after. That was not
+profiled; the probable cause is that a recomputation holds its partition at background priority. The remaining 0.7 s is probably the up to
+8 MiB of actions that a merge passes on. Events that earlier releases stored have no copies, and are still read whole.
+
+An index of all actions by version was rejected, because every sync would write it.
+
+**Test.** `LargeRowTest#findingAMembersActionsReadsLittleMoreThanItSelects`. The two `retraction…` cases there check that the shortcuts lose no action.
