@@ -83,7 +83,6 @@ class ReviewPropertiesTest {
       pages.add(listReviews(scenario.getTime()));
     }
     pages.forEach(page -> assertThat(listReviews(page.asOf())).isEqualTo(page));
-    // A lagging replica imports from a member that has been revived and acted on since.
     assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
         .as("distinct replica contents")
         .isOne();

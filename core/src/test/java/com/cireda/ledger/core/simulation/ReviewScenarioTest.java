@@ -8,6 +8,10 @@ import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.CodeMap;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.partition.InheritanceRead;
+import com.cireda.ledger.core.partition.Partition;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.SyncReply;
@@ -102,6 +106,38 @@ class ReviewScenarioTest {
 
     reviews.resolveReview(ROOT, reviewId, "Called.", OptionalLong.of(scenario.getTime()));
     assertThat(scenario.listOpenReviews()).isEmpty();
+  }
+
+  @Test
+  void laggingReplicaInheritsNoActionFromAfterTheMerge() {
+    acceptAlerts();
+    mergeMember();
+    SimulatedLog.Entry merge = scenario.cluster.getLog().listEntries().getLast();
+    SimulatedNode node = scenario.cluster.pickNode();
+    node.advanceCatalog(merge.position().index());
+    List<Read> imports =
+        merge.slices().values().stream()
+            .flatMap(slice ->
+                Partition.listImports(node.getCatalog(), merge.position().systemTime(), slice)
+                    .stream())
+            .filter(InheritanceRead.class::isInstance)
+            .toList();
+    List<List<Row>> expected = scenario.cluster.readReplicas(merge.position().index(), imports);
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("survivor")
+            .setIntoMemberId("m");
+    split.addIdentifiersBuilder().setSourceId("clinic").setPatientId("m");
+    scenario.ledger.getIdentity().commitChange(ROOT, split.build());
+
+    acceptAlerts();
+
+    assertThat(scenario.cluster.readReplicas(scenario.cluster.getLastPosition().index(), imports))
+        .isNotEmpty()
+        .usingRecursiveComparison()
+        .isEqualTo(expected);
   }
 
   @Test

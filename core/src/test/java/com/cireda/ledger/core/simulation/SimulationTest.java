@@ -3,6 +3,8 @@ package com.cireda.ledger.core.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -61,6 +63,13 @@ class SimulationTest {
             "broken tie",
             "recall",
             "traced action");
+  }
+
+  /** Some planted bugs show in only one seed of 100. */
+  @Test
+  @Tag("slow")
+  void answersMatchOnFurtherSeeds() {
+    LongStream.range(30, 130).forEach(seed -> runSimulation(seed, new Coverage()));
   }
 
   @Test
