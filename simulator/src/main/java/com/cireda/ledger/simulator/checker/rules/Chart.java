@@ -54,6 +54,10 @@ public final class Chart {
     return unclassifiedFacts;
   }
 
+  long getArrivalTime(Fact fact) {
+    return Objects.requireNonNull(arrivalTimes.get(fact));
+  }
+
   LocalDate getBirthDate() {
     return birthDate;
   }

@@ -151,8 +151,19 @@ final class Terms {
                 (!fact.qualifiers().contains("topical")
                         || !ValueSet.isUnclassified(fact)
                         || set.hasTransdermalDrug())
-                    && isCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY));
+                    && (isCurrent(fact, set == ValueSet.OPIOID, daysAgo * DAY)
+                        || mayPrecedeStop(fact, daysAgo * DAY)));
     return concludeFromAbsence(false).or(markUnknown(mayTake));
+  }
+
+  /** For a rule that looks back, a stop without a date may have been taken until its arrival. */
+  private boolean mayPrecedeStop(Fact fact, long timeShift) {
+    return timeShift > 0
+        && fact.negated()
+        && (fact.type().equals("medicationOrder")
+            || (fact.isMedication() && fact.qualifiers().contains("stopped")))
+        && hasReached(fact.validFrom() + timeShift)
+        && !hasReached(Math.min(fact.validTo(), chart.getArrivalTime(fact)) + timeShift);
   }
 
   /** Whether {@code fact} is a medication in use, counting unconfirmed orders. */
