@@ -146,17 +146,17 @@ public final class Terminology {
   public ByteString encodeMergedWith(Terminology earlier) {
     var merged = new TreeMap<Long, Composition>();
     for (int index = 0; index < earlier.keys.length; index++) {
-      // A retired package may differ from those that remain of its product.
-      if (!earlier
-          .getComposition(index)
-          .equals(findByKey(DrugKeys.getProductKey(earlier.keys[index])))) {
-        merged.put(earlier.keys[index], earlier.getComposition(index));
-      }
+      merged.put(earlier.keys[index], earlier.getComposition(index));
     }
     for (int index = 0; index < keys.length; index++) {
       merged.put(keys[index], earlier.keepIngredients(keys[index], getComposition(index)));
     }
     mergePackages(earlier, merged);
+    // Only a package that differs from its product needs a key.
+    merged
+        .entrySet()
+        .removeIf(
+            entry -> entry.getValue().equals(merged.get(DrugKeys.getProductKey(entry.getKey()))));
     return encodeTable(release, merged);
   }
 
@@ -177,13 +177,9 @@ public final class Terminology {
       if (before != null && isOtherDrug(before, after)) {
         merged.put(productKey, before);
       }
-      Composition content =
-          earlier.keepIngredients(packageKey, earlier.keepIngredients(productKey, after));
-      if (content.equals(merged.get(productKey))) {
-        merged.remove(packageKey);
-      } else {
-        merged.put(packageKey, content);
-      }
+      merged.put(
+          packageKey,
+          earlier.keepIngredients(packageKey, earlier.keepIngredients(productKey, after)));
     }
   }
 

@@ -112,8 +112,9 @@ class RxNormImporterTest {
     var retired = new Code(Code.NDC, "01111222201");
     var current = new Code(Code.NDC, "01111222299");
     Terminology imported = Terminology.decode(importFiles());
-    for (Terminology table :
-        List.of(merged, Terminology.decode(imported.encodeMergedWith(merged)))) {
+    files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|01111222298|||\n");
+    Terminology next = Terminology.decode(importFiles());
+    for (Terminology table : List.of(merged, Terminology.decode(next.encodeMergedWith(merged)))) {
       assertThat(table.findComposition(retired))
           .isNotNull()
           .isEqualTo(earlier.findComposition(retired));
