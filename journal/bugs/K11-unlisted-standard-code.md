@@ -13,7 +13,7 @@ CT code whose display has a set's keyword is unknown to that set only. One witho
 would flag most members.
 
 A second model then looked up all 324 added SNOMED CT codes: 20 in the sample value sets, the others in copies of public code
-lists. Most were found with their terms; about 40, nearly all of heart failure, only as members of such a list. It removed 14 that
+lists. Most were found with their terms; about 40, nearly all of heart failure, only as members of such a list. It removed 10 that
 it could not confirm, and 442304009, which is a dysfunction and not heart failure. Codes that those lists showed to be missing were
 added, as were cerebellar and brainstem bleeds (S06.37, S06.38). None of the 190 distinct conditions, procedures, encounters and
 observations of the FHIR samples matches another set's keywords or units.

@@ -228,4 +228,11 @@ class EvaluationScenarioTest {
     assertThatThrownBy(() -> scenario.ledger.getRules().validateBundle(ROOT, edited))
         .hasMessageContaining("outside ASCII");
   }
+
+  @Test
+  void diabetesWithoutRetinopathyIsDiabetes() {
+    scenario.ingestFacts("m", "c condition sct:31321000119102 90");
+
+    assertThat(scenario.formatStanding("m", "hba1c-overdue")).isEqualTo("1 info +c");
+  }
 }
