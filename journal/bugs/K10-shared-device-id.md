@@ -1,11 +1,11 @@
-# Two installations with one device id lose an action in a restore (open)
+# Two installations with one device id lost an action in a restore
 
 **Who found it:** a model tester.
 
 **How it showed:** The second filled the first's sequence with a placeholder, and the first never resent it.
 
-**Cause:** A tablet detects a restore only by a cursor below its own.
+**Cause:** A tablet detected a restore only by a cursor below its own.
 
-**Fix:** None; there was no time for an attempt. A sync reply would have to name the last restore, so that a tablet resends what it retains.
+**Fix:** A sync states the time of its last verdict, and gets 410 with the backup's cursor if a restore lost it. Naming the restore in the reply was rejected: new actions would be saved before the lost ones. A client that omits `lastVerdictTime` behaves as before.
 
-**Test:** `TabletTest.anActionIsResentAfterAnotherInstallationTookItsSequenceInARestore`, expected to fail.
+**Test:** `RestoredClientTest.aLostActionPrecedesNewOnesAlthoughAnotherInstallationUsedItsSequence`, `TabletSequenceTest`, `sequence-faults.test.ts`.

@@ -1,4 +1,4 @@
-# A resumed import forgot what it skipped (also E15)
+# A resumed import forgot what it skipped
 
 **Who found it:** a model tester.
 

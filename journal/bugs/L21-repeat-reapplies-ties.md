@@ -1,4 +1,4 @@
-# A repeated or late batch applied its ties again (also L7)
+# A repeated or late batch applied its ties again
 
 **Who found it:** a model tester.
 

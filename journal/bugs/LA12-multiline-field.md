@@ -1,11 +1,11 @@
-# A valid quoted note stops its file (open)
+# A valid quoted note stopped its file
 
 **Who found it:** a model tester.
 
 **How it showed:** It was reported as an unclosed quote.
 
-**Cause:** The check only counted separators.
+**Cause:** The check only counted separators. An unclosed quote that a later one closes is valid syntax, so no count tells the two apart: a stricter one caused LB2.
 
-**Fix:** None. Requiring the field's first line to complete its row let an unclosed quote swallow rows silently (LB2, found by a model tester), which is worse, so it was undone.
+**Fix:** Such a field stops the file only if its row has another number of fields than the header, or one of its lines is a row: it translates, or it has every column and repeats a value of the enclosing row. An invalid row that shares no value with the row that swallowed it reads as text.
 
-**Test:** `QuarantineItemTest.aQuotedNoteWithManySeparatorsIsNoError`, expected to fail.
+**Test:** `DelimitedReaderTest.readsAQuotedFieldWithAsManySeparatorsAsARow`, `QuarantineItemTest.aQuotedNoteWithManySeparatorsIsNoError`.

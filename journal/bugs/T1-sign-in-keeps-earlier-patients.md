@@ -1,4 +1,4 @@
-# A sign-in kept the earlier clinician's patients (also T6)
+# A sign-in kept the earlier clinician's patients
 
 **Who found it:** a model tester.
 

@@ -1,4 +1,4 @@
-# Notices after a restore were misleading (also parts of T15)
+# Notices after a restore were misleading
 
 **Who found it:** a model tester.
 
@@ -6,6 +6,6 @@
 
 **Cause:** Placeholders used the general text.
 
-**Fix:** They have their own. The sign-out error clears after a sync, and `index.html` loads offline. A returning clinician is told of missed conflicts, and an unchanged summary is not repeated. `/tablet` without its slash is outside the service worker's scope, and still needs a connection.
+**Fix:** They have their own, and a decision on a lost package is said to be in review.
 
-**Test:** `handover-browser.test.ts`, for the returning clinician only.
+**Test:** `sequence-faults.test.ts`, "makes the tablet say which decision is in review and which is lost".

@@ -2,12 +2,10 @@
 
 **Who found it:** a model tester.
 
-**How it showed:** They appeared without a notice.
+**How it showed:** They appeared without a notice. The Java tablet's `getOutbox` listed the earlier clinician's actions.
 
 **Cause:** A sync adopted whichever clinician its reply named.
 
-**Fix:** Such a sync uploads, erases and signs out, and says why. The Java tablet has no sign-in, and is unchanged.
+**Fix:** In the browser, such a sync uploads, erases and signs out, and says why. The Java tablet deletes its packages and notices, and hides the actions until their clinician downloads packages again. The name in a reply does not suffice for that, since a replaced token's reply names the new clinician too.
 
-**Test:** `handover-browser.test.ts`, with a reassignment instead of a restore.
-
-**Expected-to-fail test of the open part:** `TabletTest.theOutboxOmitsTheActionsOfAnEarlierClinician`. The Java tablet's `getOutbox` lists the earlier clinician's actions.
+**Test:** `handover-browser.test.ts`, `TabletTest.theOutboxOmitsTheActionsOfAnEarlierClinician`, `TabletSequenceTest`.

@@ -6,8 +6,6 @@
 
 **Cause:** The drug is copied into the order, and nothing remembered from where.
 
-**Fix:** The state directory remembers each order's Medication, and a change flags the order's patient. Orders that were imported elsewhere, or by an earlier release, are not known. The order cannot be corrected in place, since its revision has not changed.
+**Fix:** The cluster keeps each order's Medication, and a change flags the order's patient. The order cannot be corrected in place, since its revision has not changed. A first fix kept this in the state directory, which failed on another machine and after a restore. The rows are keyed by the Medication's version, so a lookup skips the orders that are current. It costs two rows per such order, and a request per 1,000 orders or Medications. Orders that an earlier release imported are known once they are imported again.
 
-**Test:** `FhirReferenceTest.aMedicationThatChangesWithoutItsOrderFlagsThePatient`.
-
-**Expected-to-fail test of the open part:** `OpenFilingIssuesTest.aMedicationChangeFromAnotherStateDirectoryIsAppliedOrFlagged`.
+**Test:** `FhirReferenceTest.aMedicationChangeFlagsEveryOrderFromAnyStateDirectory`.

@@ -1576,9 +1576,10 @@ components:
             this row is stored above it: always (arrival), or once the record has been both active and retracted (newContent). A row
             that repeats a stored one and would retract or restore the record is quarantined. A prefix retraction follows the row before it.
             With `prefix`, the row keeps its revision, and is quarantined if it follows a prefix retraction with the same tie.
+            A row that waited in quarantine from `quarantinedAt` to `replayedAt` also opens an item if it overrides a tied row of that interval, or ends an earlier one.
           type: object
           required: [to]
-          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}, prefix: {type: string}}
+          properties: {from: {type: integer}, to: {type: integer}, rule: {enum: [newContent, arrival]}, prefix: {type: string}, quarantinedAt: {$ref: "#/components/schemas/Time"}, replayedAt: {$ref: "#/components/schemas/Time"}}
         instance:
           description: >-
             Tells apart the records to which one issuer gives the same recordId. The first keeps it; another is stored as `ID~DIGEST`.
@@ -1754,6 +1755,11 @@ components:
             The patients that the row names, whose dependent rules show `cannotAssess`; at most 80,000 in a batch. An item without one
             holds the source's watermark.
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
+        corrects:
+          description: Records that the row may correct. Their patients are added to `patientIds`, if the item has any and a `content`. Not returned by reads.
+          type: array
+          maxItems: 4
+          items: {type: object, required: [recordId], properties: {recordId: {type: string}, namespace: {type: string}}}
         namespace: {type: string, description: "The issuer of the content's record ids, such as its FHIR server."}
         types: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FactType"}, description: "What the row may state. Default: by the source's kind."}
         systemTime: {type: string, format: date-time, readOnly: true}

@@ -126,8 +126,8 @@ function explainStaleReason({ reason, sourceId, kind }: Schemas["StaleReason"]):
 const UNKNOWN_RECORD_LABELS = {
   unclassifiedCode: "Not recognized",
   noUsableResult: "No usable result",
-  quarantined: "Could not be read",
-  unconfirmedOrder: "Old order, not confirmed",
+  quarantined: "Needs review",
+  unconfirmedOrder: "Order with an unknown end",
 };
 
 /** Shows the rules that the same records may affect, and those records. */

@@ -31,18 +31,17 @@ public record FeedRecord(
 
   /** Returns this record as one that only names its patients and is quarantined. */
   public FeedRecord withRefusal(String cause) {
-    return new FeedRecord(
-        line,
-        sizeBytes,
-        content,
-        translation -> {
-          try {
-            translator.accept(translation);
-          } finally {
-            translation.refuseRecord(cause);
-          }
-        },
-        describesPatient);
+    return withTranslator(translation -> {
+      try {
+        translator.accept(translation);
+      } finally {
+        translation.refuseRecord(cause);
+      }
+    });
+  }
+
+  public FeedRecord withTranslator(Consumer<Translation> newTranslator) {
+    return new FeedRecord(line, sizeBytes, content, newTranslator, describesPatient);
   }
 
   public Translation translate() {

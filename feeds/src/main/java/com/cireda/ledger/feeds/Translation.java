@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.client.api.QuarantineItem;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class Translation {
   private final List<Observation> observations = new ArrayList<>(1);
   private final List<Instruction> instructions = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
+  private final List<QuarantineItem.CorrectedRecord> correctedRecords = new ArrayList<>();
   private final List<String> possiblePatientIds = new ArrayList<>();
 
   private final Map<PatientStatement.PatientNumber, String> patientIds;
@@ -108,6 +110,16 @@ public final class Translation {
   /** Names a patient whom a record with errors may concern. */
   public void addPossiblePatient(String patientId) {
     possiblePatientIds.add(patientId);
+  }
+
+  /** Names a stored record that this one may move from another patient. */
+  public void addCorrectedRecord(String recordId, Observation.@Nullable Namespace issuer) {
+    correctedRecords.add(
+        new QuarantineItem.CorrectedRecord(recordId, issuer == null ? null : issuer.name()));
+  }
+
+  public List<QuarantineItem.CorrectedRecord> getCorrectedRecords() {
+    return correctedRecords;
   }
 
   /** States that the record may concern patients besides {@link #listPatientIds}. */

@@ -253,6 +253,15 @@ class DelimitedReaderTest {
   }
 
   @Test
+  void tellsANoteInTheFirstColumnFromASwallowedRow() throws IOException {
+    String text =
+        "note,patientId,recordId,type,system,code,validFrom\n\"a, b,%s\nlast\",p,1,lab,L,K,2026\n";
+    assertThat(translateText(text.formatted("c,d,e,f,g,h")).getEffective()).hasSize(1);
+    assertThatThrownBy(() -> translateText(text.formatted("q,2,vital,X,W,2025")))
+        .hasMessageContaining("a quote is not closed");
+  }
+
+  @Test
   void readsEachRowUnderTheHeaderBeforeIt() throws IOException {
     String text =
         CLEAN

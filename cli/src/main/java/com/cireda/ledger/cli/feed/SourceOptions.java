@@ -9,12 +9,16 @@ import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -105,7 +109,10 @@ final class SourceOptions {
   /** By default, every URL of the cluster that {@code --ca-file} identifies leads to one spool. */
   Path resolveSpoolDirectory() throws IOException {
     Path spools = getStateDirectory().resolve("mllp");
-    if (stateDirectory == null && directory == null && caFile != null) {
+    if (stateDirectory == null
+        && directory == null
+        && caFile != null
+        && identifiesCluster(caFile)) {
       Path link =
           getStateDirectory()
               .resolveSibling("mllp-" + Hashing.sha256().hashBytes(Files.readAllBytes(caFile)));
@@ -116,6 +123,21 @@ final class SourceOptions {
       }
     }
     return spools.resolve(URLEncoder.encode(sourceId, StandardCharsets.UTF_8));
+  }
+
+  /** A bundle, or an authority that no cluster generated, may serve several clusters. */
+  private static boolean identifiesCluster(Path caFile) throws IOException {
+    try (InputStream input = Files.newInputStream(caFile)) {
+      var certificates =
+          List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
+      return certificates.size() == 1
+          && ((X509Certificate) certificates.getFirst())
+              .getSubjectX500Principal()
+              .getName()
+              .startsWith("CN=Cireda Ledger CA ");
+    } catch (CertificateException e) {
+      throw new IOException(caFile + ": " + e.getMessage(), e);
+    }
   }
 
   int runWithExistingSource(Task task) throws IOException {

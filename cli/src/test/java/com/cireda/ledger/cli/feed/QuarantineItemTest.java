@@ -222,4 +222,22 @@ class QuarantineItemTest {
 
     assertThat(feed.readQuarantine().getFirst().get("content").asText()).contains("POST");
   }
+
+  @ParameterizedTest
+  @CsvSource({"hl7", "csv", "ndjson"})
+  void aCorrectionOfThePatientNamesTheEarlierPatientToo(String extension) throws IOException {
+    String original =
+        switch (extension) {
+          case "hl7" ->
+              createMessage("ORU^R01", 1, "PID|1||@a" + RESULT).replace("APP|", "APP|EAST");
+          case "csv" -> "revision," + HEADER + "1,@a,r,lab,LOINC,33914-3,2026-03-05,24\n";
+          default -> createResult("1", "Patient/@a", 24);
+        };
+    feed.importText("a." + extension, original).requireSuccess();
+    String correction =
+        original.replace("||F", "||C").replace("final", "corrected").replace("\n1,", "\n2,");
+    feed.importText(
+        "b." + extension, correction.replace("@a", "@b").replaceAll("2026-?03-?05\\b", "unknown"));
+    assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
+  }
 }

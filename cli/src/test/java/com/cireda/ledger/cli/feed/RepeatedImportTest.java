@@ -139,6 +139,31 @@ class RepeatedImportTest {
     assertThat(feed.readQuarantine()).singleElement().asString().contains("after its retraction");
   }
 
+  @ParameterizedTest
+  @CsvSource({"pharmacy,90", "claims,90", "claims,30"})
+  void aReplayedReversalDoesNotSilentlyCancelItsRebill(String kind, int rebilledDays)
+      throws IOException {
+    feed.createSource(kind);
+    Path mapping = feed.writeFile("mapping.yaml", MAPPING);
+    Path file =
+        feed.writeFile(
+            "a.csv",
+            "Member,Rx,Date,Type,Drug,Days\n@,1,2026-03-05,B1,860975,30\n@,1,2026-03-05,REV,860975,30\n@,1,2026-03-05,B1,860975,"
+                + rebilledDays
+                + "\n");
+    feed.runCommand("import", "--enroll", "--mapping", mapping, file);
+    feed.writeFile("mapping.yaml", MAPPING.replace("B2", "REV"));
+    feed.runCommand("quarantine replay", "--mapping", mapping);
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("may have overridden", "medicationDispense");
+
+    feed.runCommand("import", "--enroll", "--mapping", mapping, file);
+    assertThat(feed.readFactField("@", "daysSupply"))
+        .containsExactly(Integer.toString(rebilledDays));
+  }
+
   @Test
   void aResumedImportKeepsItsWatermarkExitStatusAndMapping() throws IOException {
     feed.createSource("claims");
@@ -152,6 +177,20 @@ class RepeatedImportTest {
     assertThat(resumed.errorOutput()).contains("Resuming after");
     assertThat(resumed.exitCode()).isEqualTo(1);
     assertThat(feed.readWatermark()).startsWith("2026-03-05T18");
+  }
+
+  @Test
+  void aMappingAfterTheBuiltInOneNeedsAVersion() throws IOException {
+    Path file =
+        feed.writeFile(
+            "a.csv", "patientId,recordId,type,system,code,validFrom\n@,1,lab,L,K,2026\n");
+    Path mapping =
+        feed.writeFile(
+            "mapping.yaml",
+            "layouts: [{name: own, patientId: $patientId, recordId: $recordId, facts: [{type: vital, system: L, code: $code, validFrom: $validFrom}]}]");
+    feed.runCommand("import", "--enroll", file).requireSuccess();
+    assertThat(feed.runCommand("import", "--mapping", mapping, file).errorOutput())
+        .contains("version: 2");
   }
 
   /** A new token stands for another cluster's. */

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.cli.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,15 +15,24 @@ class SourceOptionsTest {
 
   @Test
   void theDefaultSpoolFollowsTheClusterToAnotherUrlOrAuthority() throws IOException {
+    String first = createAuthority("first");
+    String other = createAuthority("other");
     String home = System.setProperty("user.home", directory.toString());
     try {
-      Path spool = resolveSpool("n1", "first authority");
-      assertThat(resolveSpool("n2", "first authority")).isEqualTo(spool);
-      assertThat(resolveSpool("n1", "restored authority")).isEqualTo(spool);
-      assertThat(resolveSpool("n3", "other authority")).isNotEqualTo(spool);
+      Path spool = resolveSpool("n1", first);
+      assertThat(resolveSpool("n2", first)).isEqualTo(spool);
+      assertThat(resolveSpool("n1", createAuthority("restored"))).isEqualTo(spool);
+      assertThat(resolveSpool("n3", other)).isNotEqualTo(spool);
+      assertThat(resolveSpool("n4", first + other)).isNotEqualTo(resolveSpool("n5", first + other));
     } finally {
       System.setProperty("user.home", home);
     }
+  }
+
+  private String createAuthority(String name) throws IOException {
+    CommandResult.runCommand("cluster", "configure", "--dir", directory.resolve(name), "127.0.0.1")
+        .requireSuccess();
+    return Files.readString(directory.resolve(name, "ca.pem"));
   }
 
   private Path resolveSpool(String host, String authority) throws IOException {

@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,5 +77,13 @@ class UnterminatedFileTest {
     feed.importText("a.hl7", text.substring(0, text.length() - 3)).requireSuccess();
     feed.importText("a.hl7", text).requireSuccess();
     assertThat(feed.readFactField("@", "value")).containsExactly("24");
+  }
+
+  /** The same bytes are a complete file whose value is 10. */
+  @Test
+  @KnownIssue("LA4")
+  void aTruncatedValueIsNeverLoaded() throws IOException {
+    feed.importText("a.csv", ROWS.substring(0, ROWS.length() - 2));
+    assertThat(feed.readFactField("@", "value")).doesNotContain("10");
   }
 }

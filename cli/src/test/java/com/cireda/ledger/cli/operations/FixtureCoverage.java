@@ -91,6 +91,7 @@ final class FixtureCoverage {
       Set.of(
           "cireda.Fact.group_prefix",
           "cireda.Fact.filing",
+          "cireda.QuarantineItem.corrects",
           "cireda.Action.was_conflict",
           "cireda.Fact.code_name",
           "cireda.CatalogChange.engine_version");

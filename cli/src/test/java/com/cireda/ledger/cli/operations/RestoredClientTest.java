@@ -88,7 +88,13 @@ class RestoredClientTest {
     recordDecision(syncTablet("shared"), "undermined");
     syncTablet("shared");
     cluster.sendEgfr("a", 2);
-    assertThat(syncTablet("shared", "b").getOutbox()).isEmpty();
+    Tablet other = syncTablet("shared", "b");
+    assertThat(other.getOutbox()).isEmpty();
+    recordDecision(other, "read");
+    other.sync();
+    cluster.sendEgfr("b", 2);
+    other.sync();
+    other.markNoticeRead(other.getUnreadNotices().getFirst());
 
     Tablet returned = syncTablet("shared");
     assertThat(returned.getOutbox()).hasSize(1);

@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.api;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -151,9 +152,20 @@ public record Observation(
 
   /**
    * The revisions {@code [from, to)}, which the source cannot order. {@code rule} is newContent or
-   * arrival. The row is also tied with a tied retraction of {@code prefix}.
+   * arrival. The row is also tied with a tied retraction of {@code prefix}. A replayed row states
+   * the system times between which it was in quarantine.
    */
-  public record Tie(long from, long to, String rule, @Nullable String prefix) {
+  public record Tie(
+      long from,
+      long to,
+      String rule,
+      @Nullable String prefix,
+      @Nullable Instant quarantinedAt,
+      @Nullable Instant replayedAt) {
+    public Tie(long from, long to, String rule, @Nullable String prefix) {
+      this(from, to, rule, prefix, null, null);
+    }
+
     public Tie(long from, long to, String rule) {
       this(from, to, rule, null);
     }
@@ -180,17 +192,30 @@ public record Observation(
 
   /** Release 0.1.0 kept only the first coding of {@code former}. */
   public Observation withFormerReading(Observation former) {
-    return createCopy(otherCodings, former.createCopy(null, null, null), earlierReading);
+    return createCopy(
+        otherCodings, former.createCopy(null, null, null, former.tie), earlierReading, tie);
   }
 
   public Observation withEarlierReading(EarlierReading reading) {
-    return createCopy(otherCodings, formerReading, reading);
+    return createCopy(otherCodings, formerReading, reading, tie);
+  }
+
+  /** Marks a tied row as one that arrives out of its order. */
+  public Observation withReplay(Instant quarantinedAt, Instant replayedAt) {
+    return tie == null
+        ? this
+        : createCopy(
+            otherCodings,
+            formerReading,
+            earlierReading,
+            new Tie(tie.from(), tie.to(), tie.rule(), tie.prefix(), quarantinedAt, replayedAt));
   }
 
   private Observation createCopy(
       @Nullable List<Coding> otherCodings,
       @Nullable Observation formerReading,
-      @Nullable EarlierReading earlierReading) {
+      @Nullable EarlierReading earlierReading,
+      @Nullable Tie tie) {
     return new Observation(
         patientId,
         recordId,

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param types the observation types that it may state; by default those of the source's kind
  * @param holdsWatermark true if it may concern further patients, and so holds the watermark too
  * @param namespace the issuer of the content's record ids, such as its FHIR server
+ * @param corrects the records that it may correct, whose patients it then names too
  */
 public record QuarantineItem(
     String quarantineId,
@@ -22,7 +23,11 @@ public record QuarantineItem(
     @Nullable List<String> patientIds,
     @Nullable List<String> types,
     @Nullable Boolean holdsWatermark,
-    @Nullable String namespace) {
+    @Nullable String namespace,
+    @Nullable List<CorrectedRecord> corrects) {
+  /** A record id with its issuer, if that is known. */
+  public record CorrectedRecord(String recordId, @Nullable String namespace) {}
+
   /** Creates an item that names all of its patients. */
   public QuarantineItem(
       String quarantineId,
@@ -33,7 +38,7 @@ public record QuarantineItem(
       String content,
       @Nullable List<String> patientIds,
       @Nullable List<String> types) {
-    this(quarantineId, file, line, cause, format, content, patientIds, types, null, null);
+    this(quarantineId, file, line, cause, format, content, patientIds, types, null, null, null);
   }
 
   /** Creates an item that names no patient. */

@@ -90,7 +90,8 @@ public record NoticeInbox(
         unread.stream().filter(other -> !other.equals(notice)).toList(),
         Stream.concat(read.stream(), Stream.of(notice.withoutFacts())).toList(),
         receivedThrough,
-        clinicianId);
+        clinicianId,
+        earlierCursors);
   }
 
   private static String getKey(Notice notice) {

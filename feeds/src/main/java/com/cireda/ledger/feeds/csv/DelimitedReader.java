@@ -244,8 +244,13 @@ public final class DelimitedReader implements FeedReader {
    */
   private boolean containsRow(Table table, List<String> fields, int fieldIndex) {
     List<String> lines = Splitter.onPattern("\r\n?|\n").splitToList(fields.get(fieldIndex));
-    for (int lineIndex = 1; lineIndex < lines.size(); lineIndex++) {
-      List<String> quoted = Splitter.on(table.separator()).splitToList(lines.get(lineIndex));
+    // The last line of a first field is the enclosing row itself, so its first line is checked.
+    int startIndex = fieldIndex == 0 ? 0 : 1;
+    for (int lineIndex = startIndex; lineIndex < startIndex + lines.size() - 1; lineIndex++) {
+      List<String> cells = Splitter.on(table.separator()).splitToList(lines.get(lineIndex));
+      List<String> quoted =
+          cells.subList(
+              lineIndex == 0 ? Math.max(0, cells.size() - fields.size()) : 0, cells.size());
       List<String> row = new ArrayList<>(quoted);
       if (lineIndex == lines.size() - 1) {
         row.addAll(fields.subList(fieldIndex + 1, fields.size()));

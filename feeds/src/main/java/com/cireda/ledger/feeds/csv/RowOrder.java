@@ -150,6 +150,10 @@ final class RowOrder {
         dates.isLocal(revisedAt, row));
   }
 
+  boolean hasRevisionColumn() {
+    return revision.index() >= 0;
+  }
+
   /** Whether the version may follow another, whose facts it then replaces. */
   boolean isReplacement(Version version) {
     return version.action() != RowAction.ORIGINAL

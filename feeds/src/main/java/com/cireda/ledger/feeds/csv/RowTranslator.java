@@ -129,6 +129,9 @@ final class RowTranslator {
                     + "/"
                     + (fact.perLine && multiLine ? lineId.readValue(row) + "/" : "")
                     + fact.slot;
+        if (action == RowAction.ADJUSTMENT || order.hasRevisionColumn()) {
+          translation.addCorrectedRecord(recordId, null);
+        }
         observations.add(
             order.buildObservation(
                 present

@@ -147,15 +147,19 @@ public final class FhirReader implements FeedReader {
       long line, ObjectNode resource, String server, boolean isPosted) {
     var outline = ResourceTranslator.Outline.of(resource);
     String json = resource.toString();
+    String recordId = outline.type() + "/" + resource.path("id").asText();
     boolean isPatient = outline.type().equals("Patient");
     return new FeedRecord(
         line,
         json.length(),
         () -> isPosted ? formatPost(json) : json,
         translation -> {
+          addNamespace(translation, server, "implied");
+          if (!isPosted) {
+            translation.addCorrectedRecord(recordId, translation.getNamespace());
+          }
           try {
-            translator.translateResource(
-                outline, json, isPosted, addNamespace(translation, server, "implied"));
+            translator.translateResource(outline, json, isPosted, translation);
           } catch (InvalidRecordException e) {
             if (isPatient && translation.getInstructions().isEmpty()) {
               addDemographics((ObjectNode) References.parseJson(json), translation);

@@ -104,6 +104,9 @@ final class ResultSegments {
       context.translation.addUnsupported("OBX with status " + status);
       return;
     }
+    if (status.equals("C") && context.hasSegment("OBR")) {
+      context.translation.addCorrectedRecord(recordId, getOrderNumber().namespace());
+    }
     long revision = getRevision(status);
     if (Set.of("D", "W", "X").contains(status)) {
       addResult(

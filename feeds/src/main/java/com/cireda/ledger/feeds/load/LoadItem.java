@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
+import com.google.common.base.Strings;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ record LoadItem(
 
   private static final int PATIENT_COUNT_MAX = 10_000;
   private static final int PATIENT_ID_BYTES_MAX = 128;
+  private static final int RECORD_ID_BYTES_MAX = 256;
+  private static final int CORRECTED_COUNT_MAX = 4;
 
   /** At three bytes a character, this is within the cluster's limit of 1 MiB. */
   private static final int CONTENT_LENGTH_MAX = 340_000;
@@ -61,6 +64,7 @@ record LoadItem(
     boolean namesPatients = !patientIds.isEmpty();
     boolean isPartial = translation.hasUnknownPatients() || patientIds.size() < namedIds.size();
     Observation.Namespace namespace = translation.getNamespace();
+    List<QuarantineItem.CorrectedRecord> corrected = listCorrectedRecords();
     // A truncated record could be replayed as a different one, so it is archived instead.
     return new QuarantineItem(
         assignedId != null ? assignedId : computeDigest(content),
@@ -74,16 +78,31 @@ record LoadItem(
             ? translation.getFailedTypes()
             : null,
         (namesPatients && isPartial) ? Boolean.TRUE : null,
-        namespace == null ? null : namespace.name());
+        namespace == null ? null : namespace.name(),
+        corrected.isEmpty() ? null : corrected);
+  }
+
+  private List<QuarantineItem.CorrectedRecord> listCorrectedRecords() {
+    return translation.getCorrectedRecords().stream()
+        .filter(stored ->
+            isValidId(stored.recordId(), RECORD_ID_BYTES_MAX)
+                && (Strings.isNullOrEmpty(stored.namespace())
+                    || isValidId(stored.namespace(), RECORD_ID_BYTES_MAX)))
+        .limit(CORRECTED_COUNT_MAX)
+        .toList();
   }
 
   private static List<String> selectValidIds(List<String> patientIds) {
-    return patientIds.stream().filter(LoadItem::isValidPatientId).limit(PATIENT_COUNT_MAX).toList();
+    return patientIds.stream()
+        .filter(id -> isValidId(id, PATIENT_ID_BYTES_MAX))
+        .limit(PATIENT_COUNT_MAX)
+        .toList();
   }
 
-  private static boolean isValidPatientId(String id) {
-    return !id.matches("\\.{0,2}")
-        && id.getBytes(UTF_8).length <= PATIENT_ID_BYTES_MAX
+  private static boolean isValidId(String id, int byteCountMax) {
+    return id.equals(toWellFormed(id))
+        && !id.matches("\\.{0,2}")
+        && id.getBytes(UTF_8).length <= byteCountMax
         && id.chars().noneMatch(Character::isISOControl);
   }
 

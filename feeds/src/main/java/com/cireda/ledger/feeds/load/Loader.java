@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,9 +53,8 @@ final class Loader {
   private final PatientRegistrar registrar;
   private final List<LoadItem> previewedItems = new ArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
-  private final Set<String> quarantinedDigests =
-      Collections.newSetFromMap(
-          CacheBuilder.newBuilder().maximumSize(DIGEST_COUNT_MAX).<String, Boolean>build().asMap());
+  private final Map<String, Integer> countsByDigest =
+      CacheBuilder.newBuilder().maximumSize(DIGEST_COUNT_MAX).<String, Integer>build().asMap();
   private List<LoadItem> openItems = new ArrayList<>();
 
   /** The batch whose patients are being registered while the next is read. */
@@ -250,16 +250,18 @@ final class Loader {
       return item;
     }
     QuarantineItem first = item.toQuarantineItem();
+    int count =
+        countsByDigest.merge(
+            LoadItem.computeDigest(first.file() + first.quarantineId()), 1, Integer::sum);
     // An item without content is archived under its digest.
-    return quarantinedDigests.add(LoadItem.computeDigest(first.file() + first.quarantineId()))
-            || first.content().isEmpty()
+    return count == 1 || first.content().isEmpty()
         ? item
         : new LoadItem(
             item.file(),
             item.format(),
             item.record(),
             item.translation(),
-            first.quarantineId() + "-line-" + first.line());
+            first.quarantineId() + "-copy-" + count);
   }
 
   private static Set<String> listOrderKeys(List<LoadItem> items) {

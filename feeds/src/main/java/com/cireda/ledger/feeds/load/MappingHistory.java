@@ -17,21 +17,26 @@ import java.util.Map;
 final class MappingHistory {
   private static final int FINGERPRINT_SIZE_BYTES = 1 << 16;
 
+  /** Without a date format, the built-in mapping reads only what is unambiguous. */
+  private static final String BUILT_IN_ENTRY = "1 builtIn";
+
   private final Map<Path, Path> entriesByFile = new LinkedHashMap<>();
   private final int version;
   private final String entry;
+  private final boolean isCustom;
 
   MappingHistory(Path directory, String sourceId, ImportPlan plan, ReadOptions options)
       throws IOException {
     version = options.mapping().version();
+    isCustom = !options.mapping().equals(Mapping.readBuiltIn());
     entry =
-        version
-            + " "
-            + LoadItem.computeDigest(options.mapping().describeFacts(options.dateFormat()));
-    // Without a date format, the built-in mapping reads only what is unambiguous.
-    boolean isCustom = !options.mapping().equals(Mapping.readBuiltIn());
+        isCustom || options.dateFormat() != null
+            ? version
+                + " "
+                + LoadItem.computeDigest(options.mapping().describeFacts(options.dateFormat()))
+            : BUILT_IN_ENTRY;
     for (ImportPlan.InputFile file : plan.files()) {
-      if (file.format() == Format.CSV && (isCustom || options.dateFormat() != null)) {
+      if (file.format() == Format.CSV && Files.isReadable(file.path())) {
         try (InputStream input = Files.newInputStream(file.path())) {
           String start =
               new String(input.readNBytes(FINGERPRINT_SIZE_BYTES), StandardCharsets.ISO_8859_1);
@@ -49,7 +54,11 @@ final class MappingHistory {
     for (var file : entriesByFile.entrySet()) {
       String earlier = Files.exists(file.getValue()) ? Files.readString(file.getValue()) : entry;
       int earlierVersion = Integer.parseInt(earlier.substring(0, earlier.indexOf(' ')));
-      if (!earlier.equals(entry) && version <= earlierVersion) {
+      boolean isCompatible =
+          earlier.equals(entry)
+              || entry.equals(BUILT_IN_ENTRY)
+              || (earlier.equals(BUILT_IN_ENTRY) && !isCustom);
+      if (!isCompatible && version <= earlierVersion) {
         throw new IOException(
             file.getKey()
                 + " was imported with another mapping or date format. To replace its facts, set 'version: "
@@ -62,7 +71,7 @@ final class MappingHistory {
   /** Call before the first fact of {@code file} is sent. */
   void recordMapping(Path file) throws IOException {
     Path entryFile = entriesByFile.remove(file);
-    if (entryFile != null) {
+    if (entryFile != null && !(entry.equals(BUILT_IN_ENTRY) && Files.exists(entryFile))) {
       AtomicFiles.writeFile(entryFile, entry.getBytes(StandardCharsets.UTF_8));
     }
   }

@@ -17,8 +17,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -179,12 +181,27 @@ public record SourceSession(
     return Set.of(400, 404, 409, 413, 422).contains(exception.getStatus());
   }
 
+  /** Returns the system time of each open item, by its id. */
+  Map<String, Instant> readQuarantineTimes() {
+    return listItems("").stream()
+        .collect(
+            Collectors.toMap(
+                item -> item.required("quarantineId").asText(), SourceSession::getSystemTime));
+  }
+
+  private static Instant getSystemTime(JsonNode item) {
+    return Instant.parse(item.required("systemTime").asText());
+  }
+
+  private List<JsonNode> listItems(String query) {
+    return api.getAllPages(
+        Request.formatPath("/v1/sources/%s/quarantine", sourceId) + query, "items");
+  }
+
   private Stream<QuarantineItem> streamQuarantine(String query) {
-    return api
-        .getAllPages(Request.formatPath("/v1/sources/%s/quarantine", sourceId) + query, "items")
-        .stream()
+    return listItems(query).stream()
         .sorted(
-            Comparator.comparing((JsonNode item) -> Instant.parse(item.path("systemTime").asText()))
+            Comparator.comparing(SourceSession::getSystemTime)
                 .thenComparingLong(item -> item.path("line").asLong()))
         .map(item -> Json.MAPPER.convertValue(item, QuarantineItem.class));
   }

@@ -16,15 +16,19 @@ import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.hl7.MllpFrames;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.google.common.base.Suppliers;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +41,17 @@ public final class TextLoader {
   private final SourceSession session;
   private final ReadOptions options;
 
+  /** Read before the first replay, so that the earlier ones of this loader count as in order. */
+  private final Supplier<Instant> replayedAt;
+
+  private final Supplier<Map<String, Instant>> quarantineTimes;
+
   public TextLoader(SourceSession session, ReadOptions options) {
     this.session = session;
     this.options = options;
+    replayedAt =
+        Suppliers.memoize(() -> Instant.parse(session.getStatus().required("asOf").asText()));
+    quarantineTimes = Suppliers.memoize(session::readQuarantineTimes);
   }
 
   /** Saves or quarantines a frame and returns the causes of quarantine. */
@@ -126,6 +138,7 @@ public final class TextLoader {
     if (!errors.isEmpty()) {
       return errors;
     }
+    items.replaceAll(read -> markReplayed(read, item.quarantineId()));
     List<QuarantineItem> quarantined = commitItems(items, new LoadCounts());
     if (quarantined.isEmpty()) {
       session
@@ -133,6 +146,22 @@ public final class TextLoader {
           .sendBatch(new ObservationBatch(List.of(), null, null, List.of(item.quarantineId())));
     }
     return quarantined.stream().map(QuarantineItem::cause).toList();
+  }
+
+  private LoadItem markReplayed(LoadItem item, String quarantineId) {
+    Instant end = replayedAt.get();
+    Instant start = quarantineTimes.get().getOrDefault(quarantineId, Instant.EPOCH);
+    return LoadItem.translateRecord(
+        item.file(),
+        item.format(),
+        item.record()
+            .withTranslator(
+                item.record()
+                    .translator()
+                    .andThen(translation ->
+                        translation
+                            .getObservations()
+                            .replaceAll(fact -> fact.withReplay(start, end)))));
   }
 
   /** Replays a row that the cluster quarantined for its demographics. */

@@ -124,17 +124,12 @@ final class UnterminatedFiles {
   /** The result is translated later, because a translator remembers the rows that it has read. */
   private static LoadItem createMismatch(LoadItem item, LastRecord last) {
     FeedRecord whole = item.record();
-    var named =
-        new FeedRecord(
-            whole.line(),
-            whole.sizeBytes(),
-            whole.content(),
-            translation -> {
-              last.patientIds().forEach(translation::addPossiblePatient);
-              whole.translator().accept(translation);
-              translation.setPartTypes(Translation.ALL_TYPES);
-            },
-            false);
+    FeedRecord named =
+        whole.withTranslator(translation -> {
+          last.patientIds().forEach(translation::addPossiblePatient);
+          whole.translator().accept(translation);
+          translation.setPartTypes(Translation.ALL_TYPES);
+        });
     String cause =
         "an earlier import loaded this record from a shorter copy of the file, which ended in '%s', so the saved record %s; have the source correct what it changed, then resolve this item"
             .formatted(last.quotedEnd(), Translation.TRUNCATION_MARK);

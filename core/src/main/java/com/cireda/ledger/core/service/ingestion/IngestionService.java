@@ -20,6 +20,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
@@ -359,7 +360,8 @@ public final class IngestionService {
           SourceProgress.newBuilder()
               .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
               .addAllQuarantined(
-                  batch.quarantined().stream()
+                  CorrectedRecords.addPatients(snapshot, batch.sourceId(), batch.quarantined())
+                      .stream()
                       .map(item -> assignId(snapshot, item, firstById))
                       .toList())
               .addAllResolvedIds(batch.resolvedIds())

@@ -36,6 +36,7 @@ final class RevisionTies {
   /** The highest of the record's stored revisions and the batch's so far. */
   private @Nullable Fact latest;
 
+  private final List<Fact> stored;
   private boolean wasActive;
   private long highestWithdrawal = -1;
 
@@ -50,6 +51,7 @@ final class RevisionTies {
 
   private RevisionTies(
       List<Fact> stored, List<Fact> rows, EarlierReleases releases, Proposal proposal) {
+    this.stored = stored;
     this.proposal = proposal;
     this.releases = releases;
     stored.forEach(this::addRevision);
@@ -190,7 +192,11 @@ final class RevisionTies {
         .values()
         .removeIf(rows ->
             rows.stream()
-                .noneMatch(row -> hasTie(row) && (rows.size() > 1 || isContested.test(row))));
+                .noneMatch(row ->
+                    hasTie(row)
+                        && (rows.size() > 1
+                            || row.getFiling().getReplayedAt() != 0
+                            || isContested.test(row))));
     Map<String, List<Fact>> stored =
         readRevisions.apply(contested.values().stream().map(List::getFirst).toList()).stream()
             .collect(Collectors.groupingBy(getKey));
@@ -222,12 +228,35 @@ final class RevisionTies {
 
   private OptionalLong addRow(Fact row) {
     remainingRowCount--;
+    if (latest != null && mayOverrideLaterRow(row, latest)) {
+      RecordConflicts.proposeQuarantine(
+          row,
+          List.of(latest),
+          "was replayed, and may have overridden a row that followed it with the same time. Import the record's rows again in their order, or check it; then resolve this item",
+          proposal);
+    }
     OptionalLong revision =
         latest != null && isTied(row, latest.getRevision())
             ? chooseRevision(row, latest)
             : OptionalLong.of(row.getRevision());
     revision.ifPresent(value -> addRevision(row.toBuilder().setRevision(value).build()));
     return revision;
+  }
+
+  /** A later row that repeated the stored content left no trace, so any ending may override one. */
+  private boolean mayOverrideLaterRow(Fact row, Fact current) {
+    Filing filing = row.getFiling();
+    if (filing.getReplayedAt() == 0
+        || current.getRevision() >= filing.getTieTo()
+        || getContent(row).equals(getContent(current))) {
+      return false;
+    }
+    long startTime = isActive(row) && !row.getNegated() ? filing.getQuarantinedAt() : 0;
+    return stored.stream()
+        .anyMatch(fact ->
+            fact.getRevision() >= filing.getTieFrom()
+                && fact.getSystemTime() >= startTime
+                && fact.getSystemTime() <= filing.getReplayedAt());
   }
 
   private void addRevision(Fact fact) {

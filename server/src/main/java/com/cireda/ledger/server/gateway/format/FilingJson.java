@@ -53,6 +53,8 @@ final class FilingJson {
         case "from" -> filing.setTieFrom(reader.getLong(0, Long.MAX_VALUE));
         case "to" -> filing.setTieTo(reader.getLong(1, Long.MAX_VALUE));
         case "prefix" -> filing.setTiePrefix(readRecordId(reader));
+        case "quarantinedAt" -> filing.setQuarantinedAt(Times.parseTime(reader.getString()));
+        case "replayedAt" -> filing.setReplayedAt(Times.parseTime(reader.getString()));
         case "rule" -> filing.setTieRule(TIE_RULES.parse(reader.getString()));
         default -> throw InvalidValueException.ofUnknownField();
       }

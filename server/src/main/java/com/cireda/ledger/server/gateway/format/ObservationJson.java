@@ -24,6 +24,7 @@ public final class ObservationJson {
   public static final int MAX_ROW_COUNT = 10_000;
   private static final int MAX_CONTENT_BYTES = 1 << 20;
   private static final int MAX_QUARANTINED_PATIENT_COUNT = 80_000;
+  private static final int MAX_CORRECTED_COUNT = 4;
 
   private ObservationJson() {}
 
@@ -114,6 +115,21 @@ public final class ObservationJson {
         MAX_ROW_COUNT, () -> consumer.accept(Texts.checkIdentifier(reader.getString())));
   }
 
+  private static void readCorrected(
+      JsonReader reader, QuarantineItem.CorrectedRecord.Builder record) throws IOException {
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "recordId" ->
+            record.setRecordId(
+                Texts.checkIdentifier(reader.getString(), FactJson.MAX_RECORD_ID_BYTES));
+        case "namespace" -> record.setNamespace(Texts.checkLabel(reader.getString()));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(!record.getRecordId().isEmpty(), "recordId");
+  }
+
   private static QuarantineItem readQuarantined(JsonReader reader) throws IOException {
     QuarantineItem.Builder item = QuarantineItem.newBuilder();
     reader.beginObject();
@@ -125,6 +141,9 @@ public final class ObservationJson {
         case "cause" -> item.setCause(Texts.checkNote(reader.getString()));
         case "format" -> item.setFormat(Texts.checkLabel(reader.getString()));
         case "patientIds" -> readPatientIds(reader, item::addPatientIds);
+        case "corrects" ->
+            reader.readArray(
+                MAX_CORRECTED_COUNT, () -> readCorrected(reader, item.addCorrectsBuilder()));
         case "holdsWatermark" -> item.setHoldsWatermark(reader.getBoolean());
         case "namespace" -> item.setNamespace(Texts.checkLabel(reader.getString()));
         case "types" ->

@@ -1,0 +1,11 @@
+# A quarantined correction did not flag the patient who still had the result
+
+**Who found it:** a model tester, as a lead from the code.
+
+**How it showed:** An unreadable correction moved a result from A to B. Only B was flagged, and A kept another person's result.
+
+**Cause:** An item named only the patients in its own content.
+
+**Fix:** An item also names up to four records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and adjusted or numbered rows, if the record's id is readable. A claims source has no such directory, and a number that several patients' reports share is ignored.
+
+**Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`.

@@ -1,0 +1,42 @@
+# Leads on loading and the tablets
+
+Model testers listed these without a reproduction. The bugs have their files in [bugs](bugs).
+
+| Lead | Tried with | Result |
+|---|---|---|
+| A second MLLP spool is never drained | Test | Bug TA1 |
+| A watermark passes what a restore lost | Test | Bug OB1 |
+| A resent conflict is applied after a restore | Test | Bug `conflict-applied-after-restore`, in both tablets |
+| The Java tablet's clock is slow or reset | Test | Bug `java-tablet-slow-clock` |
+| A save fails after its rename | Test | Bug `failed-save-loses-decision` |
+| Rows above the header; a second header | Test | Bug TA13 |
+| The built-in mapping is not recorded | Test | Bug `built-in-mapping-forgotten` |
+| A quarantined correction of the patient | Test | Bug LA19 |
+| A future `ZWM`; bytes between frames; a listener's time zone | Tests | Fixed with K46, E2 and E3. A `ZWM` is read in the same zone as the facts. |
+| A resumed import; another cluster's checkpoint; MSH-18 in a replay | Scripts | Bugs E15, E8 and E21 |
+| A second rebill on one day | Script | Bug E4 |
+| A killed browser, trusted TLS, failover behind HAProxy | Tests | They hold. The trust that conda-forge's `certutil` writes is ignored by Debian's Chromium, so CI installs Debian's. |
+| Full storage in the browser | Test | Nothing is lost. Bug `full-storage-unexplained` |
+| Slow links, 30-day placeholders, key rotation | Existing tests | They hold. |
+| `uncorrectedDevices` covers one page | Reading | The API says so, and the console joins all pages. |
+| One acknowledgement for a frame of several messages | Reading | It follows the commit of all of them, so none is lost. |
+| CDS feedback with an unknown member | Reading | The whole request is refused, so nothing acknowledged is lost. Unchanged. |
+| The Java tablet's files have no checksum | Reading | True: a flipped bit in an unsent action goes unnoticed. Writes are atomic, and packages are signed. Unchanged. |
+| A browser that must trust a restored cluster's new authority | Not tried | The tests with restores ignore certificate errors. |
+
+## Files as people save them
+
+A tool rewrote one sample per reader in 333 ways, such as CRLF, a byte-order mark or no final line break. None was misread silently.
+
+| Reader | Variants | As expected | Refused | Changed on purpose, or kept as typed |
+|---|---|---|---|---|
+| Delimited | 74 | 46 | 17 | 11 |
+| HL7 v2 | 12 | 11 | 1 | 0 |
+| FHIR NDJSON | 50 | 27 | 18 | 5 |
+| FHIR Bundle | 51 | 29 | 17 | 5 |
+| Bulk Data manifest | 35 | 25 | 10 | 0 |
+| Mapping | 27 | 21 | 4 | 2 |
+| Code map | 51 | 38 | 9 | 4 |
+| Rule bundle, only compiled | 33 | 24 | 9 | 0 |
+
+Two refused forms are ordinary: a manifest's time with a space for the `T`, which FHIR forbids, and `TRUE` in a rule bundle.
