@@ -154,6 +154,18 @@ class PoorLinkTest {
     }
   }
 
+  @Test
+  void resendsAnUploadThatTheGatewayFoundStalled() throws Exception {
+    var isFirst = new AtomicBoolean(true);
+    URI gateway =
+        stubs.startGateway((request, _) ->
+            request.response().setStatusCode(isFirst.getAndSet(false) ? 408 : 200).end("{}"));
+    try (var transport = new Transport(options.withGateways(List.of(gateway)))) {
+      assertThat(transport.execute(Request.of("POST", "/", null, List.of())).status())
+          .isEqualTo(200);
+    }
+  }
+
   private URI startProxy(URI gateway) throws IOException {
     var proxy =
         new LossyProxy(

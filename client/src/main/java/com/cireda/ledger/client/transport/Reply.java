@@ -30,6 +30,6 @@ public record Reply(int status, Duration retryAfter, boolean compressed, byte[] 
 
   /** Whether the gateway guarantees that this attempt applied nothing and requests a retry. */
   public boolean isRetryLater() {
-    return status == 429 || status == 503;
+    return status == 408 || status == 429 || status == 503;
   }
 }
