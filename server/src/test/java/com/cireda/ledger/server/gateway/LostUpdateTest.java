@@ -237,19 +237,15 @@ class LostUpdateTest {
 
   /** The metric shows only what is indexed, so waiting for it also covers the indexed count. */
   private void assertOpenCountMatchesList() {
-    assertThat(node.get("/v1/reviews/count", ADMIN).json().get("openCount").asInt())
-        .isEqualTo(node.get("/v1/reviews", ADMIN).json().get("items").size());
     new Polling(Duration.ofMillis(100), Duration.ofMinutes(1))
         .waitUntil(
-            "the counts of open reviews agree",
+            "the reviews are indexed",
             () -> {
+              String metrics = node.get("/metrics", null).http().body();
               int listedCount = node.get("/v1/reviews", ADMIN).json().get("items").size();
-              return node.get("/v1/reviews/count", ADMIN).json().get("openCount").asInt()
-                      == listedCount
-                  && node.get("/metrics", null)
-                      .http()
-                      .body()
-                      .contains("cireda_open_reviews " + listedCount + ".0");
+              assertThat(node.get("/v1/reviews/count", ADMIN).json().get("openCount").asInt())
+                  .isEqualTo(listedCount);
+              return metrics.contains("cireda_open_reviews " + listedCount + ".0");
             });
   }
 }

@@ -270,6 +270,18 @@ class AdmissionTest {
   }
 
   @Test
+  void stalledUploadsLockOutNeitherTheirOwnDeviceNorOthers() {
+    for (int index = 0; index < 1000; index++) {
+      new TestRequest(Priority.SYNC, index < 8 ? "own" : index, 100_000).sendBytes(1);
+    }
+    advanceClock(Duration.ofSeconds(1));
+
+    assertThat(admission.getOccupancy(Priority.SYNC).bytes()).isGreaterThan(MEMORY_BYTES / 2);
+    assertThat(sendRequest(Priority.SYNC, "own").startCount).isEqualTo(1);
+    assertThat(sendRequest(Priority.SYNC, "other").startCount).isEqualTo(1);
+  }
+
+  @Test
   void oneClientCannotFillTheMemory() {
     allowsStart = false;
     while (sendRequest(Priority.INTERACTIVE, "greedy").problem == null) {
