@@ -7,12 +7,14 @@ import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.partition.PackageIds;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.view.ActionView;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** Plans the entry of one sync, and records what its last proposal covered. */
 final class SyncPlan {
@@ -34,6 +36,7 @@ final class SyncPlan {
 
   private final Principal device;
   private final SyncService.Request request;
+  private final Predicate<String> packageFilter;
   private boolean proposed;
   private boolean isUploadOnly;
   private List<ActionView> savedResults = List.of();
@@ -41,7 +44,8 @@ final class SyncPlan {
   private int partitionCount;
   private OptionalLong visitsOmittedFrom = OptionalLong.empty();
 
-  SyncPlan(Principal device, SyncService.Request request) {
+  SyncPlan(Principal device, SyncService.Request request, Predicate<String> packageFilter) {
+    this.packageFilter = packageFilter;
     this.device = device;
     this.request = request;
   }
@@ -179,6 +183,6 @@ final class SyncPlan {
     proposal.requireUnchanged(Registers.formatSchedule(clinicianId), snapshot.index());
     var window = snapshot.catalog().getSchedule().readSyncWindow(clinicianId, snapshot.asOf());
     visitsOmittedFrom = window.omittedFrom();
-    return window.visitsByMember();
+    return Maps.filterKeys(window.visitsByMember(), packageFilter::test);
   }
 }

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,8 +71,19 @@ public final class SyncService {
   }
 
   public SyncReply syncDevice(Principal device, Request request, RenderedVersions rendered) {
+    return runSync(new SyncPlan(device, request, _ -> true), rendered);
+  }
+
+  /**
+   * Syncs without actions, and issues only the packages of the members that pass {@code filter}.
+   */
+  public SyncReply issuePackages(Principal device, Predicate<String> filter) {
+    return runSync(new SyncPlan(device, new Request(List.of(), List.of(), true), filter), _ -> {});
+  }
+
+  private SyncReply runSync(SyncPlan plan, RenderedVersions rendered) {
     try {
-      return startSync(device, request, rendered, cluster::startBlockingTask).join();
+      return startSync(plan, rendered, cluster::startBlockingTask).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
@@ -84,7 +96,11 @@ public final class SyncService {
    */
   public CompletableFuture<SyncReply> startSync(
       Principal device, Request request, RenderedVersions rendered, Executor eventLoop) {
-    var plan = new SyncPlan(device, request);
+    return startSync(new SyncPlan(device, request, _ -> true), rendered, eventLoop);
+  }
+
+  private CompletableFuture<SyncReply> startSync(
+      SyncPlan plan, RenderedVersions rendered, Executor eventLoop) {
     Executor workers = cluster.createRequestExecutor();
     return commitPlan(plan, workers)
         .thenComposeAsync(

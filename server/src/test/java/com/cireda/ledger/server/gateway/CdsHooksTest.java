@@ -71,6 +71,21 @@ class CdsHooksTest {
   }
 
   @Test
+  void callRecordsOnlyThePackageThatItShows() {
+    new TestPatient(node, "opened");
+    new TestPatient(node, "unopened");
+    String token = node.putDevice("cds-opened", "unopened");
+    node.post("/v1/devices/cds-opened/access", token, "{'memberId': 'opened', 'reason': 'Urgent'}");
+
+    node.post(SERVICE, token, formatCall("opened"));
+
+    assertThat(node.get("/v1/members/opened/packages", ADMIN).json().required("packages"))
+        .hasSize(1);
+    assertThat(node.get("/v1/members/unopened/packages", ADMIN).json().required("packages"))
+        .isEmpty();
+  }
+
+  @Test
   void repeatedFeedbackIsSavedOnce() {
     new TestPatient(node, "overridden");
     String token = node.putDevice("cds-overridden", "overridden");

@@ -5,7 +5,6 @@ import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Principal;
-import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.Advice;
 import com.cireda.ledger.core.view.PackageView;
@@ -26,10 +25,8 @@ import com.cireda.ledger.server.gateway.problem.ProblemException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,8 +92,6 @@ public final class CdsHooksRoutes {
     Principal caller = isDevice ? getDevice(request) : request.getCaller();
     Call call = request.decodeBody(CdsHooksRoutes::readCall);
     Map<String, Member> candidates = ledger.getPatients().findMembers(caller, call.patientId());
-    Set<String> candidateIds =
-        candidates.values().stream().map(Member::getMemberId).collect(Collectors.toSet());
     Supplier<Member> resolver =
         () -> PatientResolver.resolveMember(candidates, sourceId, call.patient());
     if (!isDevice) {
@@ -106,22 +101,13 @@ public final class CdsHooksRoutes {
       PatientResolver.checkSameIdentity(member, advice.member());
       return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
     }
-    PackageView issued = issuePackage(caller, candidateIds, resolver);
+    PackageView issued = issuePackage(caller, resolver);
     return Reply.ofJson(
         json -> Cards.writeCards(json, issued.advice(), issued.issued().getPackageId()));
   }
 
   /** Every refusal is the same, so that it says nothing about a member outside the caseload. */
-  private PackageView issuePackage(
-      Principal device, Set<String> candidateIds, Supplier<Member> resolver) {
-    List<PackageView> packages =
-        ledger
-            .getSync()
-            .syncDevice(
-                device,
-                new SyncService.Request(List.of(), List.of(), true),
-                ids -> ids.removeIf(id -> !candidateIds.contains(id.memberId())))
-            .packages();
+  private PackageView issuePackage(Principal device, Supplier<Member> resolver) {
     ProblemException refusal =
         Problem.PATIENT_UNAVAILABLE.toException(
             "context.patientId and prefetch.patient do not identify one member with whom the device's clinician has a current visit");
@@ -129,11 +115,12 @@ public final class CdsHooksRoutes {
     try {
       member = resolver.get();
     } catch (ProblemException _) {
+      // The refusal for a member outside the caseload follows a sync too.
+      var _ = ledger.getSync().issuePackages(device, _ -> false);
       throw refusal;
     }
     PackageView issued =
-        packages.stream()
-            .filter(view -> view.advice().member().getMemberId().equals(member.getMemberId()))
+        ledger.getSync().issuePackages(device, member.getMemberId()::equals).packages().stream()
             .findAny()
             .orElseThrow(() -> refusal);
     PatientResolver.checkSameIdentity(member, issued.advice().member());
