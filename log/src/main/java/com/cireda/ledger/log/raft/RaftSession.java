@@ -36,12 +36,15 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.AutoCloseableLock;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server, from its start to its first failure. */
 public final class RaftSession implements AutoCloseable {
   /** A voter with more unapplied entries is replaying its log after a restart. */
   public static final long MAX_UNAPPLIED_ENTRIES = 1_000;
+
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(20);
 
   private final RaftServer server;
   private final RaftServer.Division division;
@@ -243,6 +246,12 @@ public final class RaftSession implements AutoCloseable {
   public void close() throws IOException {
     try (server) {
       RatisInternals.prepareForClose(division.getRaftLog());
+    }
+    // After a failure Ratis may be closing on a thread of its own, and still writing its files.
+    long deadlineNanos = System.nanoTime() + CLOSE_TIMEOUT.toNanos();
+    while (division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSING
+        && deadlineNanos - System.nanoTime() > 0) {
+      Futures.sleepFor(ClusterView.STEP);
     }
   }
 }

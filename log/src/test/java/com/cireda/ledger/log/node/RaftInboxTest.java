@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
@@ -40,6 +41,7 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.AutoCloseableLock;
 import org.apache.ratis.util.AwaitToRun;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -83,6 +85,27 @@ class RaftInboxTest {
       assertThat(RequestVoteReplyProto.parseFrom(vote.get()).getServerReply().getSuccess())
           .as("vote granted")
           .isFalse();
+    }
+  }
+
+  @Test
+  void closeWaitsForAServerThatIsClosingItself() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, 3);
+        RpcTransport transport = new RpcTransport("test", "n0", TestCluster.HOST, cluster.tls)) {
+      RaftSession session = startSession(cluster.createConfig(0), transport);
+      RaftServer.Division division = getDivision(session);
+      var closing =
+          new FutureTask<>(() -> {
+            session.close();
+            return division.getInfo().getLifeCycleState();
+          });
+      try (AutoCloseableLock _ = ((RaftLogBase) division.getRaftLog()).writeLock()) {
+        Thread.ofPlatform().start(division::close);
+        TestCluster.waitUntil("the server is closing", () -> !division.getInfo().isAlive());
+        var _ = Thread.ofPlatform().start(closing).join(Duration.ofSeconds(1));
+      }
+
+      assertThat(closing.get()).isEqualTo(LifeCycle.State.CLOSED);
     }
   }
 
