@@ -10,6 +10,7 @@ import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.replica.StoreDirectory;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
@@ -106,6 +107,10 @@ final class RestoreCommand implements Callable<Integer> {
 
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
+    if (oldDefinitionFile != null) {
+      copyMappings(
+          oldDefinitionFile.resolveSibling("mappings"), directory.root().resolve("mappings"));
+    }
     // Written last, so that 'cluster start' refuses a directory with only some nodes restored.
     if (hosts.isEmpty()) {
       LocalCluster.writeSettings(directory, settings);
@@ -119,6 +124,15 @@ final class RestoreCommand implements Callable<Integer> {
         keepsTokens
             ? "Then repeat every revocation, change of role, reassignment and key rotation that was made after the backup."
             : "Then register each device, source and user again, which returns its new token.");
+  }
+
+  /** Without its mapping, a source's next import would use the built-in one. */
+  private static void copyMappings(Path source, Path target) throws IOException {
+    for (Path file : DurableFiles.listFiles(source)) {
+      if (!DurableFiles.exists(target.resolve(file.getFileName()))) {
+        Files.copy(file, Files.createDirectories(target).resolve(file.getFileName()));
+      }
+    }
   }
 
   private ClusterDefinition createDefinition(List<NodeAddress> nodes, BackupManifest manifest)

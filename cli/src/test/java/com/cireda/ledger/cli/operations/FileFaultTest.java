@@ -60,7 +60,8 @@ class FileFaultTest {
           "MANIFEST-[0-9]+",
           "CURRENT",
           "OPTIONS-[0-9]+",
-          "opened");
+          "opened",
+          "digests");
   private static final Pattern REFUSAL_PATTERN =
       Pattern.compile("has no other copy|empty or damaged|waits? for recovery: ");
 

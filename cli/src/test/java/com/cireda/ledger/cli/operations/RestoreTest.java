@@ -16,6 +16,7 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -67,6 +68,8 @@ class RestoreTest {
       admin.post("/v1/credentials/revocations", Map.of("kind", "device", "id", "d"));
     }
     backupTime = backup[1];
+    Files.writeString(
+        Files.createDirectory(directory.resolve("original/mappings")).resolve("lab.yaml"), "# lab");
     restored = new EmbeddedCluster(directory.resolve("restored"));
     restored.configureCluster(
         1,
@@ -97,6 +100,11 @@ class RestoreTest {
       assertThat(admin.get(path + backupTime).has("asOf")).isTrue();
       assertThat(admin.get(path + resumedTime).has("asOf")).isTrue();
     }
+  }
+
+  @Test
+  void mappingsBesideTheDefinitionAreKept() {
+    assertThat(restored.getDirectory().resolve("mappings/lab.yaml")).hasContent("# lab");
   }
 
   @Test
