@@ -132,6 +132,10 @@ class ReportDecisionsTest {
   void onlyTheClusterSecretOfMostNodesServes() {
     reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
     reports.recordReport(createReport("n2", 0).setSecretFingerprint(2).build());
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).hasSize(1);
+    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).hasSize(1);
+
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).setReady(true).build());
     assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).isEmpty();
     assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).hasSize(1);
 
