@@ -6,7 +6,9 @@
 
 **Cause:** Only a higher revision moved a record.
 
-**Fix:** The later MSH-7 moves it; a FHIR resource or a dated row flags both patients. **Open** for rows with only a numeric
-revision: flagging them failed the core simulation, whose reference model has no items that the ledger opens.
+**Fix:** The later MSH-7 moves it. Any other row is [disputed](../disputed-records.md) for both patients, and a higher revision
+closes the item. A first attempt failed the core simulation, whose reference model had no items that the ledger opens;
+`DisputeModel` now predicts them, and found that an item opened and closed in one replaying batch stayed open.
 
-**Test:** `RecordHistoriesTest`, "a resend under another patient moves a result"; `OpenFilingIssuesTest`.
+**Test:** `RecordHistoriesTest`, "a resend under another patient moves a result";
+`DisputedRecordTest.oneRevisionForTwoPatientsIsFlaggedUntilAHigherOneArrives`; `SimulationTest`.

@@ -6,9 +6,8 @@
 
 **Cause:** Claims had no directory.
 
-**Fix:** `ClaimMoves` keeps an entry per claim, which costs a directory read and write for each. Ids may be unique only within a
-patient, so a FHIR claim moves by id, and any other only with equal code and time, and if no patient has used the id for another
-claim. Moving on equal content alone removed a fill of another patient in an existing test. Claims of earlier releases move once
-they are imported again.
+**Fix:** `ClaimMoves` keeps an entry per claim, which costs a directory read and write for each. A claim that its source marks as
+a version moves, and any other is disputed, which makes the suppressed rule `cannotAssess`. Moving on equal content lost other
+patients' claims (RA1). Claims of earlier releases move once they are imported again (OB15).
 
-**Test:** `RecordFilingTest.aCorrectedClaimLeavesItsFirstPatientUnlessTheIdIsANumberWithinEachPatient`.
+**Test:** `RecordFilingTest.aCorrectedClaimLeavesItsFirstPatientUnlessTheIdIsANumberWithinEachPatient`; `DisputedRecordTest`.

@@ -1,14 +1,16 @@
-# K24: Ended medication counted as taken
+# K24: Ended medication counted as taken, and a stopped one as never taken
 
 **Who found it:** a model tester, from the project's own notes.
 
-**How it showed:** A five-day order alerted after nine years, and a dated stop was no contradicting evidence.
+**How it showed:** A five-day order alerted after nine years, and a dated stop was no contradicting evidence. Warfarin that was
+stopped without a date and then ordered again left `inr-overdue` clear.
 
-**Cause:** Supply and repeats were not read, and only negated facts contradicted.
+**Cause:** Supply and repeats were not read, only negated facts contradicted, and an undated stop negated the whole course.
 
 **Fix:** An order with a supply and a number of repeats ends, with 30 days for the first fill. A dated stop has the qualifier
-`stopped`. **Open:** a stop without a date negates the whole order. Any end would be invented, and quarantine would flag 1,722 of
-the 1,745 sample orders.
+`stopped`. For an undated stop any end would be invented, and quarantine would flag 1,722 of the 1,745 sample orders. So from
+engine 3 a rule that looks back takes it as possibly current from its start to its arrival, and is `cannotAssess` only if that
+matters. A negated order that was never taken, such as one with `doNotPerform`, is treated alike.
 
-**Test:** `RecordHistoriesTest`, "a request without repeats ends after its supply" and "a dated stop is marked";
-`OpenFilingIssuesTest`.
+**Test:** `RecordHistoriesTest`, "a request without repeats ends after its supply" and the two marked stops;
+`UncertainFactsTest.aCourseWithAnUndatedStopMayHaveLastedUntilItsArrival`.

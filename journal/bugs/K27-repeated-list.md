@@ -2,12 +2,16 @@
 
 **Who found it:** a model tester, from the project's own notes.
 
-**How it showed:** A corrected date or allergen type was ignored, and an omitted allergy stayed.
+**How it showed:** A corrected date or allergen type was ignored, and an omitted allergy stayed critical without a flag.
 
-**Cause:** The first report has the highest revision.
+**Cause:** The first report has the highest revision, and lists were not compared.
 
-**Fix:** A later report that states something else is stored above it. **Open:** an omitted item stays. HL7 lets a list be a
-snapshot, but the manual has told senders that omission deletes nothing, and a message does not say which kind it is. Deleting
-would lose allergies silently for those senders, so it was not attempted.
+**Fix:** A later report that states something else is stored above it. Whether a list is a snapshot is agreed between the sites
+(HL7 2.3, section 2.23.4) and no message states it, and the manual has told senders that omission deletes nothing. Deleting would
+lose their allergies. So an omitted allergy, or diagnosis of the same visit, stays and is [disputed](../disputed-records.md) if a
+rule can read it: the alert shows together with `cannotAssess`. A later list with the item, or its deletion, closes the dispute. A
+sender of partial lists gets one item per omission. A diagnosis that an earlier release stored takes part once it has been listed
+again. Procedures are not compared.
 
-**Test:** `RecordHistoriesTest`, the two repeated lists; `OpenFilingIssuesTest`.
+**Test:** `RecordHistoriesTest`, the two repeated lists and the three omissions;
+`UncertainFactsTest.aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt`.

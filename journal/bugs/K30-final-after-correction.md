@@ -6,8 +6,9 @@
 
 **Cause:** Only retractions started a reissue, and the reply did not name the items that the gateway opened.
 
-**Fix:** A new report also follows a correction. The item shows the row, but cannot be replayed.
-**Open:** the listener answers `AA` for a row that the gateway quarantines, because the reply does not name such items.
+**Fix:** A new report also follows a correction. The reply to a batch lists such items, also for a resend, so the listener answers
+`AE` with the cause. A dispute gets `AA`, because its message is effective. The item shows the row, and is decided by a correction
+or a steward, not by a replay.
 
 **Test:** `ReissueTest`; `RecordHistoriesTest`, "a new final follows a correction";
 `RecordFilingTest.aFrameThatTheClusterQuarantinesHasACause`.

@@ -4,11 +4,13 @@
 
 **How it showed:** A different name, another issuer or another authority was filed as the member.
 
-**Cause:** A birth date outweighed any name, and a number and time sufficed to adopt a record.
+**Cause:** A birth date outweighed any name, a number and time sufficed to adopt a record, and a second authority with matching
+demographics was taken for another spelling of the first.
 
-**Fix:** A full name without a shared word is quarantined, except in an update. Adoption needs an equal value or a correction.
-**Open:** the first authority to use a number keeps it. Its message has no demographics to check, and a later move would need a
-split.
+**Fix:** A full name without a shared word is quarantined, except in an update. Adoption needs an equal value or a correction. The
+first authority's message without demographics cannot be told from a right one, and refusing it would stop every sender that omits
+them. The conflict first shows when a second authority states the member's birth date, so `AuthorityCheck` quarantines that
+record, which flags the member until a steward confirms or splits.
 
 **Test:** `RecordFilingTest.aResultWithAWhollyDifferentNameIsQuarantined` and the test on records without a namespace;
-`OpenFilingIssuesTest`.
+`DisputedRecordTest.aSecondAuthorityThatConfirmsAnUnverifiedNumberNeedsASteward`.

@@ -2,11 +2,15 @@
 
 **Who found it:** a model tester, while checking the fixes.
 
-**How it showed:** A fill vanished because another patient had its id, drug and day.
+**How it showed:** A fill vanished because another patient had its id, drug and day. After a first fix, an equal service, an equal
+FHIR claim, and an adjusted claim followed by another patient's original still vanished without a flag.
 
-**Cause:** The fix of K22 took that for a correction.
+**Cause:** The fix of K22 took equal content for a correction, although a claim's id need only be unique within its patient.
 
-**Fix:** The supply must be equal too, also in FHIR. An unmarked equal fill or diagnosis stays and flags both patients; only a
-service moves.
+**Fix:** Content alone moves nothing. The later version must be an adjustment without an original of its own, have a `versionId`
+above 1, or come from a named server. Otherwise both claims stay, and an item [disputes](../disputed-records.md) them. An original
+that arrives after its adjustment has moved a claim flags both patients; the withdrawn claim must then be sent again. Posted
+resources never move. A third patient with the id ends the comparison. A correction without such a mark now needs a retraction and
+a steward.
 
-**Test:** `RecordFilingTest.anEqualFillOfAnotherPatientWithdrawsNothing`.
+**Test:** `DisputedRecordTest`: equal services, equal resources, posted claims and the two tests of adjustments.

@@ -175,4 +175,25 @@ class DisputedRecordTest {
     assertThat(feed.readQuarantine()).isEmpty();
     assertThat(feed.readFacts("@a")).hasSize(3);
   }
+
+  @Test
+  void aSecondIdentifierFindsItsMemberOrFlagsIt() throws IOException {
+    String result = "02 ORU %s||19480304|F OBR 3=%d 7=20260301 / OBX 2=NM 3=K 5=%2$d 11=F";
+    importRecords(
+        feed,
+        "01 ADT^A31 a||Marsh^Odile||19480304|F EVN 1=A31",
+        result.formatted("x~%a^^^PLAN^MB||Marsh^Odile", 1),
+        result.formatted("y~%a||Marsh^Odie", 2));
+    assertThat(feed.readFactField("@a", "value")).containsExactly("1");
+    assertThat(feed.readQuarantine())
+        .map(item -> item.at("/patientIds/0").asText())
+        .containsExactly(feed.sourceId + "a");
+
+    feed.runCommand(
+            "quarantine replay",
+            "--confirm-patient",
+            feed.readQuarantine().getFirst().get("quarantineId").asText())
+        .requireSuccess();
+    assertThat(feed.readFactField("@a", "value")).containsExactly("1", "2");
+  }
 }

@@ -23,6 +23,17 @@ import java.util.stream.Stream;
  */
 public record RecordHistories(
     Path directory, AdminClient admin, String sourceId, List<RecordHistoryCase> cases) {
+  private static final String FILLS_MAPPING =
+      """
+      layouts:
+        - name: fills
+          patientId: $Member
+          recordId: $Rx
+          actions: {$Transaction: {B1: original, B2: cancellation}}
+          facts:
+            - {type: medicationDispense, system: RxNorm, code: "861007", validFrom: "2026-03-01", daysSupply: $Days}
+      """;
+
   /** Returns the first record of each case, then the second of each, and so on. */
   public List<List<String>> listSteps() throws IOException {
     var steps = new TreeMap<Integer, List<String>>();
@@ -57,10 +68,21 @@ public record RecordHistories(
             .flatMap(List::stream)
             .collect(
                 Collectors.groupingBy(
-                    record -> record.startsWith("MSH") ? ".hl7" : ".ndjson", Collectors.joining()))
+                    record ->
+                        record.startsWith("MSH")
+                            ? ".hl7"
+                            : record.startsWith("{") ? ".ndjson" : ".csv",
+                    Collectors.joining()))
             .entrySet()) {
+      boolean isCsv = file.getKey().equals(".csv");
+      if (isCsv) {
+        arguments.add(
+            "--mapping=" + Files.writeString(directory.resolve(sourceId + ".yaml"), FILLS_MAPPING));
+      }
       arguments.add(
-          Files.writeString(directory.resolve(sourceId + file.getKey()), file.getValue())
+          Files.writeString(
+                  directory.resolve(sourceId + file.getKey()),
+                  (isCsv ? "Rx,Member,Transaction,Days\n" : "") + file.getValue())
               .toString());
     }
     return arguments;

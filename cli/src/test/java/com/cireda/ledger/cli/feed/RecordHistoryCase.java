@@ -55,6 +55,9 @@ public record RecordHistoryCase(
         notation
             .replace("%", caseId)
             .replace("ABSENT", "{'extension':[{'url':'urn:absent','valueCode':'unknown'}]}");
+    if (text.startsWith("CSV ")) {
+      return caseId + "," + caseId + text.substring("CSV ".length()) + "\n";
+    }
     if (text.startsWith("{")) {
       return parseObject(text) + "\n";
     }

@@ -4,7 +4,9 @@ import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.api.Source;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -96,5 +98,41 @@ class VersionOrderTest {
     importRecords(feed, (isReversed ? versions.reversed() : versions).toArray(String[]::new));
 
     assertThat(feed.readFactField("@a", "value")).containsExactly("7");
+  }
+
+  @Test
+  void aCancellationThatAChangedTimeZonePutsBeforeItsResultIsFlagged() throws IOException {
+    setTimeZone("America/Chicago");
+    importRecords(feed, ORIGINAL);
+    setTimeZone("America/New_York");
+    importRecords(feed, "010930 ORU a OBR 3=1 7=202603010800 22=202603010930 25=X");
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
+  }
+
+  @Test
+  @KnownIssue("K33")
+  void aClaimsCorrectionAfterATimeZoneChangeIsAppliedOrFlagged() throws IOException {
+    Path mapping =
+        feed.writeFile(
+            "mapping.yaml",
+            "layouts: [{name: claims, patientId: $Member, recordId: $Claim, revisedAt: $Processed, facts: [{type: claim, system: L, code: $Code, validFrom: $Date}]}]");
+    for (String zone : List.of("America/Chicago", "America/New_York")) {
+      feed.admin.putSource(feed.sourceId, new Source("claims", null, "linked", zone));
+      feed.runCommand(
+          "import",
+          "--enroll",
+          "--mapping",
+          mapping,
+          feed.writeFile(
+              "claims.csv",
+              "Member,Claim,Date,Processed,Code\n@,1,2026-02-01,2026-03-01 "
+                  + (zone.endsWith("Chicago") ? "09:00,first\n" : "09:30,second\n")));
+    }
+
+    assertThat(
+            feed.readFactField("@", "code").getFirst().equals("second")
+                || !feed.readQuarantine().isEmpty())
+        .isTrue();
   }
 }

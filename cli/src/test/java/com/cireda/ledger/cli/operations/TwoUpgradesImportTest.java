@@ -46,6 +46,24 @@ class TwoUpgradesImportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsGiveTheirFactsFromFilesAndFrames(boolean usesFrames) throws IOException {
+    assertThat(importCases(usesFrames, "(?!open:).*")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("OB15")
+  void aStoredClaimMovesWithoutARepeat() throws IOException {
+    assertThat(importCases(false, "open: a stored claim.*")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("OB16")
+  void anUndatedRequestAfterAHoldIsFlagged() throws IOException {
+    assertThat(importCases(false, "open: an undated request.*")).isEmpty();
+  }
+
+  /** Returns the facts of the selected cases that do not have the expected ones. */
+  private Map<String, String> importCases(boolean usesFrames, String titlePattern)
+      throws IOException {
     try (var cluster = new EmbeddedCluster(parent.resolve("cluster"))) {
       FIXTURE.extractData(Fixture.Part.LOG, Fixture.configureNode(cluster, "configure"));
       cluster.startNodes(Fixture.NODE_ID);
@@ -53,7 +71,7 @@ class TwoUpgradesImportTest {
 
       var differences = new TreeMap<String, String>();
       for (String sourceId : SOURCE_IDS) {
-        RecordHistories histories = createHistories(cluster, sourceId, 3);
+        RecordHistories histories = createHistories(cluster, sourceId, 3, titlePattern);
         String token =
             histories.admin().putSource(sourceId, new Source(sourceId, null, "all", TIME_ZONE));
         var loader =
@@ -70,11 +88,13 @@ class TwoUpgradesImportTest {
         }
         for (List<String> step : steps.stream().filter(records -> !records.isEmpty()).toList()) {
           CommandResult result = CommandResult.runCommand(prepareImport(histories, step).toArray());
-          assertThat(result.output()).as("%s", result).contains("Imported");
+          if (!result.output().contains("Imported")) {
+            throw new IOException("the import failed: " + result);
+          }
         }
         differences.putAll(histories.findDifferences());
       }
-      assertThat(differences).isEmpty();
+      return differences;
     }
   }
 
@@ -93,7 +113,7 @@ class TwoUpgradesImportTest {
         try {
           cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
           for (String sourceId : SOURCE_IDS) {
-            RecordHistories histories = createHistories(cluster, sourceId, release);
+            RecordHistories histories = createHistories(cluster, sourceId, release, ".*");
             for (List<String> step : histories.listSteps()) {
               assertThat(
                       ImportUpgradeTest.startRelease(command, prepareImport(histories, step))
@@ -120,7 +140,8 @@ class TwoUpgradesImportTest {
   }
 
   private static RecordHistories createHistories(
-      EmbeddedCluster cluster, String sourceId, int release) throws IOException {
+      EmbeddedCluster cluster, String sourceId, int release, String titlePattern)
+      throws IOException {
     var admin =
         new AdminClient(
             cluster.getTransport(), ClusterFile.read(cluster.getDirectory()).adminToken());
@@ -131,6 +152,7 @@ class TwoUpgradesImportTest {
         admin,
         sourceId,
         RecordHistoryCase.readCases("upgrade-histories.txt").stream()
+            .filter(history -> history.title().matches(titlePattern))
             .filter(
                 history -> history.title().contains("claims source") == sourceId.equals("claims"))
             .map(history ->

@@ -19,8 +19,10 @@ import java.util.stream.Stream;
  * fact still fires a rule, but cannot clear one.
  */
 final class DisputedFacts {
-  /** Each alternative indexes the chart again, so further facts are only omitted all at once. */
+  // Each alternative indexes the chart again, so past these limits facts are only omitted all at
+  // once.
   private static final int MAX_SINGLE_OMISSION_COUNT = 8;
+  private static final int MAX_REINDEXED_FACT_COUNT = 50_000;
 
   private DisputedFacts() {}
 
@@ -34,9 +36,9 @@ final class DisputedFacts {
     }
     var omissions = new ArrayList<Set<Fact>>();
     disputed.keySet().stream()
-        .limit(MAX_SINGLE_OMISSION_COUNT)
+        .limit(Math.min(MAX_SINGLE_OMISSION_COUNT, MAX_REINDEXED_FACT_COUNT / facts.size()))
         .forEach(fact -> omissions.add(Set.of(fact)));
-    if (disputed.size() > 1) {
+    if (disputed.size() > 1 || omissions.isEmpty()) {
       omissions.add(disputed.keySet());
     }
     var outcomes = new ArrayList<>(stated.outcomes());

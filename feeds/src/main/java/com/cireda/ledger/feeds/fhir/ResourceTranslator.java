@@ -77,6 +77,13 @@ final class ResourceTranslator {
 
   /** What a quarantine item needs, read without HAPI because the resource may be invalid. */
   record Outline(String type, @Nullable String patientId, List<String> factTypes) {
+    /** Its results have statuses of their own, which the source may not have changed. */
+    private static boolean isWithdrawnReport(JsonNode resource) {
+      return resource.path("resourceType").asText().equals("DiagnosticReport")
+          && resource.path("status").asText().equals("entered-in-error")
+          && resource.has("result");
+    }
+
     static Outline of(JsonNode resource) {
       String type = resource.path("resourceType").asText();
       var patient =
@@ -92,15 +99,17 @@ final class ResourceTranslator {
           "Patient".equals(patient.getResourceType()) && patient.hasIdPart()
               ? patient.getIdPart()
               : null,
-          FACT_TYPES.containsKey(type)
-              ? FACT_TYPES.get(type)
-              : resource
-                  .path("contained")
-                  .valueStream()
-                  .map(contained -> contained.path("resourceType").asText())
-                  .filter(contained -> !contained.equals("Patient"))
-                  .flatMap(contained -> FACT_TYPES.getOrDefault(contained, List.of()).stream())
-                  .toList());
+          isWithdrawnReport(resource)
+              ? List.of("lab", "vital")
+              : FACT_TYPES.containsKey(type)
+                  ? FACT_TYPES.get(type)
+                  : resource
+                      .path("contained")
+                      .valueStream()
+                      .map(contained -> contained.path("resourceType").asText())
+                      .filter(contained -> !contained.equals("Patient"))
+                      .flatMap(contained -> FACT_TYPES.getOrDefault(contained, List.of()).stream())
+                      .toList());
     }
   }
 

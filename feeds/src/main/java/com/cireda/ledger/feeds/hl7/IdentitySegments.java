@@ -37,6 +37,12 @@ final class IdentitySegments {
   private static final Set<String> PERSON_ID_TYPES =
       Set.of("", "MR", "MRN", "MRT", "PI", "PT", "PN", "PE", "EPI", "MPI", "RRI");
 
+  /**
+   * Numbers of a health plan, which relatives may share. They are stated without their authority,
+   * so that they find a patient only together with the demographics.
+   */
+  private static final Set<String> MEMBER_ID_TYPES = Set.of("MB", "SN", "MA", "MC");
+
   private static final int OTHER_ID_COUNT_MAX = 8;
 
   private IdentitySegments() {}
@@ -113,10 +119,14 @@ final class IdentitySegments {
     return IntStream.range(1, patient.name().equals("PID") ? patient.countRepetitions(3) : 0)
         .filter(index ->
             !patient.getText(3, index, 1).isEmpty()
-                && PERSON_ID_TYPES.contains(getIdType(patient, index)))
+                && (PERSON_ID_TYPES.contains(getIdType(patient, index))
+                    || MEMBER_ID_TYPES.contains(getIdType(patient, index))))
         .mapToObj(index ->
             new PatientNumber(
-                patient.getText(3, index, 1), toNullable(patient.getAuthority(3, index))))
+                patient.getText(3, index, 1),
+                MEMBER_ID_TYPES.contains(getIdType(patient, index))
+                    ? null
+                    : toNullable(patient.getAuthority(3, index))))
         .limit(OTHER_ID_COUNT_MAX)
         .toList();
   }

@@ -70,6 +70,25 @@ final class PatientPlan {
               + linked
               + " belong to different members; a steward must merge them or confirm the first");
     }
+    Optional<String> possibleId =
+        member != null
+            ? Optional.empty()
+            : statement.identifiers().stream()
+                .map(id -> resolveId(id, statement.demographics()))
+                .filter(id -> hasSameBirthDate(id, statement.demographics()))
+                .findFirst();
+    if (possibleId.isPresent()) {
+      return options.confirm()
+          ? reconcileStatement(statement, possibleId.get(), findLinkedMember(possibleId.get()))
+          : new PatientOutcome(
+              possibleId.get(),
+              Status.CONTRADICTED,
+              "the further identifier '"
+                  + possibleId.get()
+                  + "' belongs to a member with this birth date but another name; a steward must confirm the person or link patient '"
+                  + patientId
+                  + "'");
+    }
     if (member != null || !options.enroll()) {
       return reconcileStatement(statement, patientId, member);
     }
@@ -167,6 +186,14 @@ final class PatientPlan {
     return owner.isEmpty() || owner.equals(id.authority()) || isConfirmed(id.value(), stated)
         ? id.value()
         : qualifiedId;
+  }
+
+  private boolean hasSameBirthDate(String patientId, Demographics stated) {
+    return Optional.ofNullable(findLinkedMember(patientId))
+        .map(member -> DemographicMatch.of(stated, member.getDemographics()))
+        .filter(match ->
+            match.birthDate() == DemographicMatch.Agreement.SAME && !match.isContradiction())
+        .isPresent();
   }
 
   private boolean isConfirmed(String patientId, Demographics stated) {

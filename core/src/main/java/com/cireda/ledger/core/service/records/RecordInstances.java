@@ -324,9 +324,12 @@ final class RecordInstances {
         }
       }
     }
+    entries.loadEntries(List.copyOf(allIds));
     // Revisions of another scale can be compared only record by record.
     if (coveredIds.equals(allIds)
-        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())) {
+        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())
+        && !new TimeZoneChanges(snapshot, row)
+            .hasShiftedRevision(() -> entries.readRevisions(allIds))) {
       result.add(row);
       return;
     }

@@ -53,6 +53,11 @@ record TimeZoneChanges(Snapshot snapshot, Fact row) {
     return Optional.of(isRepeat ? Relation.OLDER : Relation.UNKNOWN);
   }
 
+  boolean hasShiftedRevision(Supplier<List<Fact>> revisions) {
+    return getScale() != 0
+        && revisions.get().stream().anyMatch(stored -> computeShift(stored) != 0);
+  }
+
   /** Returns what the source's present zone would add to the revision of {@code stored}. */
   private long computeShift(Fact stored) {
     Source earlier =

@@ -1,0 +1,11 @@
+# HC6: Whether a claim moved depended on the order of arrival
+
+**Who found it:** a model tester, while checking the fixes.
+
+**How it showed:** Revisions 1, 3 and 2 left a claim with two patients, without a flag.
+
+**Cause:** The first differing content marked the id as shared for good.
+
+**Fix:** The revisions of two patients are compared whenever one arrives.
+
+**Test:** `DisputedRecordTest.equalServicesOfTwoPatientsStayAndAreFlagged`.

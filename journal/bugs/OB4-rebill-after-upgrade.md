@@ -1,0 +1,12 @@
+# OB4: A rebill after the upgrade was ignored
+
+**Who found it:** a model tester, while checking the fixes.
+
+**How it showed:** 0.2.0 stored an undated reversal or rejection. The rebill or paid claim gave no fill and no flag.
+
+**Cause:** 0.2.0 marked only tied retractions in the directory, and stored a rejection as a final cancellation.
+
+**Fix:** In an upgraded source, an undated tied row is compared with the chart. A stored rejection cannot be told from a
+cancellation, so the paid claim is quarantined.
+
+**Test:** `TwoUpgradesImportTest`, the undated rebill and the paid claim.
