@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -195,5 +196,31 @@ class DisputedRecordTest {
             feed.readQuarantine().getFirst().get("quarantineId").asText())
         .requireSuccess();
     assertThat(feed.readFactField("@a", "value")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ARB", "ABR"})
+  void aClaimThatWasRetractedForItsFirstPatientIsNotDisputed(String order) throws IOException {
+    feed.createSource("claims");
+    Map<Character, String> rows =
+        Map.of('A', "active,@a,1,1", 'R', "retracted,@a,1,2", 'B', "active,@b,1,3");
+    for (int index = 0; index < order.length(); index++) {
+      feed.importText(
+          "claims.csv",
+          "status," + HEADER + rows.get(order.charAt(index)) + ",claim,CPT,T2042,2026-03-01\n");
+    }
+
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertThat(feed.readFacts("@b")).hasSize(1);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void aRetractionDoesNotDecideOneRevisionForTwoPatients() throws IOException {
+    feed.importText("rows.csv", HEADER + "@a,1,1,lab,L,K,2026\n@b,1,1,lab,L,K,2026\n");
+    feed.importText("retraction.csv", "status," + HEADER + "retracted,@a,1,2,lab,L,K,2026\n");
+
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertBothFlagged();
   }
 }

@@ -21,10 +21,13 @@ final class DisputeModel {
 
   /** The highest revision is disputed if it is active for two members. */
   void addRow(Fact row, Predicate<List<Identifier>> isOneMember) {
+    long highestRevision = getRows(row).stream().mapToLong(Fact::getRevision).max().orElse(-1);
     isOpenByItem.replaceAll((item, isOpen) ->
         isOpen
             && !(item.sourceId.equals(row.getSourceId())
                 && item.recordId.equals(row.getRecordId())
+                && row.getStatus() == Fact.Status.ACTIVE
+                && item.revision == highestRevision
                 && item.revision < row.getRevision()));
     List<Fact> earlier = getRows(row);
     if (row.getStatus() == Fact.Status.ACTIVE
@@ -45,12 +48,29 @@ final class DisputeModel {
    * different revisions.
    */
   void addClaim(Fact row) {
-    if (row.getStatus() != Fact.Status.ACTIVE) {
+    List<Fact> earlier = getRows(row);
+    if (row.getStatus() != Fact.Status.ACTIVE
+        && earlier.stream().noneMatch(other -> other.getPatientId().equals(row.getPatientId()))) {
       return;
     }
-    List<Fact> earlier = getRows(row);
     earlier.add(row);
-    if (earlier.stream().map(Fact::getPatientId).distinct().count() == 2) {
+    if (earlier.stream().map(Fact::getPatientId).distinct().count() != 2) {
+      return;
+    }
+    boolean isRetracted =
+        earlier.stream()
+            .anyMatch(retraction ->
+                earlier.stream()
+                    .noneMatch(other ->
+                        other.getStatus() == Fact.Status.ACTIVE
+                            && other.getPatientId().equals(retraction.getPatientId())
+                            && other.getRevision() >= retraction.getRevision()));
+    if (isRetracted) {
+      isOpenByItem.replaceAll((item, isOpen) ->
+          isOpen
+              && !(item.sourceId.equals(row.getSourceId())
+                  && item.recordId.equals(row.getRecordId())));
+    } else if (row.getStatus() == Fact.Status.ACTIVE) {
       earlier.stream()
           .filter(other ->
               !other.getPatientId().equals(row.getPatientId())

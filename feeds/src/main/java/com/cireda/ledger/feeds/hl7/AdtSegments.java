@@ -222,7 +222,8 @@ final class AdtSegments {
       if (nonDrug) {
         fact.qualifier(Qualifiers.NON_DRUG);
       }
-    } else if (type.equals("condition")) {
+    } else if (type.equals("condition")
+        && !scopeOfPatient.apply(context.getPatientId()).isEmpty()) {
       fact.groupPrefix(listPrefix + scopeOfPatient.apply(context.getPatientId()) + "/");
     }
     context.addFact(fact.instance(instance), revision, false);

@@ -19,12 +19,13 @@ final class ClaimMoves {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0003";
 
+  private static final String RETRACTION_LABEL = "retracted";
+
   private ClaimMoves() {}
 
   /** Returns the withdrawals that follow from {@code rows}. */
   static List<Fact> listWithdrawals(List<Fact> rows, RecordEntries entries, Proposal proposal) {
-    List<Fact> tracked =
-        rows.stream().filter(row -> RecordContents.isActive(row) && !hasTemporaryId(row)).toList();
+    List<Fact> tracked = rows.stream().filter(row -> !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
     var withdrawals = new ArrayList<Fact>();
@@ -50,6 +51,9 @@ final class ClaimMoves {
       Proposal proposal) {
     if (known.getHoldersCount() > 0 && known.getInstancesCount() == 0) {
       return known;
+    }
+    if (!RecordContents.isActive(row)) {
+      return trackRetraction(known, row, proposal);
     }
     // In this entry, sentAt is a revision.
     RecordInstance instance =
@@ -106,19 +110,18 @@ final class ClaimMoves {
           .addHolders(RecordHolders.Holder.newBuilder().setPatientId(row.getPatientId()))
           .build();
     }
-    if (others.stream()
-        .anyMatch(other ->
-            isGroup
-                || (other.getContentDigest() == instance.getContentDigest()
-                    && other.getSentAt() != instance.getSentAt()
-                    && !(other.getRole() == Role.ORIGINAL
-                        && instance.getRole() == Role.ORIGINAL)))) {
+    if (!hasRetractedPatient(addInstance(known, instance))
+        && others.stream()
+            .anyMatch(other ->
+                isGroup
+                    || (other.getContentDigest() == instance.getContentDigest()
+                        && other.getSentAt() != instance.getSentAt()
+                        && !(other.getRole() == Role.ORIGINAL
+                            && instance.getRole() == Role.ORIGINAL)))) {
       String claimId = isGroup ? row.getGroupPrefix() : row.getRecordId();
       RecordConflicts.proposeItem(
           RecordConflicts.createItem(
-                  "claim-"
-                      + Keys.computeDigest(
-                          formatKey(row) + '\0' + (isGroup ? 0 : instance.getContentDigest())),
+                  formatItemId(row, isGroup ? 0 : instance.getContentDigest()),
                   row,
                   List.of(row.toBuilder().setPatientId(others.getFirst().getPatientId()).build()),
                   "record '" + claimId + "' " + RecordConflicts.TWO_PATIENTS_CAUSE)
@@ -129,6 +132,49 @@ final class ClaimMoves {
           proposal);
     }
     return addInstance(known, instance);
+  }
+
+  /** A claim that one of its two patients no longer has needs no dispute. */
+  private static RecordHolders trackRetraction(RecordHolders known, Fact row, Proposal proposal) {
+    if (known.getInstancesList().stream()
+        .noneMatch(own -> own.getPatientId().equals(row.getPatientId()))) {
+      return known;
+    }
+    RecordHolders updated =
+        addInstance(
+            known,
+            RecordInstance.newBuilder()
+                .setRole(Role.CORRECTION)
+                .setLabel(RETRACTION_LABEL)
+                .setSentAt(row.getRevision())
+                .setPatientId(row.getPatientId())
+                .build());
+    if (!hasRetractedPatient(updated)) {
+      return known;
+    }
+    if (known.getHoldersCount() == 0) {
+      updated.getInstancesList().stream()
+          .map(RecordInstance::getContentDigest)
+          .distinct()
+          .forEach(digest ->
+              RecordConflicts.proposeResolution(formatItemId(row, digest), row, proposal));
+    }
+    return updated;
+  }
+
+  private static boolean hasRetractedPatient(RecordHolders entry) {
+    return entry.getInstancesList().stream()
+        .filter(instance -> instance.getLabel().equals(RETRACTION_LABEL))
+        .anyMatch(retraction ->
+            entry.getInstancesList().stream()
+                .noneMatch(other ->
+                    other.getLabel().isEmpty()
+                        && other.getPatientId().equals(retraction.getPatientId())
+                        && other.getSentAt() >= retraction.getSentAt()));
+  }
+
+  private static String formatItemId(Fact row, int contentDigest) {
+    return "claim-" + Keys.computeDigest(formatKey(row) + '\0' + contentDigest);
   }
 
   private static RecordHolders addInstance(RecordHolders known, RecordInstance instance) {

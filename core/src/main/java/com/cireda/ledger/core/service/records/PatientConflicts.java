@@ -27,7 +27,8 @@ record PatientConflicts(
             .toList();
     if (row.getStatus() == Fact.Status.REASSIGNED) {
       entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
-    } else if (row.getRevision() > highestRevision) {
+    } else if (row.getRevision() > highestRevision && RecordContents.isActive(row)) {
+      // A retraction also withdraws the record from the right patient, so it leaves the item open.
       resolveSharedRevision(row, latest);
     } else if (row.getRevision() == highestRevision && RecordContents.isActive(row)) {
       latest.forEach(other -> checkSharedRevision(row, other));
