@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.MemberEvent;
@@ -15,16 +16,17 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Gives an undermined action at most one open review under a member. */
 public final class ActionReviews {
@@ -42,18 +44,18 @@ public final class ActionReviews {
   static void addItems(
       ReviewItems.Builder row,
       Collection<ReviewItem> items,
-      ReviewIndex index,
+      Catalog catalog,
       KeyValueReader reader,
       KeyValueWriter writer) {
     var addedActions = new HashSet<ByteString>();
-    Supplier<Map<ByteString, ReviewItem>> unindexed =
+    Supplier<ListMultimap<ByteString, ReviewItem>> unindexed =
         Suppliers.memoize(() ->
             readUnindexedReviews(
                 read -> read.execute(reader),
                 /* partition= */ 0,
                 row.getMemberId(),
                 items.stream().mapToLong(ReviewItem::getActionTime).min().orElseThrow(),
-                row.getSystemTime()));
+                catalog.getEnvironments().findEngineStartTime(3)));
     // Of two causes in one entry, the split counts.
     for (ReviewItem item :
         items.stream()
@@ -67,17 +69,15 @@ public final class ActionReviews {
       if (addedActions.add(ByteString.copyFrom(prefix))) {
         List<Row> causes =
             reader.scan(Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true);
-        ReviewItem last = Messages.parseFirst(ReviewItem.parser(), causes);
         // An item that duplicated another member's review was resolved with it.
-        boolean isResolvedElsewhere =
-            last != null
-                && index.findLastResolutionTime(item, row.getSystemTime())
-                    > ReviewIndex.decodeTime(causes.getFirst().key());
-        last = last != null ? last : unindexed.get().get(ByteString.copyFrom(prefix));
+        long resolvedAt =
+            catalog.getReviewIndex().findLastResolutionTime(item, row.getSystemTime());
+        ReviewItem last =
+            !causes.isEmpty() && ReviewIndex.decodeTime(causes.getFirst().key()) > resolvedAt
+                ? Messages.parseFirst(ReviewItem.parser(), causes)
+                : findOpenReview(unindexed.get().get(ByteString.copyFrom(prefix)), reader);
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
-        if (last == null
-            || isResolvedElsewhere
-            || reader.get(Table.REVIEW_RESOLUTIONS, Keys.encode(last.getReviewId())) != null) {
+        if (last == null) {
           reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
           row.addItems(item);
         } else {
@@ -96,24 +96,35 @@ public final class ActionReviews {
     }
   }
 
+  private static @Nullable ReviewItem findOpenReview(
+      List<ReviewItem> references, KeyValueReader reader) {
+    return references.stream()
+        .filter(reference ->
+            reader.get(Table.REVIEW_RESOLUTIONS, Keys.encode(reference.getReviewId())) == null)
+        .findFirst()
+        .orElse(null);
+  }
+
   public static boolean isUndermined(ReviewItem item) {
     return item.getCause() == ReviewItem.Cause.SPLIT
         || item.getCause() == ReviewItem.Cause.RETRACTION;
   }
 
   /**
-   * Finds by action the latest reviews that engine version 2 raised, through the member's past
-   * states.
+   * Finds by action the reviews that engine version 2 raised, newest first, through the member's
+   * past states.
    */
-  public static Map<ByteString, ReviewItem> readUnindexedReviews(
+  public static ListMultimap<ByteString, ReviewItem> readUnindexedReviews(
       Function<Read, List<Row>> reader,
       int partition,
       String memberId,
       long firstActionTime,
       long beforeTime) {
-    var references = new HashMap<ByteString, ReviewItem>();
+    ListMultimap<ByteString, ReviewItem> references = ArrayListMultimap.create();
     long time = beforeTime;
-    for (int rowCount = 0; rowCount < MAX_UNINDEXED_ROW_COUNT; rowCount++) {
+    for (int rowCount = 0;
+        rowCount < MAX_UNINDEXED_ROW_COUNT && time > firstActionTime;
+        rowCount++) {
       MemberEvent event =
           FlatEvent.parseFirst(
               reader.apply(
@@ -139,7 +150,7 @@ public final class ActionReviews {
                   .value());
       for (int index = 0; index < earlier.getItemsCount(); index++) {
         ReviewItem item = earlier.getItems(index);
-        references.putIfAbsent(
+        references.put(
             ByteString.copyFrom(encodePrefix(memberId, item)),
             ReviewItem.newBuilder()
                 .setCause(item.getCause())

@@ -94,7 +94,7 @@ public final class Partition {
       AuditRecord audit = slice.getAudit().toBuilder().setSystemTime(systemTime).build();
       writer.put(Table.AUDIT, Keys.encode(systemTime), audit.toByteArray());
     }
-    context.reviews().writeReviews(systemTime, catalog.getReviewIndex(), writer);
+    context.reviews().writeReviews(systemTime, catalog, writer);
     return syncRows;
   }
 
@@ -108,7 +108,7 @@ public final class Partition {
     ApplyContext context = createContext(catalog, systemTime, writer);
     List<byte[]> syncRows =
         new SyncApplication(store, evaluator, catalog, context, slice).applyFromHeads();
-    context.reviews().writeReviews(systemTime, catalog.getReviewIndex(), writer);
+    context.reviews().writeReviews(systemTime, catalog, writer);
     return syncRows;
   }
 

@@ -1,7 +1,7 @@
 package com.cireda.ledger.core.partition;
 
+import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.LostIntervals;
-import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.AppliedAction;
 import com.cireda.ledger.core.model.DecidedAction;
@@ -190,11 +190,11 @@ final class ReviewCollector {
     return itemsByMember.isEmpty();
   }
 
-  void writeReviews(long systemTime, ReviewIndex index, KeyValueWriter writer) {
+  void writeReviews(long systemTime, Catalog catalog, KeyValueWriter writer) {
     itemsByMember.forEach((memberId, items) -> {
       var row = ReviewItems.newBuilder().setMemberId(memberId).setSystemTime(systemTime);
       if (environment.engineVersion() >= 3) {
-        ActionReviews.addItems(row, removeDuplicates(items), index, reader, writer);
+        ActionReviews.addItems(row, removeDuplicates(items), catalog, reader, writer);
       } else {
         row.addAllItems(removeDuplicates(items));
       }

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.view.ReviewView;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -34,7 +35,8 @@ final class RelatedReviews {
   private final List<StoredReview> reviews;
   private final FactHolders holders;
   private final long indexStartTime;
-  private final Map<String, Map<ByteString, ReviewItem>> unindexedByMember = new HashMap<>();
+  private final Map<String, ListMultimap<ByteString, ReviewItem>> unindexedByMember =
+      new HashMap<>();
 
   RelatedReviews(Snapshot snapshot, List<StoredReview> reviews) {
     this.snapshot = snapshot;
@@ -145,19 +147,16 @@ final class RelatedReviews {
     var found = new ArrayList<UnindexedReview>();
     if (review.getItem().getActionTime() < indexStartTime) {
       for (String holder : listOtherHolders(review)) {
-        ReviewItem reference =
-            unindexedByMember
-                .computeIfAbsent(holder, this::readUnindexedReviews)
-                .get(ByteString.copyFrom(ActionReviews.encodePrefix(holder, review.getItem())));
-        if (reference != null) {
-          found.add(new UnindexedReview(holder, reference.getReviewId()));
-        }
+        unindexedByMember
+            .computeIfAbsent(holder, this::readUnindexedReviews)
+            .get(ByteString.copyFrom(ActionReviews.encodePrefix(holder, review.getItem())))
+            .forEach(reference -> found.add(new UnindexedReview(holder, reference.getReviewId())));
       }
     }
     return found;
   }
 
-  private Map<ByteString, ReviewItem> readUnindexedReviews(String memberId) {
+  private ListMultimap<ByteString, ReviewItem> readUnindexedReviews(String memberId) {
     return ActionReviews.readUnindexedReviews(
         snapshot::readRows, snapshot.catalog().getPartition(memberId), memberId, 0, indexStartTime);
   }

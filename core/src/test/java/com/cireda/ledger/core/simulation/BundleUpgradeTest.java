@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,6 +120,38 @@ class BundleUpgradeTest {
     assertThat(scenario.listOpenReviews())
         .map(item -> item.explanation().changes().getFirst().after().getValue())
         .containsExactly(26.0);
+  }
+
+  @Test
+  void olderOfTwoInheritedReviewsIsUpdatedAfterTheNewerIsResolved() throws IOException {
+    var scenario = new ScenarioLedger(2, readRules("0.2.0"));
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "e lab loinc:33914-3 2 value=21; d fill rx:860975 5");
+    scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
+    IntConsumer correctResult =
+        revision -> {
+          scenario.ingestFacts(
+              "m", "e lab loinc:33914-3 2 value=2%d revision=%d".formatted(revision, revision));
+          scenario.syncDevice("tablet", List.of(), 0);
+        };
+    IntStream.of(2, 3).forEach(correctResult);
+    upgradeCluster(scenario);
+
+    for (int revision = 4; revision < 6; revision++) {
+      scenario
+          .ledger
+          .getReviews()
+          .resolveReview(
+              ROOT,
+              scenario.listOpenReviews().getLast().review().reviewId(),
+              "Called.",
+              OptionalLong.empty());
+      correctResult.accept(revision);
+
+      assertThat(scenario.listOpenReviews())
+          .map(item -> item.explanation().changes().getFirst().after().getValue())
+          .containsExactly(20.0 + revision);
+    }
   }
 
   static void upgradeCluster(ScenarioLedger scenario) {

@@ -1,4 +1,4 @@
-# CB1: A second import turned a retired package back into the earlier drug
+# U4: A second import turned a retired package back into the earlier drug
 
 **Who found it.** A model tester, while checking the second fix of OA1.
 

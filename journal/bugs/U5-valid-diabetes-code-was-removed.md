@@ -1,4 +1,4 @@
-# CB4: The check of the code lists removed a valid diabetes code
+# U5: The check of the code lists removed a valid diabetes code
 
 **Who found it.** A model tester, while checking the second fix of K11.
 
