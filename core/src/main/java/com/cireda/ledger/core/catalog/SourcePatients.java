@@ -77,7 +77,12 @@ public final class SourcePatients {
   }
 
   private static SourcePatient removeTimes(SourcePatient patient) {
-    return patient.toBuilder().clearUpdatedAt().clearFieldUpdatedAt().clearChangedAt().build();
+    return patient.toBuilder()
+        .clearUpdatedAt()
+        .clearFieldUpdatedAt()
+        .clearChangedAt()
+        .clearFutureReceivedAt()
+        .build();
   }
 
   void applyChange(

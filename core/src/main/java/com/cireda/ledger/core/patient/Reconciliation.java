@@ -6,11 +6,9 @@ import com.cireda.ledger.core.model.SourcePatient.DeathStatus;
 import com.cireda.ledger.core.patient.DemographicMatch.Agreement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -22,9 +20,7 @@ import java.util.stream.Stream;
 public final class Reconciliation {
   private static final int MAX_ACCEPTED_COUNT = 8;
   private static final int MAX_CORRECTION_COUNT = 16;
-  private static final long CLOCK_TOLERANCE_MICROS = TimeUnit.MINUTES.toMicros(5);
   private static final List<DemographicField> FIELDS = List.of(DemographicField.values());
-  private static final int VITAL_STATUS_INDEX = FIELDS.size();
 
   /** The member's past, which stands in for the statements that earlier releases did not keep. */
   public interface History {
@@ -53,6 +49,7 @@ public final class Reconciliation {
   private final Demographics.Builder member;
   private final Supplier<Stream<SourcePatient>> otherPatients;
   private final History history;
+  private final UpdateTimes times;
   private final boolean confirmed;
 
   /**
@@ -75,6 +72,7 @@ public final class Reconciliation {
     this.history = history;
     this.confirmed = confirmed;
     stated = statement.demographics();
+    times = new UpdateTimes(known, statement.statedAt());
   }
 
   /** Returns the fields in which the statement describes another person, if it does. */
@@ -110,11 +108,7 @@ public final class Reconciliation {
                             && !field.hasEqualValues(stated, known.getCurrent())))
             || (statement.vitalStatus() != VitalStatus.UNCHANGED
                 && statement.withdrawsDeath() == known.getCurrent().hasDeceasedAt());
-    if (isChange
-        && statedAt >= known.getChangedAt() - CLOCK_TOLERANCE_MICROS
-        && statedAt <= now + CLOCK_TOLERANCE_MICROS
-        && known.getFieldUpdatedAtList().stream()
-            .anyMatch(time -> time > now + CLOCK_TOLERANCE_MICROS)) {
+    if (isChange && times.isOutrankedByFutureTime(now)) {
       return Optional.of("an earlier statement is dated in the future");
     }
     return isUpdate
@@ -127,11 +121,12 @@ public final class Reconciliation {
   }
 
   public boolean isOutdated() {
-    return statement.statedAt().orElse(Long.MAX_VALUE) < known.getUpdatedAt();
+    return times.isOutdated();
   }
 
   public boolean hasLatestVitalStatus() {
-    return statement.vitalStatus() != VitalStatus.UNCHANGED && isLatest(VITAL_STATUS_INDEX);
+    return statement.vitalStatus() != VitalStatus.UNCHANGED
+        && times.isLatest(UpdateTimes.VITAL_STATUS_INDEX);
   }
 
   /** Returns whether the statement denies a death that it cannot reverse. */
@@ -150,49 +145,26 @@ public final class Reconciliation {
       } else {
         disputesDeath = reverseDeath(statedAt, systemTime);
       }
-      recordUpdate(VITAL_STATUS_INDEX);
+      times.recordField(UpdateTimes.VITAL_STATUS_INDEX, systemTime);
     }
-    if (statement.purpose() == Purpose.UPDATE && !isOutdated()) {
-      initializeUpdateTimes();
-      known.setUpdatedAt(computeUpdateTime(known.getUpdatedAt()));
+    if (statement.purpose() == Purpose.UPDATE) {
+      times.recordUpdate();
     }
     addAccepted(stated);
     return disputesDeath;
-  }
-
-  /** A later statement outranks this one only in the fields that it has. */
-  private boolean isLatest(int fieldIndex) {
-    return known.getFieldUpdatedAtCount() == 0
-        ? !isOutdated()
-        : statement.statedAt().orElse(Long.MAX_VALUE) >= known.getFieldUpdatedAt(fieldIndex);
-  }
-
-  private void recordUpdate(int fieldIndex) {
-    initializeUpdateTimes();
-    known.setFieldUpdatedAt(fieldIndex, computeUpdateTime(known.getFieldUpdatedAt(fieldIndex)));
-  }
-
-  private void initializeUpdateTimes() {
-    if (known.getFieldUpdatedAtCount() == 0) {
-      known.addAllFieldUpdatedAt(Collections.nCopies(VITAL_STATUS_INDEX + 1, known.getUpdatedAt()));
-    }
-  }
-
-  private long computeUpdateTime(long previous) {
-    return Math.max(statement.statedAt().orElse(previous), 1);
   }
 
   private void mergeFields(long systemTime) {
     Demographics before = member.build();
     var correction = SourcePatient.Correction.newBuilder().setSystemTime(systemTime);
     for (DemographicField field : FIELDS) {
-      if (field.isStated(stated) && isLatest(FIELDS.indexOf(field))) {
+      if (field.isStated(stated) && times.isLatest(FIELDS.indexOf(field))) {
         if (mergeField(field)) {
           addAccepted(before);
           field.setValue(correction.getValuesBuilder(), field.getValue(stated));
         }
         if (statement.purpose() == Purpose.UPDATE) {
-          recordUpdate(FIELDS.indexOf(field));
+          times.recordField(FIELDS.indexOf(field), systemTime);
         }
       }
     }

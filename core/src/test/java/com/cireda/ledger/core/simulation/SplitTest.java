@@ -373,8 +373,10 @@ class SplitTest {
 
     ledger.ledger.getSetup().grantUnscheduledAccess(device, "b", "urgent");
 
-    assertThat(ledger.ledger.getReads().listAudit(ROOT, "a", FIRST_PAGE).items())
-        .anyMatch(record -> record.getDetail().equals("urgent"));
+    for (String memberId : List.of("a", "b")) {
+      assertThat(ledger.ledger.getReads().listAudit(ROOT, memberId, FIRST_PAGE).items())
+          .anyMatch(record -> record.getDetail().equals("urgent"));
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
@@ -51,10 +52,42 @@ class StatementOrderTest {
     assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
   }
 
+  @Test
+  void reversalThatASlightlyFutureDeathOutranksNeedsASteward() {
+    ledger.putMember("a", MARY);
+    sendStatus(VitalStatus.DECEASED, NOW + HOUR / 15);
+
+    assertThat(sendStatus(VitalStatus.ALIVE, NOW)).isEqualTo(Status.CONTRADICTED);
+  }
+
+  @Test
+  void redeliveryUnderARetiredIdRestoresNoDeath() {
+    List.of("a", "b").forEach(id -> ledger.putMember(id, MARY));
+    sendStatus("b", VitalStatus.DECEASED, NOW - 3 * HOUR);
+    sendStatus("a", VitalStatus.DECEASED, NOW - 2 * HOUR);
+    ledger
+        .ledger
+        .getPatients()
+        .applyEvent(
+            ledger.sources.get("ehr"),
+            "ehr",
+            new IdentityEvent(IdentityEvent.Kind.MERGE, "a", "b", NOW - 2 * HOUR, ""),
+            false);
+    sendStatus("a", VitalStatus.ALIVE, NOW - HOUR);
+
+    sendStatus("b", VitalStatus.DECEASED, NOW - 3 * HOUR);
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
   private Status sendStatus(VitalStatus status, long statedAt) {
+    return sendStatus("a", status, statedAt);
+  }
+
+  private Status sendStatus(String patientId, VitalStatus status, long statedAt) {
     var statement =
         new PatientStatement(
-            List.of(new PatientStatement.Id("a", "")),
+            List.of(new PatientStatement.Id(patientId, "")),
             Purpose.REFERENCE,
             Demographics.getDefaultInstance(),
             status,

@@ -12,6 +12,7 @@ import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.Reconciliation;
+import com.cireda.ledger.core.patient.UpdateTimes;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
@@ -276,7 +277,7 @@ final class PatientPlan {
     if (reconciliation.hasLatestVitalStatus()
         && statement.withdrawsDeath()
         && known.getCurrent().hasDeceasedAt()) {
-      withdrawRetiredReports(known, demographics);
+      withdrawRetiredReports(statement, known, demographics);
     }
     boolean reversesOwnDeath =
         statement.withdrawsDeath()
@@ -322,7 +323,8 @@ final class PatientPlan {
   }
 
   /** The source sends nothing more under the ids that it has merged with this one. */
-  private void withdrawRetiredReports(SourcePatient.Builder known, Demographics.Builder member) {
+  private void withdrawRetiredReports(
+      PatientStatement statement, SourcePatient.Builder known, Demographics.Builder member) {
     for (String mergedId :
         new IdentityEvents(snapshot, sourceId)
             .listMergedIds(known.getIdentifier().getPatientId(), Long.MAX_VALUE)) {
@@ -332,8 +334,10 @@ final class PatientPlan {
           known.getCurrentBuilder().setDeceasedAt(member.getDeceasedAt());
         }
         retired.setDeathChangedAt(snapshot.asOf()).getCurrentBuilder().clearDeceasedAt();
-        putPatient(retired.build());
       }
+      new UpdateTimes(retired, statement.statedAt())
+          .recordField(UpdateTimes.VITAL_STATUS_INDEX, snapshot.asOf());
+      putPatient(retired.setIdentifier(toIdentifier(mergedId)).build());
     }
   }
 

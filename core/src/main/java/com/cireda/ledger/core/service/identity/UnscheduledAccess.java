@@ -80,7 +80,18 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
             .setAccessCount(recent.size() + 1);
       }
     }
-    return Transactions.addAudit(
-        proposal, snapshot, device, "unscheduledAccess", survivorId, reason);
+    boolean isMerged = !survivorId.equals(memberId);
+    Proposal audited =
+        Transactions.addAudit(
+            proposal, snapshot, device, "unscheduledAccess", isMerged ? "" : memberId, reason);
+    if (isMerged) {
+      // A split can return the visit to the requested member.
+      audited
+          .editSlice(snapshot.catalog().getPartition(""))
+          .getAuditBuilder()
+          .addMemberIds(memberId)
+          .addMemberIds(survivorId);
+    }
+    return audited;
   }
 }

@@ -1,0 +1,12 @@
+# CB1: A death dated minutes ahead silently outranked its reversal
+
+**Who found it.** A model tester, on the fix of HC10.
+
+**How it showed.** The living member had no alerts. A regression from the fix of HC10.
+
+**Cause.** The order counted as doubtful only while the stored time was over five minutes ahead.
+
+**Fix.** The arrival of a statement that is over a minute ahead is stored. A change dated between that arrival and its time is
+quarantined, whenever it arrives.
+
+**Test.** `StatementOrderTest#reversalThatASlightlyFutureDeathOutranksNeedsASteward`.
