@@ -10,7 +10,7 @@
 
 **Test.** `ReturningVoterTest.vouchWaitsWhileTheWitnessCouldConfirmACopyOfTheDisk`.
 
-## Why the remaining cost cannot be removed
+## What removing the remaining cost would take
 
 A voter that stops after another has died rejoins at any later time, [also if that one died a moment before](SA1-slow-graceful-restart.md).
 For the other order, let A stop gracefully with disk D and witness W, while the third voter T runs. Compare two runs:
@@ -20,7 +20,7 @@ For the other order, let A stop gracefully with disk D and witness W, while the 
 
 A and W have the same files and have received the same messages in both. If they serve in run 1, they lose the write in run 2. So of these three, only two can hold:
 rejoining after any time in run 1, a vouch that takes effect without the witness, and no loss in run 2. Release 0.2.0 gave up the last.
-Giving up the second would strand every cluster that loses a machine while it is stopped. The lease gives up the first, and only beyond 45 s.
+Giving up the second is possible, and was rejected: a cluster that loses a machine while it is stopped would then need the deletion of `log/clean-stop` besides the vouch. The lease gives up the first, and only beyond 45 s.
 
 Release 0.2.0 did not guarantee this order either: if W died instead of T, A needed a vouch. Two witnesses cannot repair that, because A could rejoin
 through one of them and then, from D, through the other.

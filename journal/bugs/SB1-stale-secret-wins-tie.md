@@ -6,6 +6,6 @@
 
 **Cause.** Of two groups of equal size, that of the first member served.
 
-**Fix.** Only a group that is already serving wins a tie. If neither is, both wait for the operator.
+**Fix.** Only a group that is already serving wins a tie. If neither is, both wait for the operator, since neither can tell which secret is current. The tester's script expects service in that state, and so still fails its second half.
 
 **Test.** `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`.
