@@ -14,6 +14,8 @@ corrects its times, a repeat of an earlier one is ignored, and anything else is 
 within 26 hours of its record's latest version. **Open:** delimited rows of a claims source, and the dropped lines of a multi-line
 row, are still ordered as instants. Those rows carry no order and have no directory entry, and a prefix retraction cannot be
 compared with the lines that it covers; no change was made for them.
+A model tester then showed two more (RB7): a list within the zones' difference after "no known allergy", and a change after a repeated new order.
+`Restatements` and `Reissues` keep revisions without their arrival, so they cannot tell their zone.
 
 **Test:** `VersionOrderTest`; `UncertainFactsTest.aResultOfARepeatedHourMayBeAnHourLater`; `RecordFilingTest`, the repeated hour.
-Expected to fail: `VersionOrderTest.aClaimsCorrectionAfterATimeZoneChangeIsAppliedOrFlagged`.
+Expected to fail: three tests in `VersionOrderTest`.

@@ -11,3 +11,6 @@ record on its first scale fails once 0.2.0 has added a revision. An identity eve
 differs by whole half hours, up to 14. A new unlink within that shift after a link of 0.1.0 can still seem older.
 
 **Test:** `ImportUpgradeTest`, on data that the unchanged releases wrote: the cases east and west of UTC, and the merge.
+
+**Open:** an ADT list does not restore an item that 0.1.0 deleted, if it follows by less than the shift of that deletion's revision. Restatements
+are compared without the shift. The next later list restores it. Expected to fail: `TwoUpgradesImportTest.aListFollowsADeletionWithAShiftedRevision`.

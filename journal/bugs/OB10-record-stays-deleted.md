@@ -6,7 +6,8 @@
 
 **Cause:** The stored deletion has no order, and 0.1.0 gave it the highest revision.
 
-**Fix:** A version that was current after the deletion arrived follows it. The correction stays quarantined, because the
+**Fix:** A version that was current after the deletion arrived follows it. Another that may follow a deletion of 0.1.0 is
+quarantined. The correction stays quarantined, because the
 deletion's MSH-7 was not stored.
 
 **Test:** `TwoUpgradesImportTest`, "a resource is created again after a deletion without a time".

@@ -217,7 +217,14 @@ class RecordFilingTest {
     importMessages(createMessage("ADT^A31", 2, list.formatted("716186003^No known allergy^SCT")));
     assertThat(feed.readFactField("@", "code")).containsExactly("b");
     assertThat(feed.readQuarantine()).isEmpty();
-    feed.importText("last.hl7", createMessage("ADT^A31", 4, list.formatted("a")));
+    assertThat(
+            feed.importText("last.hl7", createMessage("ADT^A31", 4, list.formatted("a")))
+                .exitCode())
+        .isEqualTo(1);
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("//b' is missing from a later list");
     assertThat(feed.readFactField("@", "code")).containsExactly("a", "b");
   }
 

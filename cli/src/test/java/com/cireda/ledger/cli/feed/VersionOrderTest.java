@@ -130,8 +130,35 @@ class VersionOrderTest {
                   + (zone.endsWith("Chicago") ? "09:00,first\n" : "09:30,second\n")));
     }
 
+    assertSecondAppliedOrFlagged("@");
+  }
+
+  @Test
+  @KnownIssue("K33")
+  void aListAfterNoKnownAllergyAndATimeZoneChangeIsAppliedOrFlagged() throws IOException {
+    setTimeZone("America/Chicago");
+    importRecords(feed, "010900 ADT^A08 a AL1 3=NKA");
+    setTimeZone("America/New_York");
+    importRecords(feed, "010915 ADT^A08 a AL1 3=second");
+
+    assertSecondAppliedOrFlagged("@a");
+  }
+
+  @Test
+  @KnownIssue("K33")
+  void aChangeAfterATimeZoneChangeAndARepeatedOrderIsAppliedOrFlagged() throws IOException {
+    String order = "010900 RDE a ORC 1=NW 2=1 / RXE 2=first";
+    setTimeZone("America/Chicago");
+    importRecords(feed, order);
+    setTimeZone("America/New_York");
+    importRecords(feed, order, "010915 RDE a ORC 1=XO 2=1 / RXE 2=second");
+
+    assertSecondAppliedOrFlagged("@a");
+  }
+
+  private void assertSecondAppliedOrFlagged(String memberId) {
     assertThat(
-            feed.readFactField("@", "code").getFirst().equals("second")
+            feed.readFactField(memberId, "code").contains("second")
                 || !feed.readQuarantine().isEmpty())
         .isTrue();
   }

@@ -62,6 +62,12 @@ class TwoUpgradesImportTest {
     assertThat(importCases(false, "open: an undated request.*")).isEmpty();
   }
 
+  @Test
+  @KnownIssue("O2")
+  void aListFollowsADeletionWithAShiftedRevision() throws IOException {
+    assertThat(importCases(false, "open: a list restores.*")).isEmpty();
+  }
+
   /** Returns the facts of the selected cases that do not have the expected ones. */
   private Map<String, String> importCases(boolean usesFrames, String titlePattern)
       throws IOException {

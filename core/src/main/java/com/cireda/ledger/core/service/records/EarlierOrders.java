@@ -13,7 +13,7 @@ record EarlierOrders(EarlierReleases releases, List<Fact> revisions) {
   Optional<Fact> findOriginal(String patientId) {
     return revisions.stream()
         .filter(stored ->
-            isOrder(stored)
+            stored.getType() == Fact.Type.MEDICATION_ORDER
                 && !ReusedNumbers.isChange(stored)
                 && stored.getPatientId().equals(patientId))
         .min(Comparator.comparingLong(Fact::getRevision));

@@ -291,7 +291,20 @@ final class RecordVersions {
     if (isRecreation(row)) {
       return Relation.NEWER;
     }
-    return isRepeat(row) ? Relation.OLDER : Relation.UNKNOWN;
+    boolean followsDeletion =
+        listRevisions().stream()
+            .filter(stored -> isFinalDeletion(stored, row))
+            .anyMatch(deletion ->
+                hasContent(row, stored -> stored.getSystemTime() > deletion.getSystemTime()));
+    return isRepeat(row) && !followsDeletion ? Relation.OLDER : Relation.UNKNOWN;
+  }
+
+  /** Release 0.1.0 stored a deletion without a time far above every dated version. */
+  private boolean isFinalDeletion(Fact stored, Fact row) {
+    return !isActive(stored)
+        && releases.isFromFirstRelease(stored)
+        && row.getFiling().getOrder().getDated()
+        && stored.getRevision() / 2 > row.getRevision();
   }
 
   /** Earlier releases stored the rejection of an undated fill as a cancellation, which is final. */
@@ -329,7 +342,7 @@ final class RecordVersions {
             .anyMatch(stored ->
                 stored.getRevision() == highestRevision
                     && releases.isFromEarlierRelease(stored)
-                    && stored.getSystemTime() < statedAt);
+                    && (stored.getSystemTime() < statedAt || isFinalDeletion(stored, row)));
   }
 
   /** Of one revision for two members, the one that was sent later corrects the patient. */
