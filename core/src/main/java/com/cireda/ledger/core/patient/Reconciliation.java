@@ -254,6 +254,9 @@ public final class Reconciliation {
       known.setDeathChangedAt(systemTime).setDeathReversedAt(systemTime);
     } else if (known.getCurrent().hasDeceasedAt()) {
       known.clearDeathChangedAt();
+      if (known.getDeathStatus() == DeathStatus.OVERRULED) {
+        known.setDeathReversedAt(systemTime);
+      }
     }
     known.clearDeathStatus().getCurrentBuilder().clearDeceasedAt();
     return denies && member.hasDeceasedAt();

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.SourcePatient;
 import java.util.Collections;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -41,6 +42,18 @@ public record UpdateTimes(SourcePatient.Builder known, OptionalLong statedAt) {
       known.setFutureReceivedAt(statedAt.getAsLong() > now + PRECISION_MICROS ? now : 0);
     }
     known.setFieldUpdatedAt(fieldIndex, computeTime(known.getFieldUpdatedAt(fieldIndex)));
+  }
+
+  /** Makes this statement the latest. Earlier ones stay outdated. */
+  public void lowerLaterTimes() {
+    long time = statedAt.orElseThrow();
+    List<Long> lowered =
+        known.getFieldUpdatedAtList().stream().map(stored -> Math.min(stored, time)).toList();
+    known
+        .setUpdatedAt(Math.min(known.getUpdatedAt(), time))
+        .clearFutureReceivedAt()
+        .clearFieldUpdatedAt()
+        .addAllFieldUpdatedAt(lowered);
   }
 
   void recordUpdate() {

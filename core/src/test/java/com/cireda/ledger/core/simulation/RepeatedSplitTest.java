@@ -3,10 +3,13 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
 import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
 import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
+import static com.cireda.ledger.core.simulation.IdentityLedger.addDeath;
 import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
+import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,6 +63,59 @@ class RepeatedSplitTest {
         }
       }
     }
+  }
+
+  @Test
+  void undoneMergeRestoresNoDeathThatWasRemovedBeforeIt() {
+    List.of("a", "b", "c", "d").forEach(id -> ledger.putMember(id, MARY));
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 5));
+    ledger.sendUpdate("ehr", "c", addDeath(MARY, 9));
+    ledger.putMember("d", addDeath(MARY, 7));
+    ledger.mergeMember("c", "b");
+    ledger.mergeMember("d", "b");
+    ledger.removeDeath("b");
+    ledger.sendUpdate("ehr", "c", MARY);
+    ledger.mergeMember("a", "b");
+
+    ledger.restoreMember("a");
+    ledger.restoreMember("c");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("c")).isEqualTo(MARY);
+  }
+
+  @Test
+  @KnownIssue("IB10")
+  void ownCorrectionOutlivesAnotherPersonsLaterOne() {
+    enrollChain();
+    ledger.mergeMember("a", "b");
+    ledger.sendUpdate("ehr", "a", withBirthDate("1960-03-04"));
+    ledger.sendUpdate("ehr", "c", withBirthDate("1970-03-04"));
+
+    ledger.splitMember(
+        "b", Stream.of("a", "c").flatMap(id -> listIdentifiers(id).stream()).toList(), "a");
+    ledger.restoreMember("c");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(withBirthDate("1960-03-04"));
+  }
+
+  @Test
+  @KnownIssue("IB11")
+  void secondStepOfASplitIntoANewMemberRestoresNoRemovedDeath() {
+    enrollChain();
+    ledger.sendUpdate("ehr", "c", addDeath(MARY, 5));
+    ledger.removeDeath("a");
+    ledger.mergeMember("a", "b");
+
+    ledger.splitMember("b", listIdentifiers("a"), "new");
+    ledger.splitMember("b", listIdentifiers("c"), "new");
+
+    assertThat(ledger.readDemographics("new")).isEqualTo(MARY);
+  }
+
+  private void enrollChain() {
+    people = Stream.of("a", "b", "c").map(Person::new).toList();
+    ledger.mergeMember("c", "a");
   }
 
   private void runStep(Random random, int step) {

@@ -107,6 +107,16 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
         .orElse(Set.of());
   }
 
+  /** Returns whether the member that this one is merged into has had a death ever since. */
+  boolean isParentDeceasedThroughout() {
+    String parentId = snapshot.getMember(memberId).getMergedInto();
+    long joinTime = findStartTime(member -> member.getMergedInto().equals(parentId));
+    return new MemberHistory(snapshot, parentId)
+        .streamVersions()
+        .takeWhile(version -> version.systemTime() >= joinTime)
+        .allMatch(version -> version.member().getDemographics().hasDeceasedAt());
+  }
+
   /** Returns the member's death, unless a source, a merge or a split gave it that. */
   OptionalLong findStewardDeath() {
     Demographics current = snapshot.getMember(memberId).getDemographics();

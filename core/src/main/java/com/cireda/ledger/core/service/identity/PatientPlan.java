@@ -271,7 +271,7 @@ final class PatientPlan {
               + "; a steward must confirm the statement or resolve the item");
     }
     if (orderError.isPresent()) {
-      known.clearUpdatedAt().clearFieldUpdatedAt();
+      new UpdateTimes(known, statement.statedAt()).lowerLaterTimes();
     }
     boolean isOutdated = reconciliation.isOutdated();
     if (reconciliation.hasLatestVitalStatus()

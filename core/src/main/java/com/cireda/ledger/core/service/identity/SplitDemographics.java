@@ -298,11 +298,7 @@ final class SplitDemographics {
     return placements.stream()
         .filter(placement -> placement.survivorId().equals(survivorId))
         // A steward's removal of the death changed only the member that it was merged into.
-        .filter(placement ->
-            snapshot
-                .getMember(placement.member().getMergedInto())
-                .getDemographics()
-                .hasDeceasedAt())
+        .filter(placement -> getHistory(placement.member()).isParentDeceasedThroughout())
         .flatMapToLong(placement -> getHistory(placement.member()).findStewardDeath().stream());
   }
 
