@@ -52,7 +52,7 @@ Fifteen single-line bugs were planted, each run on up to 150 seeds. Eleven faile
 among them a dropped link, schedule or cursor condition, no evaluation before revalidation, an import
 that reads past its entry, and a stale cache. One failed on seed 36 and one on seed 100, beyond the
 default 30 seeds, and two survived. `RareInterleavingTest` now has three of these four. The last needs a
-merged member to be revived and acted on before a lagging replica imports it, and is not covered.
+merged member to be revived and acted on before a lagging replica imports it, and is in `ReviewScenarioTest`.
 
 Not simulated: a read between a catalog's apply and its advance, writer queues within one gateway, and
 credentials.
