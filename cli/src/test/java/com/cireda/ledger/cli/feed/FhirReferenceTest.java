@@ -194,20 +194,20 @@ class FhirReferenceTest {
         .noneMatch(item -> item.required("cause").asText().contains("/o0 "));
   }
 
-  /** As JSON trees, these Medications exceed the heap. */
+  /** With a copy for each scope of a reference, these Medications exceed the heap. */
   @Test
   @Tag("slow")
   void medicationsDoNotAccumulateOnTheHeap() throws IOException, InterruptedException {
     feed.createSource("clinic");
     String medication =
         createMedication(METFORMIN)
-            .replace("}]", "}" + ", {\"code\": \"local\"}".repeat(40) + "]")
+            .replace("}]", "}" + (", {\"code\": \"" + "x".repeat(200) + "\"}").repeat(20) + "]")
             .strip();
     Path file = feed.writeFile("a.ndjson", createOrder("1", "@", "active"));
     Files.write(
         file,
         Lists.transform(
-            IntStream.range(0, 50_000).boxed().toList(),
+            IntStream.range(0, 30_000).boxed().toList(),
             index -> medication.replace("\"7\"", "\"" + index + "\"")),
         StandardOpenOption.APPEND);
 
