@@ -17,6 +17,7 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | A second rebill on one day | Script | Bug E4 |
 | A killed browser, trusted TLS, failover behind HAProxy | Tests | They hold. The trust that conda-forge's `certutil` writes is ignored by Debian's Chromium, so CI installs Debian's. |
 | Full storage in the browser | Test | Nothing is lost. Bug `full-storage-unexplained` |
+| Two tests that each failed once, on a repeated deletion and on announced conflicts | 30 and 16 repeats at a load average of 70 | No failure |
 | Slow links, 30-day placeholders, key rotation | Existing tests | They hold. |
 | `uncorrectedDevices` covers one page | Reading | The API says so, and the console joins all pages. |
 | One acknowledgement for a frame of several messages | Reading | It follows the commit of all of them, so none is lost. |

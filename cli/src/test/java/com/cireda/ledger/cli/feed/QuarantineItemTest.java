@@ -240,4 +240,11 @@ class QuarantineItemTest {
         "b." + extension, correction.replace("@a", "@b").replaceAll("2026-?03-?05\\b", "unknown"));
     assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
   }
+
+  @Test
+  void aRepeatedRowKeepsItsItemWhenItsFileGrows() throws IOException {
+    feed.importText("a.csv", HEADER + "Total\nTotal\n");
+    feed.importText("a.csv", HEADER + "Total\n@,1,lab,LOINC,33914-3,2026-03-05,24\nTotal\n");
+    assertThat(feed.readQuarantine()).hasSize(2);
+  }
 }
