@@ -10,7 +10,7 @@
 | An unscheduled access to a merged-away id | IB9 |
 | Merge chains recurse without a limit | A chain of 1,500 merges splits rightly in 2 s on three nodes. The limit of 5,000 counts whole chains. |
 | The brief's split at 400 facts, 90 versions and 30 tablets | Right on three nodes, with a death and a corrected birth date during the merge, and 30 abandoned syncs in a node that was paused across it |
-| A correction is lost if two members of a chain are both corrected | Not reproduced in 4,000 sequences of `RepeatedSplitTest`, which showed IB1 to IB5 |
+| A correction is lost if two members of a chain are both corrected | IB10; the search also showed IB1 to IB5 |
 | An inherited death skips the check of dates | IB7 |
 | An undone merge changes the date of death | IB6 |
 | Two abandoned syncs confirm a recall | IB8 |

@@ -1,4 +1,4 @@
-# CA5: A page of unlinked patients changes at the upgrade (open)
+# CA5: A page of unlinked patients ends elsewhere after the upgrade (not a bug)
 
 **Who found it.** A model tester, on the fix of V13.
 
@@ -6,7 +6,8 @@
 
 **Cause.** The fix of V13 ends pages differently, for every `asOf`.
 
-**Fix.** Not attempted. A model reviewer suggests keeping the four rounds of 0.2.0 for times before the upgrade, and counting only
-the charts that existed at the upgrade.
+**Fix.** None: 0.2.0 had no stable answer to preserve. A second model tester confirmed that on 0.2.0 alone. As of one time, later
+rows gave 25 different first pages, and with this report's data 300 later patients cut the page from 5 to 3. This release gave one
+answer.
 
-**Test.** None yet.
+**Test.** `EvaluationPropertiesTest#laterPatientsChangeNoPageOfUnlinkedOnes`.

@@ -85,7 +85,6 @@ class RepeatedSplitTest {
   }
 
   @Test
-  @KnownIssue("IB10")
   void ownCorrectionOutlivesAnotherPersonsLaterOne() {
     enrollChain();
     ledger.mergeMember("a", "b");
@@ -100,7 +99,6 @@ class RepeatedSplitTest {
   }
 
   @Test
-  @KnownIssue("IB11")
   void secondStepOfASplitIntoANewMemberRestoresNoRemovedDeath() {
     enrollChain();
     ledger.sendUpdate("ehr", "c", addDeath(MARY, 5));
@@ -111,6 +109,46 @@ class RepeatedSplitTest {
     ledger.splitMember("b", listIdentifiers("c"), "new");
 
     assertThat(ledger.readDemographics("new")).isEqualTo(MARY);
+  }
+
+  @Test
+  @KnownIssue("IB12")
+  void strangersCorrectionLeavesAlthoughAnotherSourceStillStatesItsValue() {
+    enrollChain();
+    ledger.sendUpdate("lab", "a", MARY);
+    ledger.sendUpdate("ehr", "c", withBirthDate("1970-03-04"));
+    ledger.sendUpdate("ehr", "a", withBirthDate("1960-03-04"));
+    ledger.sendUpdate("ehr", "c", MARY);
+
+    ledger.restoreMember("c");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(withBirthDate("1960-03-04"));
+  }
+
+  @Test
+  @KnownIssue("IB13")
+  void splitInTwoStepsKeepsAMergedMembersCorrection() {
+    enrollChain();
+    ledger.sendUpdate("ehr", "c", withBirthDate("1970-03-04"));
+    ledger.mergeMember("a", "b");
+
+    ledger.restoreMember("a");
+    ledger.splitMember("b", listIdentifiers("c"), "a");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(withBirthDate("1970-03-04"));
+  }
+
+  @Test
+  @KnownIssue("IB14")
+  void splitInTwoStepsKeepsTheDateOfDeath() {
+    enrollChain();
+    ledger.sendUpdate("lab", "b", addDeath(MARY, 5));
+    ledger.sendUpdate("ehr", "b", addDeath(MARY, 9));
+    ledger.mergeMember("b", "a");
+
+    listIdentifiers("b").forEach(id -> ledger.splitMember("a", List.of(id), "b"));
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(addDeath(MARY, 5));
   }
 
   private void enrollChain() {

@@ -7,9 +7,11 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.service.Snapshot;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Finds the name, birth date and sex that {@code member} has with only {@code retained} left. */
@@ -42,7 +44,33 @@ record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) 
       }
       version = previous;
     }
-    return field.getValue(version.member().getDemographics());
+    Demographics restored = version.member().getDemographics();
+    return field.getValue(
+        field.hasEqualValues(restored, member.getDemographics())
+            ? restored
+            : findLastCorrection(field, remaining, version.systemTime()).orElse(restored));
+  }
+
+  /** A correction made while the member was merged away has no version of the member. */
+  private Optional<Demographics> findLastCorrection(
+      DemographicField field, Set<Identifier> identifiers, long earliestTime) {
+    return listPatients(member.getIdentifiersList().stream().filter(identifiers::contains).toList())
+        .stream()
+        .flatMap(patient ->
+            patient.getCorrectionsList().stream()
+                .filter(correction ->
+                    correction.getSystemTime() >= earliestTime
+                        && field.isStated(correction.getValues())
+                        && isWithMember(patient.getIdentifier(), correction.getSystemTime())))
+        .max(Comparator.comparingLong(SourcePatient.Correction::getSystemTime))
+        .map(SourcePatient.Correction::getValues);
+  }
+
+  private boolean isWithMember(Identifier identifier, long asOf) {
+    return snapshot
+        .rewindTo(asOf)
+        .getHolder(identifier.getSourceId(), identifier.getPatientId())
+        .equals(snapshot.catalog().getDirectory().resolveMerges(member.getMemberId(), asOf));
   }
 
   private boolean isRetainedWrite(

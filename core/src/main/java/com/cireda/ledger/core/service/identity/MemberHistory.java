@@ -53,7 +53,7 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
           || snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty()) {
         return joinTime;
       }
-      if (holder.equals(targetId)) {
+      if (getDirectory().resolveMerges(holder, snapshot.asOf()).equals(targetId)) {
         return linkTime;
       }
       joinTime = linkTime;
