@@ -50,14 +50,18 @@ record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secr
     }
   }
 
+  /** With a full log no node is ready, although the log commits. */
+  static boolean canCheckTokens(NodeReport peer, long secretFingerprint) {
+    return (peer.getReady() || peer.getLogFull())
+        && peer.getSecretFingerprint() == secretFingerprint;
+  }
+
   private NodeAddress findReadyNode(List<NodeAddress> nodes) throws IOException {
     for (NodeAddress node : nodes) {
       NodeMonitor.Attachment attachment = monitor.findAttachment(node.id());
-      if (attachment != null) {
-        NodeReport report = NodeReport.parseFrom(attachment.content());
-        if (report.getReady() && report.getSecretFingerprint() == secretFingerprint) {
-          return node;
-        }
+      if (attachment != null
+          && canCheckTokens(NodeReport.parseFrom(attachment.content()), secretFingerprint)) {
+        return node;
       }
     }
     throw new IOException("it reaches no ready node");
