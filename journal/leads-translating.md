@@ -42,3 +42,9 @@ Imported with `--enroll` and `--watermark`, beside a current source of every kin
 
 The one member has a warfarin order that is over ten years old, and four messages are marked as test data. The four further ones are merges in files without a final line
 break, which an import that states a watermark takes for truncated (LA4). Their six members are then not enrolled.
+
+## Tests against the code before their fixes
+
+The feed tests were run on 0.2.0 (5bf3ff79) and on two later commits (503c3ba8, 16991926). Of the 94 cases of `record-histories.txt`, 81 gave other facts on at least one, and one
+stopped the import. The other 12 passed on all three; most guard what already worked. So did 5 of the 23 closed cases of `upgrade-histories.txt`, on 16991926.
+One of those, the text allergy, replaces `FhirReaderTest`'s check of the former reading, which the reader no longer computes. It fails if the ledger does not match `uncoded`.

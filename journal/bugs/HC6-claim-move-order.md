@@ -9,3 +9,4 @@
 **Fix:** The revisions of two patients are compared whenever one arrives.
 
 **Test:** `DisputedRecordTest.equalServicesOfTwoPatientsStayAndAreFlagged`.
+The tester's script still fails: it asks for `cannotAssess`, and no rule of its member depends on the disputed claim.
