@@ -60,8 +60,7 @@ class FileFaultTest {
           "MANIFEST-[0-9]+",
           "CURRENT",
           "OPTIONS-[0-9]+",
-          "opened",
-          "digests");
+          "opened");
   private static final Pattern REFUSAL_PATTERN =
       Pattern.compile("has no other copy|empty or damaged|waits? for recovery: ");
 

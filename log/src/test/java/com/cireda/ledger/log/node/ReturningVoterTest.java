@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -162,9 +163,12 @@ class ReturningVoterTest {
   @Tag("slow")
   void voterThatStoppedBesideADeadOneRejoinsAfterTheLease(int deadSeconds) throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3, 3).startAll()) {
-      Map<String, Receipt> expected = writeEntries(cluster.getLog(2), "entry", 50);
+      var expected = new HashMap<>(writeEntries(cluster.getLog(2), "entry", 50));
       cluster.crashNodes(0);
-      Thread.sleep(Duration.ofSeconds(deadSeconds));
+      if (deadSeconds > 0) {
+        expected.putAll(writeEntries(cluster.getLog(2), "not on n0-", 50));
+        Thread.sleep(Duration.ofSeconds(deadSeconds));
+      }
       cluster.stopNode(1);
       Thread.sleep(Duration.ofSeconds(46));
 
