@@ -9,3 +9,5 @@
 **Fix:** Such a field stops the file only if its row has another number of fields than the header, or one of its lines is a row: it translates, or it has every column and repeats a value of the enclosing row. An invalid row that shares no value with the row that swallowed it reads as text.
 
 **Test:** `DelimitedReaderTest.readsAQuotedFieldWithAsManySeparatorsAsARow`, `QuarantineItemTest.aQuotedNoteWithManySeparatorsIsNoError`.
+
+Expected to fail: `DelimitedReaderTest#refusesAQuoteThatIncludesAnInvalidRowWithNoSharedValue`.

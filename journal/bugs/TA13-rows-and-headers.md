@@ -9,3 +9,5 @@
 **Fix:** A valid row above the header is loaded, and a later header replaces the first. An invalid row above the header still counts as a title.
 
 **Test:** `DelimitedReaderTest.readsAValidRowAboveTheHeader` and `readsEachRowUnderTheHeaderBeforeIt`.
+
+Expected to fail: `DelimitedReaderTest#reportsAnInvalidRowAboveTheHeader`.

@@ -21,6 +21,7 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,6 +32,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -420,5 +422,18 @@ class TabletTest {
   private static Action createOtherAction(long sequence) {
     return new Action(
         sequence, "m-1", "p-1", "m-1:other", 1, "accept", StubLedger.START, null, null, null);
+  }
+
+  @Test
+  @KnownIssue("LA20")
+  void detectsAChangedByteInAnActionFile() throws IOException {
+    long sequence = recordDecisions(1).getFirst().sequence();
+    Path tabletDirectory = directory.resolve("tablet");
+    Path file = tabletDirectory.resolve(String.format(Locale.ROOT, "action-%019d.json", sequence));
+    byte[] content = Files.readAllBytes(file);
+    content[new String(content, ISO_8859_1).indexOf("m-1")] = 'n';
+    Files.write(file, content);
+    assertThatThrownBy(() -> new FileTabletStorage(tabletDirectory).loadState())
+        .isInstanceOf(RuntimeException.class);
   }
 }

@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -277,5 +278,27 @@ class DelimitedReaderTest {
     assertThat(translateText(text).getEffective())
         .extracting(Observation::patientId)
         .containsExactly("p-0", "p-1", "p-2");
+  }
+
+  @Test
+  @KnownIssue("TA13")
+  void reportsAnInvalidRowAboveTheHeader() throws IOException {
+    assertThat(translateText("p-0,r-0,1,lab,LOINC,2823-3,4,2026-02-30,K\n" + CLEAN).errors())
+        .singleElement()
+        .asString()
+        .startsWith("1: validFrom '2026-02-30' is not a date");
+  }
+
+  @Test
+  @KnownIssue("LA12")
+  void refusesAQuoteThatIncludesAnInvalidRowWithNoSharedValue() {
+    String text =
+        """
+        patientId,recordId,type,system,code,display,validFrom
+        a,1,lab,L,1,"Amlodipine,2026-03-05
+        c,,vital,X,3,Needle 1/2",2026-03-07
+        """;
+    assertThatThrownBy(() -> translateText(text))
+        .hasMessageContaining("line 2: a quote is not closed");
   }
 }

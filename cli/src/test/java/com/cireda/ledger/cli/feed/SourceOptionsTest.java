@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,5 +44,19 @@ class SourceOptionsTest {
             "--url=https://" + host + ":1",
             "--ca-file=" + caFile)
         .resolveSpoolDirectory();
+  }
+
+  @Test
+  @KnownIssue("TA1")
+  void theDefaultSpoolFollowsTheClusterToAnotherUrlWithACaBundle() throws IOException {
+    // Both certificates are the same cluster's authority, so the bundle is unambiguous.
+    String bundle = createAuthority("first").repeat(2);
+    String home = System.setProperty("user.home", directory.toString());
+    try {
+      Path spool = resolveSpool("n1", bundle);
+      assertThat(resolveSpool("n2", bundle)).isEqualTo(spool);
+    } finally {
+      System.setProperty("user.home", home);
+    }
   }
 }
