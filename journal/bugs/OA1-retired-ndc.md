@@ -13,3 +13,4 @@ packages they had, so a package of such a code that is newer than the release re
 
 **Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`, `#retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`
 and `#packageThatIsCorrectedToMatchItsProductChanges`.
+Expected to fail: `RxNormImporterTest#unlistedPackageOfAReusedProductCodeIsNotTheEarlierDrug`.

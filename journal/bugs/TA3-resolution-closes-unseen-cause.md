@@ -12,3 +12,4 @@ precedes the commit, so a cause in the milliseconds between them is resolved too
 
 **Test.** `ReviewScenarioTest#resolutionOfAReviewThatChangedAfterItWasReadIsRefused` and
 `LostUpdateTest#exactlyOneOfConcurrentResolutionsSucceeds`.
+Expected to fail: `ReviewScenarioTest#resolutionWithoutAsOfClosesNoUnseenCause`.

@@ -20,3 +20,4 @@ Retracting a cited fact that is not loaded withdraws the recommendation, but rai
 
 **Test.** `OversizeChartUpgradeTest`, `EvaluationScenarioTest#newRuleVersionKeepsARecommendationThatItWouldHaveIssued` and
 `ReleasedChartTest#millionReadings`.
+Expected to fail: `OversizeChartUpgradeTest#retractionOfEvidencePastTheLimitsRaisesAReview`.

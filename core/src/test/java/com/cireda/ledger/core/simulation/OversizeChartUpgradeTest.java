@@ -1,10 +1,12 @@
 package com.cireda.ledger.core.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -43,6 +45,29 @@ class OversizeChartUpgradeTest {
     assertThat(scenario.formatStanding("m", "heart-failure-weight")).isEqualTo("none");
     assertThat(scenario.readAdvice("m").cannotAssess())
         .anyMatch(item -> item.ruleId().equals("heart-failure-weight"));
+  }
+
+  @Test
+  @KnownIssue("U1")
+  void retractionOfEvidencePastTheLimitsRaisesAReview() throws IOException {
+    var scenario = new ScenarioLedger(1, BundleUpgradeTest.readRules("0.1.0"));
+    scenario.enrollMember("m");
+    scenario.ingestFacts("m", "h condition icd:I50.9 90");
+    ingestOldWeights(scenario);
+    scenario.ingestFacts(
+        "m", "a vital loinc:29463-7 2 value=80 unit=kg; b vital loinc:29463-7 1 value=84 unit=kg");
+    checkState(scenario.formatStanding("m", "heart-failure-weight").contains("+b"));
+    BundleUpgradeTest.upgradeCluster(scenario);
+    var reply = scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
+    checkState(
+        reply.results().stream()
+            .anyMatch(
+                result -> result.action().getRecommendationId().endsWith("heart-failure-weight")));
+
+    scenario.ingestFacts("m", "b vital loinc:29463-7 1 retracted revision=2");
+
+    checkState(scenario.formatStanding("m", "heart-failure-weight").equals("none"));
+    assertThat(scenario.listOpenReviews()).hasSize(1);
   }
 
   private static void ingestOldWeights(ScenarioLedger scenario) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.CodeMap;
@@ -15,6 +16,7 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -106,6 +108,24 @@ class ReviewScenarioTest {
 
     reviews.resolveReview(ROOT, reviewId, "Called.", OptionalLong.of(scenario.getTime()));
     assertThat(scenario.listOpenReviews()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("TA3")
+  void resolutionWithoutAsOfClosesNoUnseenCause() {
+    acceptAlerts();
+    String reviewId =
+        sendAndReadNotices("m", EGFR + "value=26 revision=2").getFirst().review().reviewId();
+    var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
+
+    var _ =
+        catchThrowable(() ->
+            scenario
+                .ledger
+                .getReviews()
+                .resolveReview(ROOT, reviewId, "Harmless.", OptionalLong.empty()));
+
+    assertThat(scenario.listOpenReviews()).hasSize(1);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.DrugTable.Composition;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -122,6 +123,19 @@ class RxNormImporterTest {
           .isNotNull()
           .isEqualTo(imported.findComposition(current));
     }
+  }
+
+  @Test
+  @KnownIssue("OA1")
+  void unlistedPackageOfAReusedProductCodeIsNotTheEarlierDrug() throws IOException {
+    Terminology earlier = Terminology.decode(importFiles());
+    files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|01111222299|||\n");
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    assertThat(merged.findComposition(new Code(Code.NDC, "01111222298")))
+        .isNotEqualTo(earlier.findComposition(new Code(Code.NDC, "01111222201")));
   }
 
   @Test
