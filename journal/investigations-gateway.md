@@ -20,7 +20,8 @@ K74, K76, K78 to K87 and K100 concern runs at a larger scale, or other parts, an
 
 ## Reproductions after the fixes
 
-G1 to G19, C11, C14, C15, E20, H5, GA1 and GA3 pass, and so does G13 with `--literal`. A copy of GA4 that expects 401 and a `confirmedAt` passes.
+G1 to G19, C11, C14, C15, E20, H5, I5, GA1, GA3, GA5 and GA6 pass. So do G13 with `--literal`, G12 on three nodes, G17 with 450 requests, C11 with `--no-sync`,
+and a copy of G9 with control characters, 300 members and smaller batches. A copy of GA4 that expects 401 and a `confirmedAt` passes.
 
 I11 with 100 splits passed once. In the run before it, which shared its cores with 6,000 tablets, no node exited, but the restarted one was not ready within 180 s.
 
