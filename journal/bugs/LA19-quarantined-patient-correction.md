@@ -9,3 +9,5 @@
 **Fix:** An item also names up to four records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and adjusted or numbered rows, if the record's id is readable. A claims source has no such directory, and a number that several patients' reports share is ignored.
 
 **Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`.
+
+Expected to fail: `QuarantineItemTest#aCorrectionInAClaimsSourceNamesTheEarlierPatientToo`.

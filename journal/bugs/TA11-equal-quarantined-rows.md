@@ -9,3 +9,5 @@
 **Fix:** A repeat within a file has its ordinal in its id; its line would change as the file grows. Replayed alone, such a rebill cannot be told from a resend, so it flags its patient; importing the file again restores the fill. A resumed import does not know the rows before its checkpoint.
 
 **Test:** `RepeatedImportTest.aReplayFlagsARebillThatEqualsItsBill`.
+
+Expected to fail: `RepeatedImportTest#aResumedImportQuarantinesARepeatOfARowBeforeItsCheckpoint`.

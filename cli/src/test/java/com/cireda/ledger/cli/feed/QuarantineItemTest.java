@@ -9,6 +9,7 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -239,6 +240,17 @@ class QuarantineItemTest {
     feed.importText(
         "b." + extension, correction.replace("@a", "@b").replaceAll("2026-?03-?05\\b", "unknown"));
     assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
+  }
+
+  @Test
+  @KnownIssue("LA19")
+  void aCorrectionInAClaimsSourceNamesTheEarlierPatientToo() throws IOException {
+    feed.createSource("claims");
+    String header = "revision," + HEADER;
+    feed.importText("a.csv", header + "1,@a,r,lab,LOINC,33914-3,2026-03-05,24\n").requireSuccess();
+    feed.importText("b.csv", header + "2,@b,r,lab,LOINC,33914-3,unknown,24\n");
+
+    assertThat(readItemField("patientIds")).containsExactlyInAnyOrder("@b", "@a");
   }
 
   @Test

@@ -12,11 +12,14 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -137,6 +140,23 @@ class RepeatedImportTest {
             "quarantine replay", "--enroll", "--mapping", mapping, "--date-format=MM/dd/yyyy")
         .requireSuccess();
     assertThat(feed.readQuarantine()).singleElement().asString().contains("after its retraction");
+  }
+
+  @Test
+  @KnownIssue("TA11")
+  void aResumedImportQuarantinesARepeatOfARowBeforeItsCheckpoint() throws IOException {
+    feed.createSource("claims");
+    Path rows = writeLongFile();
+    String invalidRow = Files.readAllLines(rows).get(1);
+    Files.writeString(rows, invalidRow + "\n", StandardOpenOption.APPEND);
+    interruptImport("--date-format=MM/dd/yyyy", rows);
+    String errorOutput = feed.runCommand("import", "--date-format=MM/dd/yyyy", rows).errorOutput();
+    if (!errorOutput.contains("Resuming after")) {
+      throw new IllegalStateException(
+          "the import did not resume from a checkpoint: " + errorOutput);
+    }
+
+    assertThat(feed.readQuarantine()).hasSize(2);
   }
 
   @ParameterizedTest

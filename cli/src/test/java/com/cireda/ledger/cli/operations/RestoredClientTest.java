@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.DeviceClient;
+import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.FileTabletStorage;
@@ -15,9 +17,12 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -124,6 +129,24 @@ class RestoredClientTest {
         .requireSuccess();
     assertThat(readWatermark()).startsWith("2026-03-04");
     assertThat(sendWatermark(isListener, 5)).startsWith("2026-03-05");
+  }
+
+  @Test
+  @KnownIssue("OB1")
+  void anHttpFeedsWatermarkDoesNotPassTheLostFacts() throws IOException {
+    sendHttpWatermark("2026-03-01T00:00:00Z");
+    cluster.createBackup();
+    cluster.sendEgfr("a", 2);
+    sendHttpWatermark("2026-03-02T00:00:00Z");
+    cluster.restoreBackup();
+    sendHttpWatermark("2026-03-03T00:00:00Z");
+
+    assertThat(readWatermark()).startsWith("2026-03-01");
+  }
+
+  private void sendHttpWatermark(String watermark) {
+    new FeedClient(cluster.getTransport(), "lab", cluster.getAdmin().getSourceToken("lab"))
+        .sendBatch(ObservationBatch.of(List.of(), Instant.parse(watermark)));
   }
 
   /** Returns the watermark that the source has afterwards. */
