@@ -3,14 +3,19 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.PatientCheck;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A competing write commits before every attempt of a request. */
@@ -41,6 +46,43 @@ class PatientRaceTest {
         });
     sendFact(contended, "a", List.of(new PatientCheck(0, MARY, () -> "row")));
     assertThat(writeCount).isBetween(2, 10);
+  }
+
+  @Test
+  @KnownIssue("K63")
+  void concurrentRequestsDoNotExceedTheVisitLimit() {
+    int visitCount = Schedule.MAX_MEMBER_ROW_COUNT / 2 + 1;
+    tryPutVisits(
+        connectWithRival(() -> tryPutVisits(ledger.ledger, "first", visitCount)),
+        "second",
+        visitCount);
+
+    var snapshot = ledger.readSnapshot();
+    assertThat(
+            snapshot
+                .catalog()
+                .getSchedule()
+                .countMemberRows(snapshot.getMember("a"), snapshot.asOf()))
+        .isEqualTo(visitCount);
+  }
+
+  private static void tryPutVisits(Ledger gateway, String clinicianId, int visitCount) {
+    var visit =
+        Visit.newBuilder()
+            .setMemberId("a")
+            .setClinicianId(clinicianId)
+            .setStart(IdentityLedger.NOW + IdentityLedger.HOUR);
+    List<Visit> visits =
+        IntStream.range(0, visitCount)
+            .mapToObj(index -> visit.setVisitId(clinicianId + index).build())
+            .toList();
+    try {
+      gateway.getSetup().putVisits(Principal.ROOT, visits);
+    } catch (LedgerException refusal) {
+      if (refusal.getCode() != LedgerException.Code.REQUEST_TOO_LARGE) {
+        throw refusal;
+      }
+    }
   }
 
   private Ledger connectWithRival(Runnable rivalWrite) {

@@ -4,6 +4,7 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -194,6 +195,23 @@ class AccessRecordTest {
             node.get("/v1/audit?memberId=previewed-twice&limit=10000", ADMIN)
                 .listTexts("/records", "operation"))
         .contains("previewChange");
+  }
+
+  @Test
+  @KnownIssue("G15")
+  void readOfAnArchivedMessageWithoutPatientIdsIsInItsMembersTrail() {
+    var patient = new TestPatient(node, "no-patient-ids");
+    node.post(
+        "/v1/sources/no-patient-ids-lab/observations",
+        patient.labToken,
+        "{'observations': [], 'archive': [{'messageId': 'm', 'content': 'MSH|^~\\\\&|||||202603050900||SIU^S12|m|P|2.5.1\\rSCH|1\\rPID|1||no-patient-ids'}]}");
+
+    node.get("/v1/sources/no-patient-ids-lab/archived-messages", ADMIN);
+
+    assertThat(
+            node.get("/v1/audit?memberId=no-patient-ids&limit=10000", ADMIN)
+                .listTexts("/records", "operation"))
+        .contains("listArchivedMessages");
   }
 
   @Test

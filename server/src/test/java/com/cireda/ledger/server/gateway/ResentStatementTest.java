@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -24,5 +25,30 @@ class ResentStatementTest {
     assertThat(node.postWithKey(path, ADMIN, body.formatted("deceased"), "report").json())
         .isEqualTo(report.json());
     assertThat(node.get("/v1/members/resent-death", ADMIN).json().has("deceasedAt")).isFalse();
+  }
+
+  @Test
+  @KnownIssue("G24")
+  void delayedAttemptOfARefusedWriteIsNotApplied(TestNode node) {
+    new TestPatient(node, "refused-holder");
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': 'refused-write', 'name': 'Ann Doe', 'birthDate': '1950', 'sex': 'female'}]}");
+    String body =
+        """
+        {"members": [{"memberId": "refused-write", "name": "Ann Renamed", "birthDate": "1950", "sex": "female",
+          "identifiers": [{"sourceId": "refused-holder-lab", "patientId": "refused-holder"}]}]}
+        """;
+    node.tryPostWithKey("/v1/members", ADMIN, body, "refused")
+        .assertProblem(409, "identifierTaken");
+    node.post(
+        "/v1/identity/merges",
+        ADMIN,
+        "{'changeId': 'refused-write', 'fromMemberId': 'refused-holder', 'intoMemberId': 'refused-write', 'reason': 'Same person'}");
+
+    node.tryPostWithKey("/v1/members", ADMIN, body, "refused");
+
+    assertThat(node.get("/v1/members/refused-write", ADMIN).getText("/name")).isEqualTo("Ann Doe");
   }
 }

@@ -112,7 +112,11 @@ final class TestNode implements AutoCloseable {
   }
 
   Response postWithKey(String uri, String token, String json, String idempotencyKey) {
-    return requireOk(sendUnchecked("POST", uri, token, json, "Idempotency-Key", idempotencyKey));
+    return requireOk(tryPostWithKey(uri, token, json, idempotencyKey));
+  }
+
+  Response tryPostWithKey(String uri, String token, String json, String idempotencyKey) {
+    return sendUnchecked("POST", uri, token, json, "Idempotency-Key", idempotencyKey);
   }
 
   Response tryPost(String uri, String token, String json) {
