@@ -12,3 +12,4 @@ optional `patientIds`, which the importer takes from PID-3 without a look-up, be
 that 0.2.0 archived, or that a program sends without ids, are opaque text, so their reads stay in the whole trail only.
 
 **Test.** Three cases of `AccessRecordTest`, and `ImportSafetyTest#readOfAnArchivedMessageIsInItsMembersTrail`.
+Expected to fail: `AccessRecordTest#readOfAnArchivedMessageWithoutPatientIdsIsInItsMembersTrail`.
