@@ -1,7 +1,7 @@
 # Faults of files: the leads that were followed
 
 `FileFaultTest` kills one, two or three nodes and starts them with one of six faults on one of 17 kinds of file. By default it runs four
-seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all, which has not been done yet. `BackupFaultTest` empties, shortens and corrupts every file of a backup.
+seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 303 of the 306 pairs, in parts (`-Dfaults.firstRound`), showed no failure; the last 3 for two nodes and the file `stores/digests` were not run. `BackupFaultTest` empties, shortens and corrupts every file of a backup.
 
 | Lead | Result |
 |---|---|
