@@ -26,7 +26,7 @@ was compared with this release alone. None of 832 as-of answers changed.
 | An order whose original went to 0.1.0, which reads none, kept the start of its change, or its stop hid a new order | Addressed with OB7 and OB9; a test covers the start. |
 | A resource that was created again before 0.1.0 imported its deletion | Now flagged (OB10). |
 | A hold of 0.1.0; a list shortly after a shifted deletion | Open: OB16, O2 |
-| An undated denial that an earlier release read as a fill, repeated after the paid claim, retracts it | Undated versions are ordered by arrival. Repeat the old files before importing new ones. |
+| An undated denial that an earlier release read as a fill, repeated after the paid claim, retracts it | Open: R21. Undated versions are ordered by arrival. Repeat the old files before importing new ones. |
 | A patient's new name, or the reversal of a death, after 0.1.0 | Not investigated here. |
 
 ## The sample files
