@@ -1,6 +1,6 @@
 # A changed byte in the Java tablet's files is not detected
 
-**Who found it:** a model fixer.
+**Who found it:** a model.
 
 **How it showed:** An action file with one changed byte in an id loads without an error.
 
