@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One source of extreme input, with a member for each patient that the test enrols. */
+/** One source of {@link LopsidedInputTest}, with a member for each patient that the test enrols. */
 final class LopsidedFeed {
   private final RecordingClient client;
   private final Feed feed;
