@@ -1,13 +1,11 @@
-# A connector's watermark passed the facts that a restore had lost
+# A watermark passed the facts that a restore had lost
 
 **Who found it:** a model tester.
 
 **How it showed:** After the next heartbeat or daily import, a member without the lost result read as clear.
 
-**Cause:** Neither connector knew of the restore, and neither can resend by itself.
+**Cause:** A sender does not know of the restore, and the cluster accepted its next watermark. A first fix in the connectors missed HTTP feeds and sources that the backup lacks.
 
-**Fix:** A source shows `restoredAt`, and the connectors then send their watermark with a quarantine item that holds it. It costs one `quarantine resolve` per source and restore, also if nothing was lost. A record in the state directory was rejected, since a restore creates a new one. HTTP feeds must resend by themselves, and a source that the backup lacks gets no item.
+**Fix:** The entry that records the restore opens a quarantine item for every source, which holds its watermark. Each source that is first registered later gets one too: the backup has no trace of a lost source, and a scheduled `import --kind` registers it again by itself, possibly months later. The connectors' own items and the exception for Bulk Data exports are gone; an old export would have released the hold too early. It costs one resolution per source and restore, also if nothing was lost or the source is new.
 
-**Test:** `RestoredClientTest.aWatermarkIsHeldUntilTheLostFactsAreResent`.
-
-Expected to fail: `RestoredClientTest#anHttpFeedsWatermarkDoesNotPassTheLostFacts`.
+**Test:** `RestoredClientTest.aWatermarkIsHeldUntilTheLostFactsAreResent`, `anHttpFeedsWatermarkDoesNotPassTheLostFacts` and `theWatermarkOfASourceThatTheBackupLacksIsHeld`.

@@ -1277,9 +1277,6 @@ components:
         mayEnroll: {const: true}
         quarantinedCount: {type: integer}
         statedWatermark: {$ref: "#/components/schemas/Time", description: Present while a quarantine item holds the watermark below it.}
-        restoredAt:
-          $ref: "#/components/schemas/SystemTime"
-          description: Present from a restore until the source states a later watermark. It must first resend everything since its watermark.
     SourcePatientId:
       type: object
       required: [patientId]

@@ -124,6 +124,8 @@ final class RestoreCommand implements Callable<Integer> {
         keepsTokens
             ? "Then repeat every revocation, change of role, reassignment and key rotation that was made after the backup."
             : "Then register each device, source and user again, which returns its new token.");
+    output.println(
+        "Each source's watermark is held: have it resend what it sent after the backup, then resolve its item (see cireda quarantine).");
   }
 
   /** Without its mapping, a source's next import would use the built-in one. */

@@ -99,15 +99,9 @@ public final class ImportCommand implements Callable<Integer> {
               + plan.files().size()
               + " files could not be read to the end, so the watermark is unchanged");
     }
-    if (watermark == null && completeThrough != null) {
-      // The export continues from the source's watermark, so it has whatever a restore lost.
-      session.feed().sendWatermark(completeThrough);
-    } else {
-      Optional.ofNullable(completeThrough)
-          .or(importer::findWatermark)
-          .flatMap(session::sendWatermark)
-          .ifPresent(item -> messages.println("The watermark is held by " + item));
-    }
+    Optional.ofNullable(completeThrough)
+        .or(importer::findWatermark)
+        .ifPresent(session.feed()::sendWatermark);
     QuarantineCommand.printSourceStatus(session, output);
     return importer.hasQuarantined() ? 1 : 0;
   }

@@ -155,6 +155,11 @@ public final class QuarantineCommand {
             + (quarantinedCount == 0
                 ? ""
                 : "; " + quarantinedCount + " records are quarantined (see cireda quarantine)"));
+    if (status.has("statedWatermark")) {
+      output.println(
+          "A quarantine item holds the watermark below the stated "
+              + status.get("statedWatermark").asText());
+    }
   }
 
   /** An item that another client quarantined may have no content. */

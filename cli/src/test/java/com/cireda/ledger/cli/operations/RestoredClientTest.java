@@ -9,6 +9,7 @@ import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.FileTabletStorage;
@@ -17,7 +18,6 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -132,7 +132,6 @@ class RestoredClientTest {
   }
 
   @Test
-  @KnownIssue("OB1")
   void anHttpFeedsWatermarkDoesNotPassTheLostFacts() throws IOException {
     sendHttpWatermark("2026-03-01T00:00:00Z");
     cluster.createBackup();
@@ -140,13 +139,59 @@ class RestoredClientTest {
     sendHttpWatermark("2026-03-02T00:00:00Z");
     cluster.restoreBackup();
     sendHttpWatermark("2026-03-03T00:00:00Z");
-
     assertThat(readWatermark()).startsWith("2026-03-01");
+
+    cluster.sendEgfr("a", 2);
+    resolveItemsAsSource("lab");
+    cluster.getAdmin().putSource("lab", Source.of("lab"));
+    assertThat(readWatermark()).startsWith("2026-03-03");
+    sendHttpWatermark("2026-03-04T00:00:00Z");
+    assertThat(readWatermark()).startsWith("2026-03-04");
+
+    cluster.createBackup();
+    cluster.restoreBackup();
+    sendHttpWatermark("2026-03-05T00:00:00Z");
+    assertThat(readWatermark()).startsWith("2026-03-04");
+  }
+
+  @Test
+  void theWatermarkOfASourceThatTheBackupLacksIsHeld() throws IOException {
+    cluster.createBackup();
+    assertThat(importPharmacyWatermark()).contains("complete through 2026-03-01");
+    cluster.restoreBackup();
+
+    assertThat(importPharmacyWatermark()).contains("has no watermark", "holds the watermark");
+    resolveItemsAsSource("pharmacy");
+    assertThat(importPharmacyWatermark()).contains("complete through 2026-03-01");
+  }
+
+  private String importPharmacyWatermark() {
+    return CommandResult.runCommand(
+            "import",
+            "--dir",
+            cluster.getDirectory(),
+            "--source=pharmacy",
+            "--kind=pharmacy",
+            "--watermark=2026-03-01T00:00:00Z")
+        .output();
+  }
+
+  private void resolveItemsAsSource(String sourceId) {
+    List<String> itemIds =
+        cluster
+            .getAdmin()
+            .get("/v1/sources/" + sourceId + "/quarantine")
+            .findValuesAsText("quarantineId");
+    createFeed(sourceId).sendBatch(new ObservationBatch(List.of(), null, null, itemIds));
+  }
+
+  private FeedClient createFeed(String sourceId) {
+    return new FeedClient(
+        cluster.getTransport(), sourceId, cluster.getAdmin().getSourceToken(sourceId));
   }
 
   private void sendHttpWatermark(String watermark) {
-    new FeedClient(cluster.getTransport(), "lab", cluster.getAdmin().getSourceToken("lab"))
-        .sendBatch(ObservationBatch.of(List.of(), Instant.parse(watermark)));
+    createFeed("lab").sendWatermark(Instant.parse(watermark));
   }
 
   /** Returns the watermark that the source has afterwards. */

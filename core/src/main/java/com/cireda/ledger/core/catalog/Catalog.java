@@ -56,7 +56,8 @@ public final class Catalog {
     credentials = new Credentials(reader);
     quarantine = new Quarantine(reader);
     appliedRequests = new AppliedRequests(reader);
-    environments = new Environments(reader, quarantine, compiler, position.systemTime());
+    environments =
+        new Environments(reader, quarantine, lostIntervals, compiler, position.systemTime());
   }
 
   public void applyChange(long systemTime, CatalogChange change, KeyValueWriter writer) {

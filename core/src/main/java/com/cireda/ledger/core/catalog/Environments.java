@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
 import com.cireda.ledger.core.model.CatalogChange;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.rules.RuleBundle;
@@ -28,6 +29,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -50,6 +52,7 @@ public final class Environments {
 
   private final KeyValueReader reader;
   private final Quarantine quarantine;
+  private final LostIntervals lostIntervals;
   private final Function<String, RuleBundle> compiler;
   private final CodeTables codeTables;
   private final LoadingCache<Long, RuleBundle> bundles;
@@ -67,10 +70,12 @@ public final class Environments {
   Environments(
       KeyValueReader reader,
       Quarantine quarantine,
+      LostIntervals lostIntervals,
       Function<String, RuleBundle> compiler,
       long systemTime) {
     this.reader = reader;
     this.quarantine = quarantine;
+    this.lostIntervals = lostIntervals;
     this.compiler = compiler;
     codeTables = new CodeTables(reader, compiler);
     bundles =
@@ -199,7 +204,10 @@ public final class Environments {
       after = after.withEngineVersion(change.getEngineVersion());
     }
     if (change.hasSource()) {
-      after = putSource(after, applyConfiguration(after, change.getSource()), systemTime, writer);
+      after = registerSource(after, change.getSource(), systemTime, writer);
+    }
+    if (change.getRestoredBackupTime() != 0 && after.engineVersion() >= 3) {
+      after = holdWatermarks(after, systemTime, writer);
     }
     if (change.hasProgress()) {
       Source source = applyProgress(after, change.getProgress(), systemTime, writer);
@@ -233,6 +241,39 @@ public final class Environments {
         recent.pollFirstEntry();
       }
     }
+  }
+
+  private Environment registerSource(
+      Environment environment, Source configuration, long systemTime, KeyValueWriter writer) {
+    Source source = applyConfiguration(environment, configuration);
+    if (!environment.sources().containsKey(source.getSourceId())) {
+      Optional<QuarantineItem> item =
+          lostIntervals
+              .findLastInterval(systemTime)
+              .filter(lost -> lost.restoreTime() >= findEngineStartTime(3))
+              .map(RestoreItems::createForUnknownSource);
+      if (item.isPresent()) {
+        source = quarantine.openItem(source, item.get(), systemTime, writer);
+      }
+    }
+    return putSource(environment, source, systemTime, writer);
+  }
+
+  /** Opens an item for each source, if the entry at {@code systemTime} ends a lost interval. */
+  private Environment holdWatermarks(
+      Environment environment, long systemTime, KeyValueWriter writer) {
+    LostIntervals.Interval lost = lostIntervals.findLastInterval(systemTime).orElseThrow();
+    if (lost.restoreTime() != systemTime) {
+      return environment;
+    }
+    QuarantineItem item = RestoreItems.createForRestoredSource(lost);
+    Environment held = environment;
+    for (Source source : environment.sources().values()) {
+      held =
+          putSource(
+              held, quarantine.openItem(source, item, systemTime, writer), systemTime, writer);
+    }
+    return held;
   }
 
   private Environment activateRules(

@@ -6,7 +6,9 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +40,13 @@ public final class LostIntervals {
 
   /** Returns the time of the last restore up to {@code asOf}, or zero. */
   public long findLastRestoreTime(long asOf) {
+    return findLastInterval(asOf).map(Interval::restoreTime).orElse(0L);
+  }
+
+  Optional<Interval> findLastInterval(long asOf) {
     return intervals.stream()
-        .mapToLong(Interval::restoreTime)
-        .filter(time -> time <= asOf)
-        .max()
-        .orElse(0);
+        .filter(interval -> interval.restoreTime() <= asOf)
+        .max(Comparator.comparingLong(Interval::restoreTime));
   }
 
   /** Every node of a restored cluster logs the backup's time, and the first entry counts. */

@@ -31,6 +31,15 @@ public final class Quarantine {
         from, to, asOf, ScanLimit.ofPage(limit), item -> item.getResolution().isEmpty());
   }
 
+  /** Returns {@code source} with its updated counts. */
+  Source openItem(Source source, QuarantineItem item, long systemTime, KeyValueWriter writer) {
+    var progress =
+        SourceProgress.newBuilder().setSourceId(source.getSourceId()).addQuarantined(item);
+    Source.Builder updated = source.toBuilder();
+    applyProgress(progress.build(), updated, systemTime, writer);
+    return updated.build();
+  }
+
   /** Opens and resolves items, and updates the counts of {@code source}. */
   void applyProgress(
       SourceProgress progress, Source.Builder source, long systemTime, KeyValueWriter writer) {

@@ -4,7 +4,6 @@ import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Json;
-import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.transport.ApiException;
@@ -117,27 +116,6 @@ public record SourceSession(
     JsonNode watermark =
         status.path(status.has("statedWatermark") ? "statedWatermark" : "watermark");
     return watermark.isTextual() ? Instant.parse(watermark.asText()) : Instant.MIN;
-  }
-
-  /**
-   * A sender's first watermark after a restore would pass the facts that the restore lost, so it is
-   * saved with an item that holds it. Returns the cause of that item.
-   */
-  public Optional<String> sendWatermark(Instant watermark) {
-    JsonNode status = getStatus();
-    if (!status.has("restoredAt")) {
-      feed.sendWatermark(watermark);
-      return Optional.empty();
-    }
-    String restoredAt = status.get("restoredAt").asText();
-    String cause =
-        "the restore at %s lost what the source sent after its backup; send again everything since the watermark (%s), then resolve this item"
-            .formatted(restoredAt, status.path("watermark").asText("none"));
-    var item =
-        new QuarantineItem(
-            "restore-" + restoredAt.replaceAll("\\D", ""), "restore", 1, cause, "", "");
-    feed.sendBatch(new ObservationBatch(List.of(), watermark, List.of(item), null));
-    return Optional.of(item.quarantineId() + ": " + cause).filter(_ -> countQuarantined() > 0);
   }
 
   /** Returns the open items in the order of a replay: disputed patients, then by arrival. */

@@ -31,13 +31,9 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Commits short texts one at a time: MLLP frames and quarantined records. Thread-safe. */
 public final class TextLoader {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TextLoader.class);
-
   private final SourceSession session;
   private final ReadOptions options;
 
@@ -78,10 +74,7 @@ public final class TextLoader {
       try {
         List<QuarantineItem> quarantined =
             commitItems(readItems("mllp", null, Format.HL7V2, frame, options), counts);
-        counts
-            .findWatermark()
-            .flatMap(session::sendWatermark)
-            .ifPresent(item -> LOGGER.warn("The watermark is held by {}", item));
+        counts.findWatermark().ifPresent(session.feed()::sendWatermark);
         return quarantined;
       } catch (IOException e) {
         cause = TextFiles.describeFailure(e, options.getCharset(Format.HL7V2));

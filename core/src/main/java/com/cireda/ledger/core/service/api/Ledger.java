@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service.api;
 
-import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
 import com.cireda.ledger.core.service.ReviewService;
@@ -16,7 +15,6 @@ import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.core.service.rules.TerminologyService;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,22 +78,6 @@ public final class Ledger {
   /** See {@link com.cireda.ledger.core.catalog.Environments#hasFirstReleaseForm}. */
   public boolean hasFirstReleaseForm(long asOf) {
     return cluster.getCatalog().getEnvironments().hasFirstReleaseForm(asOf);
-  }
-
-  /**
-   * Returns the time of the last restore, if {@code source} has stated no later watermark since.
-   */
-  public OptionalLong findRestoreSinceWatermark(Source source, long asOf) {
-    Catalog catalog = cluster.getCatalog();
-    long restoreTime = catalog.getLostIntervals().findLastRestoreTime(asOf);
-    if (restoreTime == 0 || catalog.getEnvironments().get(asOf).engineVersion() < 3) {
-      return OptionalLong.empty();
-    }
-    Source restored =
-        catalog.getEnvironments().get(restoreTime).sources().get(source.getSourceId());
-    return restored != null && restored.getStatedWatermark() == source.getStatedWatermark()
-        ? OptionalLong.of(restoreTime)
-        : OptionalLong.empty();
   }
 
   /**

@@ -21,7 +21,6 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** Ingestion, and the state of each source. */
 public final class SourceRoutes {
@@ -110,10 +109,6 @@ public final class SourceRoutes {
     SourceJson.writeSource(json, source, asOf);
     if (ledger.hasHeldWatermark(source, asOf)) {
       json.putTime("statedWatermark", source.getStatedWatermark());
-    }
-    OptionalLong restoreTime = ledger.findRestoreSinceWatermark(source, asOf);
-    if (restoreTime.isPresent()) {
-      json.putSystemTime("restoredAt", restoreTime.getAsLong());
     }
   }
 
