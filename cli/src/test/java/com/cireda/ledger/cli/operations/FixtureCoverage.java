@@ -28,6 +28,7 @@ import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.model.Refusal;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
@@ -212,6 +213,7 @@ final class FixtureCoverage {
           List.of();
       case SOURCE_PATIENTS, SOURCE_PATIENT_VERSIONS -> parseMessage(SourcePatient.parser(), value);
       case PATIENT_PAIRS -> parseHistory(PatientPair.parser(), value);
+      case REFUSED_REQUESTS -> parseMessage(Refusal.parser(), value);
       case PATIENT_REPLIES -> parseMessage(PatientReply.parser(), value);
       case STRONG_IDS, SHARED_STRONG_IDS -> parseHistory(StrongIdHolders.parser(), value);
       case RECORDS -> parseMessage(RecordHolders.parser(), value);

@@ -120,6 +120,8 @@ public enum Table {
   ROUTED_FACTS(43),
   /** Catalog: request id to the system time at which the request was applied. */
   APPLIED_REQUESTS(44),
+  /** Catalog: request id to its {@code Refusal}. */
+  REFUSED_REQUESTS(57),
   /** Catalog: system time to the engine version that decides entries from then on. */
   ENGINE_VERSIONS(45);
 
