@@ -13,7 +13,8 @@ After the cited facts move, two members' partitions can each raise an item, and 
 them: an item that was raised while the action had an open one counts as that one's update. Each resolution of such a review is also
 in the catalog, from which every partition learns that the next cause needs a new item. Handing the open review's id over with the
 facts was rejected, because it misses causes that the giving member raises later. The cost is a read of the member's versions for each
-listed or counted review, and a scan per further holder. Only the first 32 members that an action's facts reach are joined.
+listed or counted review, and a scan per further holder. A first version joined only 32 holders, so a retraction after more merges
+opened a second review. The scans now run in batches, without that limit.
 
 **Test.** `ReviewScenarioTest#laterCauseUpdatesTheOpenReviewAndReopensAResolvedOne`,
-`#actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember` and `ReviewPropertiesTest`.
+`#actionHasOneOpenReviewAfterItsFactsMovedToAnotherMember`, `#actionHasOneOpenReviewAfterItsFactsPassedManyMembers` and `ReviewPropertiesTest`.

@@ -692,7 +692,7 @@ paths:
       parameters:
         - name: asOf
           in: query
-          description: That of the page that showed the item; 409 reviewChanged if it has gained a cause since.
+          description: That of the page that showed the item, by default the time of the cause that reviewId names; 409 reviewChanged if it has gained a cause since.
           schema: {$ref: "#/components/schemas/Time"}
       requestBody:
         required: true
@@ -2174,7 +2174,7 @@ components:
       type: object
       required: [reviewId, memberId, systemTime, resolution]
       properties:
-        reviewId: {type: string}
+        reviewId: {type: string, description: "Changes when the item gains a cause."}
         memberId: {$ref: "#/components/schemas/Id"}
         memberName: {type: string}
         systemTime: {$ref: "#/components/schemas/SystemTime"}

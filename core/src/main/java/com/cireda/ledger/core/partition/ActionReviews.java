@@ -4,6 +4,7 @@ import com.cireda.ledger.core.catalog.Catalog;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.ResolvedAction;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewItemsOrBuilder;
@@ -17,13 +18,17 @@ import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,11 +76,14 @@ public final class ActionReviews {
             reader.scan(Table.ACTION_REVIEWS, prefix, Keys.append(prefix, Long.MAX_VALUE), 1, true);
         // An item that duplicated another member's review was resolved with it.
         long resolvedAt =
-            catalog.getReviewIndex().findLastResolutionTime(item, row.getSystemTime());
-        ReviewItem last =
-            !causes.isEmpty() && ReviewIndex.decodeTime(causes.getFirst().key()) > resolvedAt
-                ? Messages.parseFirst(ReviewItem.parser(), causes)
-                : findOpenReview(unindexed.get().get(ByteString.copyFrom(prefix)), reader);
+            catalog.getReviewIndex().findLastResolutionTime(item, row.getSystemTime() + 1);
+        ReviewItem last = null;
+        if (!causes.isEmpty() && ReviewIndex.decodeTime(causes.getFirst().key()) >= resolvedAt) {
+          last = Messages.parseFirst(ReviewItem.parser(), causes);
+        } else if (resolvedAt < row.getSystemTime()) {
+          // The reader lacks this entry's own resolution, and would find that review open.
+          last = findOpenReview(unindexed.get().get(ByteString.copyFrom(prefix)), reader);
+        }
         var reference = ReviewItem.newBuilder().setCause(item.getCause());
         if (last == null) {
           reference.setReviewId(ActionReviews.formatReviewId(row, row.getItemsCount()));
@@ -94,6 +102,38 @@ public final class ActionReviews {
             reference.build().toByteArray());
       }
     }
+  }
+
+  /**
+   * Reads the causes that were committed after the gateway checked a resolution. Apply raises them,
+   * so no claim can void the resolution instead.
+   */
+  static List<ReviewItems> readUnseenCauses(ResolvedAction resolved, KeyValueReader reader) {
+    String memberId = resolved.getMemberId();
+    byte[] prefix = resolved.getKeyPrefix().toByteArray();
+    var unseen = new ArrayList<ReviewItems>();
+    for (Row cause :
+        reader.scan(
+            Table.ACTION_REVIEWS,
+            Keys.getSuccessor(Keys.append(prefix, resolved.getSeenTime())),
+            Keys.getPrefixEnd(prefix),
+            Integer.MAX_VALUE,
+            false)) {
+      byte[] key = Keys.append(Keys.encode(ReviewIndex.decodeTime(cause.key())), memberId);
+      ReviewItems row =
+          Messages.parse(
+              ReviewItems.parser(), Objects.requireNonNull(reader.get(Table.REVIEWS, key)));
+      for (ReviewItem item : Iterables.concat(row.getItemsList(), row.getUpdatesList())) {
+        if (isUndermined(item) && Arrays.equals(encodePrefix(memberId, item), prefix)) {
+          unseen.add(
+              ReviewItems.newBuilder()
+                  .setMemberId(memberId)
+                  .addItems(item.toBuilder().clearReviewId())
+                  .build());
+        }
+      }
+    }
+    return unseen;
   }
 
   private static @Nullable ReviewItem findOpenReview(

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.HolderFacts;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.ResolvedAction;
 import com.cireda.ledger.core.model.ReviewResolution;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.ByteCache;
@@ -86,6 +87,9 @@ public final class Partition {
 
     if (slice.hasReviewResolution()) {
       resolveReview(slice.getReviewResolution(), context);
+    }
+    for (ResolvedAction resolved : slice.getResolvedActionsList()) {
+      ActionReviews.readUnseenCauses(resolved, reader).forEach(context.reviews()::addItems);
     }
     if (slice.hasAccessReview()) {
       context.reviews().addItems(slice.getAccessReview());

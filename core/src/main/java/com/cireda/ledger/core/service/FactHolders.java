@@ -15,8 +15,6 @@ import java.util.Set;
 
 /** Follows a member's facts through merges and splits. */
 final class FactHolders {
-  private static final int MAX_HOLDER_COUNT = 32;
-
   private record Move(long systemTime, String targetId) {}
 
   private final Directory directory;
@@ -41,7 +39,7 @@ final class FactHolders {
         new PriorityQueue<>(
             Comparator.comparingLong(Move::systemTime).thenComparing(Move::targetId));
     moves.add(new Move(afterTime, memberId));
-    while (!moves.isEmpty() && holders.size() < MAX_HOLDER_COUNT) {
+    while (!moves.isEmpty()) {
       Move arrival = moves.remove();
       if (holders.add(arrival.targetId())) {
         movesByMember.computeIfAbsent(arrival.targetId(), this::readMoves).stream()

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * and is neither listed nor counted.
  */
 final class RelatedReviews {
+  /** Bounds the planned reads in memory, of which there is one per item and holder. */
+  private static final int BATCH_READ_COUNT = 10_000;
+
   /** A holder, and the id of the item that an engine version before 3 raised under it. */
   private record UnindexedReview(String memberId, String reviewId) {}
 
@@ -74,22 +77,28 @@ final class RelatedReviews {
     var views = new ArrayList<ReviewView>();
     for (StoredReview review : reviews) {
       ReviewView view = review.toView();
+      ReviewItem.Cause cause = view.cause();
+      long updatedAt = view.updatedAt();
       for (Row row : answers.next()) {
-        ReviewItem.Cause cause = Messages.parse(ReviewItem.parser(), row.value()).getCause();
-        view =
-            view.withUpdate(
-                cause == ReviewItem.Cause.SPLIT ? cause : view.cause(),
-                Math.max(view.updatedAt(), ReviewIndex.decodeTime(row.key())));
+        if (Messages.parse(ReviewItem.parser(), row.value()).getCause() == ReviewItem.Cause.SPLIT) {
+          cause = ReviewItem.Cause.SPLIT;
+        }
+        updatedAt = Math.max(updatedAt, ReviewIndex.decodeTime(row.key()));
       }
-      views.add(view);
+      views.add(view.withUpdate(cause, updatedAt));
     }
     return views;
   }
 
+  /** Lists the members under which {@code review} can have a cause up to {@code lastTime}. */
+  Set<String> listCauseHolders(StoredReview review, long lastTime) {
+    return Sets.union(Set.of(review.row().getMemberId()), listHolders(review, lastTime));
+  }
+
   private List<Read> planLatestCauseReads(StoredReview review) {
     ReviewResolution resolution = review.resolution();
-    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime();
-    return Sets.union(Set.of(review.row().getMemberId()), listHolders(review, lastTime)).stream()
+    long lastTime = resolution == null ? snapshot.asOf() : resolution.getSystemTime() - 1;
+    return listCauseHolders(review, lastTime).stream()
         .map(holder -> planCauseRead(holder, review, review.row().getSystemTime(), lastTime + 1))
         .toList();
   }
@@ -103,7 +112,7 @@ final class RelatedReviews {
             planCauseRead(
                 holder,
                 review,
-                index.findLastResolutionTime(review.getItem(), raisedAt),
+                index.findLastResolutionTime(review.getItem(), raisedAt + 1),
                 holder.compareTo(review.row().getMemberId()) < 0 ? raisedAt + 1 : raisedAt))
         .toList();
   }
@@ -180,13 +189,23 @@ final class RelatedReviews {
 
   /** Returns for each item the rows of all its reads. Only undermined actions need any. */
   private List<List<Row>> readRows(Function<StoredReview, List<Read>> planner) {
-    List<List<Read>> plans =
-        reviews.stream()
-            .map(review ->
-                ActionReviews.isUndermined(review.getItem())
-                    ? planner.apply(review)
-                    : List.<Read>of())
-            .toList();
+    var rows = new ArrayList<List<Row>>();
+    var plans = new ArrayList<List<Read>>();
+    int readCount = 0;
+    for (StoredReview review : reviews) {
+      plans.add(ActionReviews.isUndermined(review.getItem()) ? planner.apply(review) : List.of());
+      readCount += plans.getLast().size();
+      if (readCount >= BATCH_READ_COUNT) {
+        rows.addAll(readBatch(plans));
+        plans.clear();
+        readCount = 0;
+      }
+    }
+    rows.addAll(readBatch(plans));
+    return rows;
+  }
+
+  private List<List<Row>> readBatch(List<List<Read>> plans) {
     Iterator<List<Row>> answers =
         snapshot.readRows(plans.stream().flatMap(List::stream).toList()).iterator();
     return plans.stream()

@@ -88,8 +88,9 @@ public final class ReviewService {
   }
 
   /**
-   * Resolves an open item, unless it has gained a cause after {@code seenAt}. Returns the
-   * resolution's system time, also on a resend.
+   * Resolves an open item, unless it has gained a cause after {@code seenAt}, which defaults to the
+   * time of the cause that {@code reviewId} names. Returns the resolution's system time, also on a
+   * resend.
    */
   public long resolveReview(Principal user, String reviewId, String note, OptionalLong seenAt) {
     var originalTime = new AtomicLong();
@@ -104,8 +105,10 @@ public final class ReviewService {
                   .build();
           ReviewResolution saved = review.resolution();
           if (saved == null) {
-            seenAt.ifPresent(time -> checkUnchanged(snapshot, review, time));
-            return planResolution(snapshot, review, requested);
+            long seenTime = seenAt.orElse(StoredReview.parseCauseTime(reviewId));
+            Proposal proposal = planResolution(snapshot, review, requested);
+            excludeUnseenCauses(proposal, snapshot, review, seenTime);
+            return proposal;
           }
           if (!saved.toBuilder().clearSystemTime().build().equals(requested)) {
             throw new LedgerException(
@@ -119,15 +122,32 @@ public final class ReviewService {
     return originalTime.get() == 0 ? position.systemTime() : originalTime.get();
   }
 
-  private static void checkUnchanged(Snapshot snapshot, StoredReview review, long seenAt) {
-    long updatedAt =
-        new RelatedReviews(snapshot, List.of(review)).readViews().getFirst().updatedAt();
+  /**
+   * Refuses the resolution if {@code snapshot} has a cause after {@code seenAt}, and has the
+   * partitions open a new review for one that is committed between {@code snapshot} and the entry.
+   */
+  private static void excludeUnseenCauses(
+      Proposal proposal, Snapshot snapshot, StoredReview review, long seenAt) {
+    var related = new RelatedReviews(snapshot, List.of(review));
+    long updatedAt = related.readViews().getFirst().updatedAt();
     if (updatedAt > seenAt) {
       throw new LedgerException(
           LedgerException.Code.REVIEW_CHANGED,
           "the item gained a cause at "
               + Transactions.formatTime(updatedAt)
               + ", after it was read; read it again before resolving it");
+    }
+    if (ActionReviews.isUndermined(review.getItem())) {
+      for (String holder : related.listCauseHolders(review, snapshot.asOf())) {
+        // A merge or split would add a holder.
+        proposal.claimShared(ClaimKeys.hashMember(holder));
+        proposal
+            .editSlice(snapshot.catalog().getPartition(holder))
+            .addResolvedActionsBuilder()
+            .setMemberId(holder)
+            .setKeyPrefix(ByteString.copyFrom(ActionReviews.encodePrefix(holder, review.getItem())))
+            .setSeenTime(seenAt);
+      }
     }
   }
 

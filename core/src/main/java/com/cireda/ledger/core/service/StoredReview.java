@@ -16,6 +16,8 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -23,9 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One item of a row of the review table, with its resolution as of a snapshot. */
 record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resolution) {
-  /** See {@link ReviewView#formatId}. */
+  /** See {@link ReviewView#formatId} and {@link ReviewView#withUpdate}. */
   private static final Pattern REVIEW_ID =
-      Pattern.compile("([0-9a-f]{1,15})\\.([0-9]{1,9})\\.((?:[\\w-]{4})*(?:[\\w-]{2,3})?)");
+      Pattern.compile(
+          "([0-9a-f]{1,15})\\.([0-9]{1,9})\\.((?:[\\w-]{4})*(?:[\\w-]{2,3})?)"
+              + "(?:\\.([0-9a-f]{1,15}))?");
+
+  /** Returns the system time of the latest cause that a valid {@code reviewId} names. */
+  static long parseCauseTime(String reviewId) {
+    MatchResult id = REVIEW_ID.matcher(reviewId).results().findFirst().orElseThrow();
+    return Long.parseLong(Objects.requireNonNullElse(id.group(4), id.group(1)), 16);
+  }
 
   static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
     byte[] key = Keys.append(Keys.encode(systemTime), memberId);
@@ -43,7 +53,7 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
       int index = Integer.parseInt(id.group(2));
       if (row != null
           && index < row.getItemsCount()
-          && ReviewView.formatId(row, index).equals(reviewId)) {
+          && ReviewView.formatId(row, index).equals(reviewId.substring(0, id.end(3)))) {
         StoredReview review =
             of(snapshot, row, index, snapshot.readRows(planResolutionRead(snapshot, row, index)));
         String originalId =

@@ -53,8 +53,10 @@ public record ReviewView(
         reviewId, cause, systemTime, updatedAt, replacement, omittedCount, resolution);
   }
 
+  /** Applies the latest cause. The id then ends in its {@code time}, and so names what was read. */
   public ReviewView withUpdate(ReviewItem.Cause newCause, long time) {
-    return new ReviewView(reviewId, newCause, systemTime, time, action, omittedCount, resolution);
+    String newId = time == systemTime ? reviewId : reviewId + '.' + Long.toHexString(time);
+    return new ReviewView(newId, newCause, systemTime, time, action, omittedCount, resolution);
   }
 
   public static String formatId(ReviewItems row, int index) {

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.ReviewIndexer;
 import com.cireda.ledger.core.service.ReviewService;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
@@ -22,7 +23,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Corrections and resolutions, while merges and splits move the cited facts among members. */
 class ReviewPropertiesTest {
@@ -35,8 +36,8 @@ class ReviewPropertiesTest {
 
   /** An action is in the queue, once, exactly if its device has a notice after its resolution. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void actionHasOneOpenReviewWithItsLatestCause(long seed) {
+  @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, true", "6, true"})
+  void actionHasOneOpenReviewWithItsLatestCause(long seed, boolean correctsDuringResolutions) {
     var random = new Random(seed);
     var indexer = new ReviewIndexer(scenario.cluster.connectGateway(_ -> {}));
     var noticesBySequence = new TreeMap<Long, ExplainedReview>();
@@ -51,17 +52,26 @@ class ReviewPropertiesTest {
       } else if (choice < 7 && !noticesBySequence.isEmpty()) {
         Long sequence =
             List.copyOf(noticesBySequence.keySet()).get(random.nextInt(noticesBySequence.size()));
-        reviews.resolveReview(
-            ROOT,
-            noticesBySequence.remove(sequence).review().reviewId(),
-            "Called.",
-            OptionalLong.of(startTime));
+        int revision = step;
+        Runnable beforeSubmit =
+            () -> {
+              if (correctsDuringResolutions && random.nextBoolean()) {
+                correctResult(revision);
+                scenario.syncDevice("tablet", List.of(), scenario.getTime());
+              }
+            };
+        new Ledger(scenario.cluster.connectGateway(_ -> {}, beforeSubmit))
+            .getReviews()
+            .resolveReview(
+                ROOT,
+                noticesBySequence.remove(sequence).review().reviewId(),
+                "Called.",
+                OptionalLong.of(startTime));
       } else {
         if (step < 10 || choice == 9) {
           scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), startTime);
         }
-        scenario.ingestFacts(
-            "m", "e lab loinc:33914-3 2 value=24.%d1 revision=%d".formatted(step, step));
+        correctResult(step);
       }
       scenario.syncDevice("tablet", List.of(), scenario.getTime());
       long unindexedCount = reviews.countOpenReviews(ROOT);
@@ -86,6 +96,11 @@ class ReviewPropertiesTest {
     assertThat(scenario.cluster.getNodes().stream().map(SimulatedNode::dumpRows).distinct().count())
         .as("distinct replica contents")
         .isOne();
+  }
+
+  private void correctResult(int revision) {
+    scenario.ingestFacts(
+        "m", "e lab loinc:33914-3 2 value=24.%d1 revision=%d".formatted(revision, revision));
   }
 
   /** Merges their member into another, or splits them to a member that is merged away. */

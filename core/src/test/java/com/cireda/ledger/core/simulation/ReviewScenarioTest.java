@@ -3,7 +3,6 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.model.Action;
 import com.cireda.ledger.core.model.CodeMap;
@@ -11,18 +10,20 @@ import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.partition.InheritanceRead;
 import com.cireda.ledger.core.partition.Partition;
+import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
+import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,21 +112,68 @@ class ReviewScenarioTest {
   }
 
   @Test
-  @KnownIssue("TA3")
   void resolutionWithoutAsOfClosesNoUnseenCause() {
     acceptAlerts();
-    String reviewId =
-        sendAndReadNotices("m", EGFR + "value=26 revision=2").getFirst().review().reviewId();
-    var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+    for (String revision : List.of("value=27 revision=3", "retracted revision=4")) {
+      String outdatedId = readOpenReview().reviewId();
+      var _ = sendAndReadNotices("m", EGFR + revision);
 
-    var _ =
-        catchThrowable(() ->
-            scenario
-                .ledger
-                .getReviews()
-                .resolveReview(ROOT, reviewId, "Harmless.", OptionalLong.empty()));
+      assertThatThrownBy(() -> resolveWithoutAsOf(scenario.ledger, outdatedId))
+          .hasMessageContaining("gained a cause");
+    }
+    String currentId = readOpenReview().reviewId();
+
+    long resolvedAt = resolveWithoutAsOf(scenario.ledger, currentId);
+
+    assertThat(scenario.listOpenReviews()).isEmpty();
+    assertThat(resolveWithoutAsOf(scenario.ledger, currentId)).isEqualTo(resolvedAt);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void causeBetweenTheCheckAndTheCommitOfAResolutionOpensAReview(boolean mergesFirst) {
+    acceptAlerts();
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+    if (mergesFirst) {
+      mergeMember();
+    }
+
+    resolveDuring(() -> sendAndReadNotices("m", EGFR + "value=27 revision=3"));
 
     assertThat(scenario.listOpenReviews()).hasSize(1);
+    var _ = sendAndReadNotices("m", EGFR + "retracted revision=4");
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isOne();
+    resolveWithoutAsOf(scenario.ledger, readOpenReview().reviewId());
+    assertThat(scenario.listOpenReviews()).isEmpty();
+  }
+
+  @Test
+  void resolutionIsCheckedAgainIfTheFactsMoveBeforeItsCommit() {
+    acceptAlerts();
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+
+    assertThatThrownBy(() ->
+            resolveDuring(() -> {
+              mergeMember();
+              var _ = sendAndReadNotices("m", EGFR + "retracted revision=3");
+            }))
+        .hasMessageContaining("gained a cause");
+  }
+
+  @Test
+  void actionHasOneOpenReviewAfterItsFactsPassedManyMembers() {
+    acceptAlerts();
+    var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
+    for (int index = 0; index < 40; index++) {
+      mergeMember(index == 0 ? "m" : "survivor" + index, "survivor" + (index + 1));
+    }
+
+    ExplainedReview notice =
+        Iterables.getOnlyElement(sendAndReadNotices("m", EGFR + "retracted revision=3"));
+
+    assertThat(readOpenReview().updatedAt()).isEqualTo(notice.review().updatedAt());
+    assertThat(scenario.ledger.getReviews().countOpenReviews(ROOT)).isOne();
   }
 
   @Test
@@ -261,17 +309,43 @@ class ReviewScenarioTest {
         .allMatch(review -> review.explanation().changes().size() == 1);
   }
 
+  private ReviewView readOpenReview() {
+    return Iterables.getOnlyElement(scenario.listOpenReviews()).review();
+  }
+
+  private static long resolveWithoutAsOf(Ledger ledger, String reviewId) {
+    return ledger.getReviews().resolveReview(ROOT, reviewId, "Called.", OptionalLong.empty());
+  }
+
+  /** Resolves the open review, and runs {@code concurrentWrite} before its first proposal. */
+  private void resolveDuring(Runnable concurrentWrite) {
+    String reviewId = readOpenReview().reviewId();
+    var hasRun = new AtomicBoolean();
+    Runnable beforeSubmit =
+        () -> {
+          if (!hasRun.getAndSet(true)) {
+            concurrentWrite.run();
+          }
+        };
+    resolveWithoutAsOf(
+        new Ledger(scenario.cluster.connectGateway(_ -> {}, beforeSubmit)), reviewId);
+  }
+
   private void mergeMember() {
-    scenario.enrollMember("survivor");
+    mergeMember("m", "survivor");
+  }
+
+  private void mergeMember(String memberId, String survivorId) {
+    scenario.enrollMember(survivorId);
     scenario
         .ledger
         .getIdentity()
         .commitChange(
             ROOT,
             IdentityChange.newBuilder()
-                .setChangeId("merge")
-                .setFromMemberId("m")
-                .setIntoMemberId("survivor")
+                .setChangeId("merge-" + memberId)
+                .setFromMemberId(memberId)
+                .setIntoMemberId(survivorId)
                 .build());
   }
 
