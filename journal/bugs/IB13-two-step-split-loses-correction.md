@@ -2,10 +2,12 @@
 
 **Who found it.** A model tester, with a fuzzer of merges and splits.
 
-**How it showed.** C had corrected A. A was merged into B, and its own identifiers and those of C were split back separately.
+**How it showed.** C had corrected A. A was merged into B, and its own identifiers and those of C were split back separately. A
+second step also put an older correction over a newer one.
 
-**Cause.** The first step reverts C's correction, and the second takes it for one that A already has.
+**Cause.** The second step applied its corrections to the result of the first, whatever their times.
 
-**Fix.** Not attempted yet; the bug is open.
+**Fix.** The target is computed like the side that stays, from all its identifiers. A new target records the member that it
+started from, so `Lineage` continues into that member's versions.
 
-**Test.** Expected to fail: `RepeatedSplitTest#splitInTwoStepsKeepsAMergedMembersCorrection`.
+**Test.** `RepeatedSplitTest#splitInTwoStepsKeepsAMergedMembersCorrection`, `SplitControlTest`.

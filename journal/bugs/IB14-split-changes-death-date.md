@@ -2,11 +2,11 @@
 
 **Who found it.** A model tester, with a fuzzer of merges and splits.
 
-**How it showed.** The member is deceased either way.
+**How it showed.** The member was deceased either way.
 
-**Cause.** The first step takes the date of the reports that it moves, and the second leaves it. A report also outranks a merged
-member's date from a steward.
+**Cause.** Each step took the date of the reports that it moved, and a later step left it.
 
-**Fix.** Not attempted yet; the bug is open.
+**Fix.** `DeathHistory` replays the reports of each side in their order. Reports from before 0.3.0 have no order, and keep the
+former date.
 
-**Test.** Expected to fail: `RepeatedSplitTest#splitInTwoStepsKeepsTheDateOfDeath`.
+**Test.** `RepeatedSplitTest#splitInTwoStepsKeepsTheDateOfDeath`, `SplitControlTest`.

@@ -51,7 +51,8 @@ public final class SourcePatients {
         .toList();
   }
 
-  private SourcePatient getVersion(Identifier identifier, long asOf) {
+  /** Returns the default instance if the source had not spoken by {@code asOf}. */
+  public SourcePatient getVersion(Identifier identifier, long asOf) {
     SourcePatient latest = get(identifier.getSourceId(), identifier.getPatientId());
     if (latest.getChangedAt() <= asOf) {
       return latest;

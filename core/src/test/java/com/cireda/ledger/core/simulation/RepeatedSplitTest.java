@@ -9,7 +9,6 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -112,7 +111,6 @@ class RepeatedSplitTest {
   }
 
   @Test
-  @KnownIssue("IB12")
   void strangersCorrectionLeavesAlthoughAnotherSourceStillStatesItsValue() {
     enrollChain();
     ledger.sendUpdate("lab", "a", MARY);
@@ -126,7 +124,6 @@ class RepeatedSplitTest {
   }
 
   @Test
-  @KnownIssue("IB13")
   void splitInTwoStepsKeepsAMergedMembersCorrection() {
     enrollChain();
     ledger.sendUpdate("ehr", "c", withBirthDate("1970-03-04"));
@@ -139,7 +136,6 @@ class RepeatedSplitTest {
   }
 
   @Test
-  @KnownIssue("IB14")
   void splitInTwoStepsKeepsTheDateOfDeath() {
     enrollChain();
     ledger.sendUpdate("lab", "b", addDeath(MARY, 5));

@@ -8,118 +8,128 @@ import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 
-/** Finds the name, birth date and sex that {@code member} has with only {@code retained} left. */
-record FieldHistory(Snapshot snapshot, Member member, Set<Identifier> retained) {
-  Demographics.Builder revertWrites() {
-    Demographics.Builder reverted = member.getDemographics().toBuilder();
+/**
+ * Finds the name, birth date and sex of one side of a split, from the stewards' edits of {@code
+ * lineage} and the statements of that side's {@code patients}.
+ */
+record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> patients) {
+  Demographics.Builder replayWrites() {
+    Demographics.Builder person = Demographics.newBuilder();
     for (DemographicField field : DemographicField.values()) {
-      field.setValue(reverted, findRetainedValue(field));
+      MemberVersion base = findLastRetainedWrite(field);
+      field.setValue(person, field.getValue(base.member().getDemographics()));
+      patients.stream()
+          .flatMap(patient -> streamCorrections(patient, field, base.systemTime()))
+          .sorted(Comparator.comparingLong(SourcePatient.Correction::getSystemTime))
+          .forEach(correction -> field.refineValue(person, field.getValue(correction.getValues())));
     }
-    return reverted;
+    return person;
   }
 
-  private String findRetainedValue(DemographicField field) {
-    Iterator<MemberVersion> versions =
-        new MemberHistory(snapshot, member.getMemberId()).streamVersions().iterator();
-    var remaining = new HashSet<>(retained);
+  /** Returns whether a recorded correction of one of {@code patients} has this value. */
+  static boolean hasCorrection(
+      List<SourcePatient> patients, DemographicField field, Demographics written) {
+    return patients.stream()
+        .flatMap(patient -> patient.getCorrectionsList().stream())
+        .anyMatch(correction -> field.hasEqualValues(correction.getValues(), written));
+  }
+
+  private Stream<SourcePatient.Correction> streamCorrections(
+      SourcePatient patient, DemographicField field, long earliestTime) {
+    return patient.getCorrectionsList().stream()
+        .filter(correction ->
+            correction.getSystemTime() >= earliestTime
+                && field.isStated(correction.getValues())
+                && correction.getSystemTime() >= lineage.findStartTime(patient.getIdentifier()));
+  }
+
+  private MemberVersion findLastRetainedWrite(DemographicField field) {
+    Iterator<MemberVersion> versions = lineage.iterateVersions();
     MemberVersion version = versions.next();
     while (versions.hasNext()) {
       MemberVersion previous = versions.next();
-      Member written = version.member();
-      if (!field.hasEqualValues(written.getDemographics(), previous.member().getDemographics())) {
-        if (written.getIdentifiersCount() < previous.member().getIdentifiersCount()) {
-          // This split restored an earlier value. What it reverted stays so if its author returns.
-          previous.member().getIdentifiersList().stream()
-              .filter(identifier -> !written.getIdentifiersList().contains(identifier))
-              .forEach(remaining::remove);
-        } else if (isRetainedWrite(field, version, previous, remaining)) {
-          break;
-        }
+      if (!field.hasEqualValues(
+              version.member().getDemographics(), previous.member().getDemographics())
+          && isRetainedWrite(field, version, previous)) {
+        break;
       }
       version = previous;
     }
-    Demographics restored = version.member().getDemographics();
-    return field.getValue(
-        field.hasEqualValues(restored, member.getDemographics())
-            ? restored
-            : findLastCorrection(field, remaining, version.systemTime()).orElse(restored));
-  }
-
-  /** A correction made while the member was merged away has no version of the member. */
-  private Optional<Demographics> findLastCorrection(
-      DemographicField field, Set<Identifier> identifiers, long earliestTime) {
-    return listPatients(member.getIdentifiersList().stream().filter(identifiers::contains).toList())
-        .stream()
-        .flatMap(patient ->
-            patient.getCorrectionsList().stream()
-                .filter(correction ->
-                    correction.getSystemTime() >= earliestTime
-                        && field.isStated(correction.getValues())
-                        && isWithMember(patient.getIdentifier(), correction.getSystemTime())))
-        .max(Comparator.comparingLong(SourcePatient.Correction::getSystemTime))
-        .map(SourcePatient.Correction::getValues);
-  }
-
-  private boolean isWithMember(Identifier identifier, long asOf) {
-    return snapshot
-        .rewindTo(asOf)
-        .getHolder(identifier.getSourceId(), identifier.getPatientId())
-        .equals(snapshot.catalog().getDirectory().resolveMerges(member.getMemberId(), asOf));
+    return version;
   }
 
   private boolean isRetainedWrite(
-      DemographicField field,
-      MemberVersion version,
-      MemberVersion earlier,
-      Set<Identifier> remaining) {
-    Demographics written = version.member().getDemographics();
-    return listPatients(version.member().getIdentifiersList()).stream()
-            .noneMatch(patient ->
-                !remaining.contains(patient.getIdentifier())
-                    && isAuthor(patient, field, version, earlier))
-        || listPatients(List.copyOf(remaining)).stream()
-            .anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), written));
+      DemographicField field, MemberVersion version, MemberVersion previous) {
+    Member member = version.member();
+    Demographics written = member.getDemographics();
+    List<SourcePatient> linked =
+        snapshot
+            .catalog()
+            .getDirectory()
+            .getSourcePatients()
+            .listStored(member.getIdentifiersList(), snapshot.asOf());
+    boolean isStillStated =
+        patients.stream().anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), written));
+    if (member.getIdentityVersion() != previous.member().getIdentityVersion()
+        || !member.getMemberId().equals(previous.member().getMemberId())) {
+      // A split's value follows from earlier writes, unless it moved an unrecorded one.
+      return isStillStated && !hasCorrection(linked, field, written) && hasMoved(field, version);
+    }
+    List<SourcePatient> authors =
+        linked.stream()
+            .filter(patient ->
+                patient.getCorrectionsList().stream()
+                    .anyMatch(correction ->
+                        correction.getSystemTime() >= previous.systemTime()
+                            && correction.getSystemTime() < version.systemTime()
+                            && field.hasEqualValues(correction.getValues(), written)))
+            .toList();
+    if (authors.isEmpty() && !isStillStated) {
+      authors =
+          linked.stream()
+              .filter(patient -> isUnrecordedAuthor(patient, field, version, previous))
+              .toList();
+    }
+    return authors.stream()
+        .allMatch(author ->
+            patients.contains(author)
+                && lineage.findStartTime(author.getIdentifier()) < version.systemTime());
   }
 
-  private boolean isAuthor(
+  /** Returns whether the split that wrote {@code version} took the value from the split member. */
+  private boolean hasMoved(DemographicField field, MemberVersion version) {
+    Member member = version.member();
+    if (member.getIdentifiersCount() == 0) {
+      return false;
+    }
+    Identifier last = member.getIdentifiersList().getLast();
+    Snapshot before = snapshot.rewindTo(version.systemTime() - 1);
+    String fromId = before.getHolder(last.getSourceId(), last.getPatientId());
+    return field.hasEqualValues(
+            before.getMember(fromId).getDemographics(), member.getDemographics())
+        && !field.hasEqualValues(
+            snapshot.rewindTo(version.systemTime()).getMember(fromId).getDemographics(),
+            member.getDemographics());
+  }
+
+  /**
+   * Filling in a blank is no correction, and releases before 0.3.0 recorded none. Their author has
+   * accepted the replaced value, because it spoke while the member had it.
+   */
+  private boolean isUnrecordedAuthor(
       SourcePatient patient,
       DemographicField field,
       MemberVersion version,
       MemberVersion previous) {
     Demographics replaced = previous.member().getDemographics();
-    // A split applies corrections that are older than the version that it replaces.
-    long earliestTime =
-        previous.member().getIdentityVersion() == version.member().getIdentityVersion()
-            ? previous.systemTime()
-            : 0;
-    Demographics written = version.member().getDemographics();
-    // Filling in a blank is no correction, and releases before 0.3.0 recorded none. Their author
-    // has accepted the replaced value, because it spoke while the member had it.
-    boolean isUnrecorded =
-        !field.isStated(replaced)
-            || version.systemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3);
-    return (isUnrecorded
-            && field.hasEqualValues(patient.getCurrent(), written)
-            && patient.getAcceptedList().stream()
-                .anyMatch(accepted -> field.hasEqualValues(accepted, replaced)))
-        || patient.getCorrectionsList().stream()
-            .anyMatch(correction ->
-                correction.getSystemTime() >= earliestTime
-                    && correction.getSystemTime() < version.systemTime()
-                    && field.hasEqualValues(correction.getValues(), written));
-  }
-
-  private List<SourcePatient> listPatients(List<Identifier> identifiers) {
-    return snapshot
-        .catalog()
-        .getDirectory()
-        .getSourcePatients()
-        .listStored(identifiers, snapshot.asOf());
+    return (!field.isStated(replaced)
+            || version.systemTime() < snapshot.catalog().getEnvironments().findEngineStartTime(3))
+        && field.hasEqualValues(patient.getCurrent(), version.member().getDemographics())
+        && patient.getAcceptedList().stream()
+            .anyMatch(accepted -> field.hasEqualValues(accepted, replaced));
   }
 }

@@ -232,7 +232,10 @@ public record IdentityPlan(
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
     Member into =
         existing == null
-            ? Member.newBuilder().setMemberId(requested.getIntoMemberId()).build()
+            ? Member.newBuilder()
+                .setMemberId(requested.getIntoMemberId())
+                .setOriginMemberId(demographics.getOriginId())
+                .build()
             : existing;
     return new IdentityPlan(
         snapshot,

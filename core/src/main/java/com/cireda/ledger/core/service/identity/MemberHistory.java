@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
 import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -21,12 +22,17 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The versions of one member up to a snapshot. An id that is not enrolled has none. */
 record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliation.History {
   /** Newest first. */
   Stream<MemberVersion> streamVersions() {
     return getDirectory().streamVersions(memberId, snapshot.asOf());
+  }
+
+  long findCreationTime() {
+    return findStartTime(_ -> true);
   }
 
   /** Returns since when the member, which must be merged away, has been so. */
@@ -126,21 +132,36 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     long writtenAt =
         findStartTime(member -> DeathReports.hasEqualDeaths(member.getDemographics(), current));
     Member written = snapshot.rewindTo(writtenAt).getMember(memberId);
-    Member previous = snapshot.rewindTo(writtenAt - 1).findMember(memberId);
-    boolean isReported =
-        getDirectory()
-            .getSourcePatients()
-            .listStored(written.getIdentifiersList(), snapshot.asOf())
-            .stream()
-            .anyMatch(patient ->
-                patient.getDeathReversedAt() >= writtenAt
-                    || (patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT
-                        && (DeathReports.hasEqualDeaths(patient.getCurrent(), current)
-                            || patient.getDeathChangedAt() >= writtenAt)));
-    return isReported
-            || (previous != null && previous.getIdentityVersion() != written.getIdentityVersion())
-        ? OptionalLong.empty()
-        : OptionalLong.of(current.getDeceasedAt());
+    Snapshot before = snapshot.rewindTo(writtenAt - 1);
+    Member previous = before.findMember(memberId);
+    OptionalLong death = OptionalLong.of(current.getDeceasedAt());
+    if (previous == null && !written.getOriginMemberId().isEmpty()) {
+      var origin = new MemberHistory(before, written.getOriginMemberId());
+      return origin.findStewardDeath().equals(death) ? death : OptionalLong.empty();
+    }
+    boolean isStewardDeath =
+        (previous == null || previous.getIdentityVersion() == written.getIdentityVersion())
+            && !isReportedDeath(written, previous, writtenAt);
+    return isStewardDeath ? death : OptionalLong.empty();
+  }
+
+  private boolean isReportedDeath(Member written, @Nullable Member previous, long writtenAt) {
+    SourcePatients patients = getDirectory().getSourcePatients();
+    Predicate<SourcePatient> statesDeath =
+        patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), written.getDemographics());
+    if (writtenAt >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
+      List<SourcePatient> linked = patients.listStored(written.getIdentifiersList(), writtenAt);
+      return linked.stream().anyMatch(statesDeath.and(DeathReports::isStanding))
+          && (previous == null
+              || previous.getIdentifiersCount() < written.getIdentifiersCount()
+              || linked.stream().anyMatch(patient -> patient.getChangedAt() == writtenAt));
+    }
+    // Earlier releases kept no versions of a patient.
+    return patients.listStored(written.getIdentifiersList(), snapshot.asOf()).stream()
+        .anyMatch(patient ->
+            patient.getDeathReversedAt() >= writtenAt
+                || (patient.getDeathStatus() != SourcePatient.DeathStatus.REDUNDANT
+                    && (statesDeath.test(patient) || patient.getDeathChangedAt() >= writtenAt)));
   }
 
   @Override

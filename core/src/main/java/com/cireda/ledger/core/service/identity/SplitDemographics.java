@@ -57,21 +57,11 @@ final class SplitDemographics {
     this.change = change;
     this.placements = placements;
     from = snapshot.getMember(change.getFromMemberId());
-    moved =
-        snapshot
-            .catalog()
-            .getDirectory()
-            .getSourcePatients()
-            .listStored(change.getIdentifiersList(), snapshot.asOf());
-    kept =
-        snapshot
-            .catalog()
-            .getDirectory()
-            .getSourcePatients()
-            .listStored(keptIdentifiers, snapshot.asOf());
+    moved = listStored(change.getIdentifiersList());
+    kept = listStored(keptIdentifiers);
     Member target = snapshot.findMember(change.getIntoMemberId());
     origin = target == null ? findOrigin() : target.getMergedInto().isEmpty() ? null : target;
-    keptDemographics = computeKept(keptIdentifiers);
+    keptDemographics = computeKept();
     targetDemographics = computeTarget(target);
   }
 
@@ -81,6 +71,11 @@ final class SplitDemographics {
 
   Demographics getTarget() {
     return targetDemographics;
+  }
+
+  /** Returns the {@code originMemberId} of a new target. */
+  String getOriginId() {
+    return change.hasDemographics() ? "" : Objects.requireNonNullElse(origin, from).getMemberId();
   }
 
   /** Lists every moved patient, and the kept ones that change, as they will be. */
@@ -161,17 +156,25 @@ final class SplitDemographics {
   }
 
   private Demographics computeTarget(@Nullable Member existing) {
+    Member base = origin != null ? origin : existing != null ? existing : from;
+    var lineage = new Lineage(snapshot, base);
+    var patients = new ArrayList<>(moved);
+    if (existing != null) {
+      patients.addAll(listStored(existing.getIdentifiersList()));
+    }
     Demographics.Builder target;
     if (existing == null && change.hasDemographics()) {
       target = change.getDemographics().toBuilder();
+      if (target.hasDeceasedAt()) {
+        return target.build();
+      }
     } else {
-      target =
-          origin != null
-              ? restoreOrigin(origin)
-              : existing != null
-                  ? existing.getDemographics().toBuilder()
-                  : from.getDemographics().toBuilder().clearDeceasedAt();
-      applyCorrections(target);
+      target = new FieldHistory(snapshot, lineage, patients).replayWrites();
+      moveUnrecordedWrites(target);
+      // A merged member's reported death is decided again below.
+      if (origin == null ? existing != null : getHistory(origin).findStewardDeath().isPresent()) {
+        copyDeath(base.getDemographics(), target);
+      }
     }
     boolean hadDeath =
         from.getDemographics().hasDeceasedAt()
@@ -184,13 +187,15 @@ final class SplitDemographics {
     if (hadDeath && !target.hasDeceasedAt()) {
       streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
     }
+    selectReportedDate(target, base, new DeathHistory(snapshot, lineage, patients));
     return target.build();
   }
 
-  private Demographics computeKept(List<Identifier> identifiers) {
+  private Demographics computeKept() {
     Demographics shared = from.getDemographics();
-    Demographics.Builder remaining =
-        new FieldHistory(snapshot, from, Set.copyOf(identifiers)).revertWrites();
+    var lineage = new Lineage(snapshot, from);
+    Demographics.Builder remaining = new FieldHistory(snapshot, lineage, kept).replayWrites();
+    copyDeath(shared, remaining);
     LongPredicate isSharedDeath = time -> time == shared.getDeceasedAt();
     if (shared.hasDeceasedAt()
         && getHistory(from).findStewardDeath().isEmpty()
@@ -202,7 +207,29 @@ final class SplitDemographics {
       streamStewardDeaths(false).min().ifPresent(remaining::setDeceasedAt);
       applyReports(remaining, kept.stream().filter(this::isValidReport), shared);
     }
+    selectReportedDate(remaining, from, new DeathHistory(snapshot, lineage, kept));
     return remaining.build();
+  }
+
+  private static void copyDeath(Demographics source, Demographics.Builder person) {
+    if (source.hasDeceasedAt()) {
+      person.setDeceasedAt(source.getDeceasedAt());
+    }
+  }
+
+  /** Applies if the death rests on several reports, and their order was recorded. */
+  private void selectReportedDate(
+      Demographics.Builder person, Member member, DeathHistory history) {
+    List<SourcePatient> reports =
+        history.patients().stream().filter(DeathReports::isStanding).toList();
+    Demographics chosen = person.build();
+    if (reports.size() > 1
+        && reports.stream().allMatch(report -> report.getDeathChangedAt() != 0)
+        && reports.stream()
+            .anyMatch(report -> DeathReports.hasEqualDeaths(report.getCurrent(), chosen))
+        && !getHistory(member).hasStewardDeath(chosen.getDeceasedAt())) {
+      applyReports(person.clearDeceasedAt(), reports.stream(), history.replayReports());
+    }
   }
 
   /**
@@ -225,42 +252,22 @@ final class SplitDemographics {
         .ifPresent(stated -> person.setDeceasedAt(stated.getDeceasedAt()));
   }
 
-  /** Removes what other people's identifiers gave it, and a death that rests on reports. */
-  private Demographics.Builder restoreOrigin(Member merged) {
-    var retained = new HashSet<>(change.getIdentifiersList());
-    retained.addAll(getHistory(merged).findOwnIdentifiers());
-    Demographics.Builder restored = new FieldHistory(snapshot, merged, retained).revertWrites();
-    return getHistory(merged).findStewardDeath().isPresent()
-        ? restored
-        : restored.clearDeceasedAt();
-  }
-
   private boolean isValidReport(SourcePatient patient) {
     return DeathReports.isStanding(patient)
         && (DeathReports.hasEqualDeaths(patient.getCurrent(), from.getDemographics())
             || !DeathReports.mayBeOverruled(patient, getHistory(from)));
   }
 
-  private void applyCorrections(Demographics.Builder target) {
-    List<Demographics> corrections =
-        moved.stream()
-            .flatMap(patient ->
-                patient.getCorrectionsList().stream()
-                    .filter(correction -> correction.getSystemTime() >= findJoinTime(patient)))
-            .sorted(Comparator.comparingLong(SourcePatient.Correction::getSystemTime))
-            .map(SourcePatient.Correction::getValues)
-            .toList();
+  /** Moves a value that filled in a blank, or that a release before 0.3.0 corrected. */
+  private void moveUnrecordedWrites(Demographics.Builder target) {
+    Demographics shared = from.getDemographics();
     for (DemographicField field : DemographicField.values()) {
-      if (!field.hasEqualValues(from.getDemographics(), keptDemographics)
-          && moved.stream()
-              .anyMatch(
-                  patient -> field.hasEqualValues(patient.getCurrent(), from.getDemographics()))
+      if (!field.hasEqualValues(shared, keptDemographics)
+          && moved.stream().anyMatch(patient -> field.hasEqualValues(patient.getCurrent(), shared))
+          && !FieldHistory.hasCorrection(moved, field, shared)
           && (field.isStated(keptDemographics) || !field.isStated(target))) {
-        field.setValue(target, field.getValue(from.getDemographics()));
+        field.setValue(target, field.getValue(shared));
       }
-      corrections.stream()
-          .filter(field::isStated)
-          .forEach(values -> field.refineValue(target, field.getValue(values)));
     }
   }
 
@@ -300,6 +307,14 @@ final class SplitDemographics {
         // A steward's removal of the death changed only the member that it was merged into.
         .filter(placement -> getHistory(placement.member()).isParentDeceasedThroughout())
         .flatMapToLong(placement -> getHistory(placement.member()).findStewardDeath().stream());
+  }
+
+  private List<SourcePatient> listStored(List<Identifier> identifiers) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .getSourcePatients()
+        .listStored(identifiers, snapshot.asOf());
   }
 
   private MemberHistory getHistory(Member member) {
