@@ -1604,7 +1604,18 @@ components:
             to: {type: integer}
             currentAt: {$ref: "#/components/schemas/TimeOrDate", description: When this was the source's latest version.}
             sentAt: {$ref: "#/components/schemas/TimeOrDate", description: When it was sent or resent.}
-            revisionsPerLocalSecond: {type: integer, minimum: 1, description: "For a revision that counts a time in the source's time zone, so that it can be compared across a change of that zone."}
+        clock:
+          description: >-
+            The time from which the row's revisions were computed, at four per second. After a change of the source's time zone, they
+            are converted to the zone in which their record was first stored. Not returned by reads.
+          type: object
+          required: [second]
+          properties:
+            second: {type: integer, minimum: 0, description: Since the epoch.}
+            zone: {enum: [source, message, own], default: source, description: What gave the time its UTC offset.}
+            prefix: {type: string, description: "Of the record ids whose revisions are compared with the row's, if not groupPrefix."}
+            localRecordTime: {$ref: "#/components/schemas/TimeOrDate", description: "The time in the instance, or else in recordId, if it is in the source's zone."}
+            localSentAt: {type: boolean, description: Whether the order's sentAt is in the source's zone.}
         inherits:
           description: >-
             What a change takes from the version before it. With start, that version's validFrom if it is earlier. With content, which

@@ -28,13 +28,20 @@ public sealed interface Instruction {
 
   /**
    * Retracts a record, whose id contains the patient id, under each id that the source had merged
-   * with {@code patientId} by {@code eventSecond}.
+   * with {@code patientId} by the time of {@code clock}.
    */
   record MergedIdRetraction(
-      String patientId, UnaryOperator<String> recordIdFormatter, long revision, long eventSecond)
+      String patientId,
+      UnaryOperator<String> recordIdFormatter,
+      UnaryOperator<String> prefixFormatter,
+      long revision,
+      Observation.Clock clock)
       implements Instruction {
     public Observation createRetraction(String holderId) {
-      return Observation.ofRetraction(holderId, recordIdFormatter.apply(holderId), revision);
+      return Observation.builder(holderId, recordIdFormatter.apply(holderId), revision)
+          .status("retracted")
+          .clock(clock.withPrefix(prefixFormatter.apply(holderId)))
+          .build();
     }
   }
 

@@ -49,6 +49,19 @@ public record RecordHistoryCase(
         .toList();
   }
 
+  /** Keeps the records whose leading digits include {@code phase}, without those digits. */
+  public RecordHistoryCase selectPhase(int phase) {
+    return new RecordHistoryCase(
+        title,
+        false,
+        expected,
+        records.stream()
+            .map(line -> line.split(" ", 2))
+            .filter(parts -> parts[0].contains(Integer.toString(phase)))
+            .map(parts -> parts[1])
+            .toList());
+  }
+
   /** Returns the HL7 message or the NDJSON line. {@code caseId} starts the patient's id. */
   public static String formatRecord(String notation, String caseId) throws IOException {
     String text =

@@ -4,9 +4,7 @@ import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.client.api.Source;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -42,18 +40,6 @@ class VersionOrderTest {
         .filteredOn(fact -> fact.toString().contains("repeatedHour"))
         .map(fact -> fact.get("code").asText())
         .containsExactly("A", "D");
-  }
-
-  @Test
-  void aCorrectionThatAChangedTimeZonePutsBeforeItsOriginalIsFlagged() throws IOException {
-    setTimeZone("America/Chicago");
-    importRecords(feed, ORIGINAL);
-    setTimeZone("America/New_York");
-    importRecords(feed, CORRECTION);
-    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
-
-    importRecords(feed, ORIGINAL, CORRECTION);
-    assertThat(feed.readFactField("@a", "value")).containsExactly("6.8");
   }
 
   @ParameterizedTest
@@ -98,68 +84,5 @@ class VersionOrderTest {
     importRecords(feed, (isReversed ? versions.reversed() : versions).toArray(String[]::new));
 
     assertThat(feed.readFactField("@a", "value")).containsExactly("7");
-  }
-
-  @Test
-  void aCancellationThatAChangedTimeZonePutsBeforeItsResultIsFlagged() throws IOException {
-    setTimeZone("America/Chicago");
-    importRecords(feed, ORIGINAL);
-    setTimeZone("America/New_York");
-    importRecords(feed, "010930 ORU a OBR 3=1 7=202603010800 22=202603010930 25=X");
-
-    assertThat(feed.readQuarantine()).singleElement().asString().contains("which is the later");
-  }
-
-  @Test
-  @KnownIssue("K33")
-  void aClaimsCorrectionAfterATimeZoneChangeIsAppliedOrFlagged() throws IOException {
-    Path mapping =
-        feed.writeFile(
-            "mapping.yaml",
-            "layouts: [{name: claims, patientId: $Member, recordId: $Claim, revisedAt: $Processed, facts: [{type: claim, system: L, code: $Code, validFrom: $Date}]}]");
-    for (String zone : List.of("America/Chicago", "America/New_York")) {
-      feed.admin.putSource(feed.sourceId, new Source("claims", null, "linked", zone));
-      feed.runCommand(
-          "import",
-          "--enroll",
-          "--mapping",
-          mapping,
-          feed.writeFile(
-              "claims.csv",
-              "Member,Claim,Date,Processed,Code\n@,1,2026-02-01,2026-03-01 "
-                  + (zone.endsWith("Chicago") ? "09:00,first\n" : "09:30,second\n")));
-    }
-
-    assertSecondAppliedOrFlagged("@");
-  }
-
-  @Test
-  @KnownIssue("K33")
-  void aListAfterNoKnownAllergyAndATimeZoneChangeIsAppliedOrFlagged() throws IOException {
-    setTimeZone("America/Chicago");
-    importRecords(feed, "010900 ADT^A08 a AL1 3=NKA");
-    setTimeZone("America/New_York");
-    importRecords(feed, "010915 ADT^A08 a AL1 3=second");
-
-    assertSecondAppliedOrFlagged("@a");
-  }
-
-  @Test
-  @KnownIssue("K33")
-  void aChangeAfterATimeZoneChangeAndARepeatedOrderIsAppliedOrFlagged() throws IOException {
-    String order = "010900 RDE a ORC 1=NW 2=1 / RXE 2=first";
-    setTimeZone("America/Chicago");
-    importRecords(feed, order);
-    setTimeZone("America/New_York");
-    importRecords(feed, order, "010915 RDE a ORC 1=XO 2=1 / RXE 2=second");
-
-    assertSecondAppliedOrFlagged("@a");
-  }
-
-  private void assertSecondAppliedOrFlagged(String memberId) {
-    assertThat(
-            feed.readFactField(memberId, "code").contains("second")
-                || !feed.readQuarantine().isEmpty())
-        .isTrue();
   }
 }

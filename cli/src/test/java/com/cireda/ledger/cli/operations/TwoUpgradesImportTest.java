@@ -170,14 +170,11 @@ class TwoUpgradesImportTest {
                 history -> history.title().contains("claims source") == sourceId.equals("claims"))
             .map(history ->
                 new RecordHistoryCase(
-                    history.title(),
-                    false,
-                    history.expected(),
-                    history.records().stream()
-                        .map(line -> line.split(" ", 2))
-                        .filter(parts -> parts[0].contains(Integer.toString(release)))
-                        .map(parts -> parts[1].replace("NOW", now))
-                        .toList()))
+                        history.title(),
+                        false,
+                        history.expected(),
+                        history.records().stream().map(line -> line.replace("NOW", now)).toList())
+                    .selectPhase(release))
             .toList());
   }
 }

@@ -49,7 +49,8 @@ public record Observation(
     @Nullable Instance instance,
     @Nullable Order order,
     @Nullable String inherits,
-    @Nullable EarlierReading earlierReading) {
+    @Nullable EarlierReading earlierReading,
+    @Nullable Clock clock) {
   /** Creates a row that its record id and revision identify and order. */
   public Observation(
       String patientId,
@@ -106,6 +107,7 @@ public record Observation(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -135,8 +137,31 @@ public record Observation(
       @Nullable Long counter,
       @Nullable Boolean dated,
       @Nullable String sentAt,
-      @Nullable String currentAt,
-      @Nullable Integer revisionsPerLocalSecond) {}
+      @Nullable String currentAt) {}
+
+  /**
+   * The epoch {@code second} from which the row's revisions were computed, at four per second, so
+   * that they keep their order when the source's time zone changes.
+   *
+   * @param zone source, message or own: what gave the time its UTC offset
+   * @param prefix of the record ids whose revisions are compared with the row's
+   * @param localRecordTime the time in the instance or record id, if it is in the source's zone
+   * @param localSentAt whether the order's {@code sentAt} is in the source's zone
+   */
+  public record Clock(
+      long second,
+      String zone,
+      @Nullable String prefix,
+      @Nullable String localRecordTime,
+      @Nullable Boolean localSentAt) {
+    public Clock withPrefix(String prefix) {
+      return new Clock(second, zone, prefix, localRecordTime, localSentAt);
+    }
+
+    public Clock withLocalRecordTime(@Nullable String time) {
+      return new Clock(second, zone, prefix, time, localSentAt);
+    }
+  }
 
   /**
    * Marks a row that an earlier release may have read differently. Has the id and revision of
@@ -245,7 +270,8 @@ public record Observation(
         instance,
         order,
         inherits,
-        earlierReading);
+        earlierReading,
+        clock);
   }
 
   /** Sets the optional fields by name. */
@@ -277,6 +303,7 @@ public record Observation(
     private @Nullable Instance instance;
     private @Nullable Order order;
     private @Nullable String inherits;
+    private @Nullable Clock clock;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -402,6 +429,11 @@ public record Observation(
       return this;
     }
 
+    public Builder clock(@Nullable Clock clock) {
+      this.clock = clock;
+      return this;
+    }
+
     public Observation build() {
       return new Observation(
           patientId,
@@ -432,7 +464,8 @@ public record Observation(
           instance,
           order,
           inherits,
-          null);
+          null,
+          clock);
     }
   }
 }

@@ -33,9 +33,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The history of sources, watermarks, rule bundles and code tables. */
 public final class Environments {
@@ -63,6 +65,8 @@ public final class Environments {
    */
   private final ConcurrentNavigableMap<Long, SoftReference<Period>> olderPeriods =
       new ConcurrentSkipListMap<>();
+
+  private final Map<String, List<String>> legacyTimeZones = new ConcurrentHashMap<>();
 
   private volatile Period latest;
   private volatile long invalidatedAt;
@@ -300,6 +304,47 @@ public final class Environments {
         environment.engineVersion());
   }
 
+  /** Returns the time zone of a source at {@code asOf}, without loading the rules of that time. */
+  public Optional<String> findTimeZone(String sourceId, long asOf) {
+    var entry = recent.floorEntry(asOf);
+    byte[] from = Keys.encode(sourceId);
+    return Optional.ofNullable(
+            entry != null
+                ? entry.getValue().sources().get(sourceId)
+                : Messages.parseFirst(
+                    Source.parser(),
+                    reader.scan(Table.SOURCES, from, Keys.append(from, asOf + 1), 1, true)))
+        .map(Source::getTimeZone);
+  }
+
+  /**
+   * Lists the other time zones that {@code source} has had. Earlier releases did not list them, so
+   * of theirs it finds the first, and the last of each release.
+   */
+  public List<String> listEarlierTimeZones(Source source) {
+    return Stream.concat(
+            legacyTimeZones
+                .computeIfAbsent(source.getSourceId(), this::loadLegacyTimeZones)
+                .stream(),
+            source.getEarlierTimeZonesList().stream())
+        .filter(zone -> !zone.equals(source.getTimeZone()))
+        .distinct()
+        .toList();
+  }
+
+  private List<String> loadLegacyTimeZones(String sourceId) {
+    byte[] from = Keys.encode(sourceId);
+    return Stream.concat(
+            Messages.parseAll(
+                    Source.parser(),
+                    reader.scan(Table.SOURCES, from, Keys.getPrefixEnd(from), 1, false))
+                .stream()
+                .map(Source::getTimeZone),
+            listEngineVersions(Keys.LAST).stream()
+                .flatMap(row -> findTimeZone(sourceId, decodeTime(row) - 1).stream()))
+        .toList();
+  }
+
   /** Returns the system time of the upgrade from 0.1.0, if that release registered the source. */
   public OptionalLong findUpgradeTime(String sourceId) {
     long time = findFirstTime(Table.ENGINE_VERSIONS, Keys.FIRST, Keys.LAST);
@@ -350,10 +395,19 @@ public final class Environments {
   }
 
   private static Source applyConfiguration(Environment environment, Source configuration) {
-    return environment
-        .sources()
-        .getOrDefault(configuration.getSourceId(), Source.getDefaultInstance())
-        .toBuilder()
+    Source.Builder source =
+        environment
+            .sources()
+            .getOrDefault(configuration.getSourceId(), Source.getDefaultInstance())
+            .toBuilder();
+    String zone = source.getTimeZone();
+    if (environment.engineVersion() >= 3
+        && !zone.isEmpty()
+        && !zone.equals(configuration.getTimeZone())
+        && !source.getEarlierTimeZonesList().contains(zone)) {
+      source.addEarlierTimeZones(zone);
+    }
+    return source
         .setSourceId(configuration.getSourceId())
         .setKind(configuration.getKind())
         .setMaxLagMicros(configuration.getMaxLagMicros())

@@ -162,7 +162,8 @@ final class RowOrder {
   }
 
   /** Only an adjustment moves a fill to another patient. */
-  Observation buildObservation(Observation.Builder fact, Version version) {
+  Observation buildObservation(Observation.Builder fact, Version version, boolean usesPrefix) {
+    fact.clock(createClock(version, usesPrefix));
     if (tracksFills) {
       fact.namespace(
           new Observation.Namespace(
@@ -174,9 +175,7 @@ final class RowOrder {
               version.action() == RowAction.ADJUSTMENT ? "correction" : "update", "", ""));
     }
     if (!claimsSource && version.time() != null) {
-      fact.order(
-          new Observation.Order(
-              0, 0, null, true, null, version.time(), version.isLocal() ? RANK_COUNT : null));
+      fact.order(new Observation.Order(0, 0, null, true, null, version.time()));
     }
     Observation observation =
         fact.tie(hasLines && version.action() == RowAction.CANCELLATION ? null : version.tie())
@@ -193,8 +192,20 @@ final class RowOrder {
     return Observation.builder(version.patientId(), version.recordId() + "/", version.revision())
         .status("retracted")
         .prefix()
+        .clock(createClock(version, true))
         .tie(hasLines && version.action() == RowAction.CANCELLATION ? version.tie() : null)
         .build();
+  }
+
+  private Observation.@Nullable Clock createClock(Version version, boolean usesPrefix) {
+    return version.time() == null
+        ? null
+        : new Observation.Clock(
+            dates.toRevisionSecond(version.time()),
+            version.isLocal() ? "source" : "own",
+            usesPrefix ? version.recordId() + "/" : null,
+            null,
+            null);
   }
 
   private void checkRebill(Version original, RowAction action) {

@@ -111,6 +111,7 @@ final class RowTranslator {
     RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;
     boolean continuation = multiLine && version.equals(previousVersion);
+    boolean usesPrefix = multiLine || (remapped && !singleFact);
     boolean replacing = order.isReplacement(version);
     List<Observation> observations = new ArrayList<>(1);
     for (FactBinding fact : facts) {
@@ -138,11 +139,12 @@ final class RowTranslator {
                     ? fact.readFact(row, patientKey, recordId, version.revision())
                     : Observation.builder(patientKey, recordId, version.revision())
                         .status("retracted"),
-                version));
+                version,
+                usesPrefix));
       }
     }
     observations.forEach(translation::addObservation);
-    if ((multiLine || (remapped && !singleFact)) && replacing && !continuation) {
+    if (usesPrefix && replacing && !continuation) {
       // A row does not say which lines the earlier versions had.
       translation.addObservation(order.buildPrefixRetraction(version));
     }

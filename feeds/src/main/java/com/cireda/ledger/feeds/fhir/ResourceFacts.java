@@ -124,8 +124,7 @@ final class ResourceFacts {
         getCounter() == 0 ? null : getCounter(),
         updatedAt == null ? null : true,
         null,
-        origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString(),
-        null);
+        origin.exportedAt() == null ? updatedAt : origin.exportedAt().toString());
   }
 
   boolean mayHaveEarlierVersion() {

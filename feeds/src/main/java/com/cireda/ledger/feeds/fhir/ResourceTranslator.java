@@ -215,7 +215,7 @@ final class ResourceTranslator {
             deletedAt == null
                 ? new Observation.Tie(0, ResourceFacts.FINAL_REVISION, "arrival")
                 : null)
-        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time, null))
+        .order(new Observation.Order(0, ResourceFacts.FINAL_REVISION, null, null, null, time))
         .namespace(translation.getNamespace());
   }
 

@@ -94,6 +94,7 @@ final class AdtSegments {
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
               .namespace(namespace)
+              .clock(context.createRecordedClock())
               .instance(VISIT_INSTANCE),
           revision,
           false);
@@ -133,12 +134,12 @@ final class AdtSegments {
             null,
             null,
             context.findSentTime().orElse(null),
-            recordedAt,
-            context.findLocalScale());
+            recordedAt);
     context.addOrderedFact(
         coding
             .startObservation("encounter", context.getPatientId(), recordId, revision)
             .namespace(namespace)
+            .clock(context.createRecordedClock())
             .validFrom(admittedAt)
             .validTo(dischargedAt)
             .instance(
@@ -170,19 +171,22 @@ final class AdtSegments {
             : segment.getCoding(3, segment.getText(2), segment.getText(4));
     String idCode =
         context.translation.chooseReading(coding.code(), segment.getFormerCode(3, coding.code()));
-    String listPrefix = type + "/" + context.getPatientId() + "/";
+    UnaryOperator<String> prefixFormatter = patientId -> type + "/" + patientId + "/";
+    String listPrefix = prefixFormatter.apply(context.getPatientId());
     UnaryOperator<String> recordIdFormatter =
         patientId -> String.join("/", type, patientId, scopeOfPatient.apply(patientId), idCode);
     String recordId = recordIdFormatter.apply(context.getPatientId());
     String recordedAt = context.getRecordedTime();
+    Observation.Clock clock = context.createRecordedClock().withPrefix(listPrefix);
     boolean inactive = segment.name().equals("IAM") && segment.getCode(17).equals("I");
     if (action.equals("D") || inactive) {
       context.translation.addInstruction(
           new Instruction.MergedIdRetraction(
               context.getPatientId(),
               recordIdFormatter,
+              prefixFormatter,
               context.toRevision(1, recordedAt, 1),
-              context.toSecond(recordedAt)));
+              clock));
     }
     Observation.Instance instance = createInstance(segment, context, type, coding, action);
     if (action.equals("D")) {
@@ -190,6 +194,7 @@ final class AdtSegments {
       context.addFact(
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
+              .clock(clock)
               .instance(instance),
           revision,
           false);
@@ -226,7 +231,7 @@ final class AdtSegments {
         && !scopeOfPatient.apply(context.getPatientId()).isEmpty()) {
       fact.groupPrefix(listPrefix + scopeOfPatient.apply(context.getPatientId()) + "/");
     }
-    context.addFact(fact.instance(instance), revision, false);
+    context.addFact(fact.clock(clock).instance(instance), revision, false);
   }
 
   /**
@@ -240,7 +245,11 @@ final class AdtSegments {
         && !segment.getText(3, 2).matches("(?i).*(food|environment|latex).*")) {
       long revision = context.toRevision(1, context.getRecordedTime(), 0);
       context.translation.addObservation(
-          Observation.ofPrefixRetraction(context.getPatientId(), listPrefix, revision));
+          Observation.builder(context.getPatientId(), listPrefix, revision)
+              .status("retracted")
+              .prefix()
+              .clock(context.createRecordedClock())
+              .build());
     } else {
       context.translation.addUnsupported("no known allergy that does not replace the list");
     }

@@ -144,6 +144,13 @@ record Hl7Segment(String name, @Nullable SegmentFields segment, @Nullable ZoneId
     return getText(field).contains("+") || getText(field).contains("-");
   }
 
+  /**
+   * Whether the time has an offset other than UTC's, which an interface engine may have stamped.
+   */
+  boolean hasNonZeroOffset(int field) {
+    return hasOffset(field) && !getText(field).endsWith("0000");
+  }
+
   Optional<String> findTime(int field) {
     return findTime(field, 1);
   }

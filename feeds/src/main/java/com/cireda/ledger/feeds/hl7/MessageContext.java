@@ -95,14 +95,51 @@ final class MessageContext {
   }
 
   Optional<String> findRecordedTime() {
+    return findEventTime().or(this::findSentTime);
+  }
+
+  private Optional<String> findEventTime() {
     // An event is recorded before it is sent, so MSH-7 replaces an EVN-2 that is far later.
     Optional<String> sentAt = findSentTime();
     return getSegment("EVN")
         .findTime(2)
         .filter(time ->
             sentAt.isEmpty() || !Times.isFarAfter(time, Times.toEndInstant(sentAt.get(), zone)))
-        .map(time -> translation.requirePast(time, "EVN-2"))
-        .or(() -> sentAt);
+        .map(time -> translation.requirePast(time, "EVN-2"));
+  }
+
+  /** Describes {@link #getRecordedTime}. */
+  Observation.Clock createRecordedClock() {
+    return findEventTime().isPresent()
+        ? createClock(getSegment("EVN"), 2, getRecordedTime())
+        : createClock(getSegment("MSH"), 7, getRecordedTime());
+  }
+
+  /** Describes the time in {@code field} or, if it is blank, the recorded time. */
+  Observation.Clock createClock(Hl7Segment segment, int field) {
+    return segment
+        .findTime(field)
+        .map(time -> createClock(segment, field, time))
+        .orElseGet(this::createRecordedClock);
+  }
+
+  private Observation.Clock createClock(Hl7Segment segment, int field, String time) {
+    return new Observation.Clock(
+        toSecond(time),
+        isLocal(segment, field) ? "source" : segment.hasOffset(field) ? "own" : "message",
+        null,
+        null,
+        isLocal(getSegment("MSH"), 7));
+  }
+
+  /** Whether {@code field} has a time whose instant depends on the source's time zone. */
+  boolean isLocal(Hl7Segment segment, int field) {
+    return segment
+        .findTime(field)
+        .filter(time ->
+            Times.isPartialDate(time)
+                || !(segment.hasOffset(field) || getSegment("MSH").hasNonZeroOffset(7)))
+        .isPresent();
   }
 
   Optional<String> findSentTime() {
@@ -146,18 +183,7 @@ final class MessageContext {
     addOrderedFact(
         fact,
         new Observation.Order(
-            from == to ? 0 : from,
-            from == to ? 0 : to,
-            null,
-            null,
-            sentAt,
-            null,
-            findLocalScale()));
-  }
-
-  /** Returns by how much revisions rise each second, if their times are in the source's zone. */
-  @Nullable Integer findLocalScale() {
-    return getSegment("MSH").hasOffset(7) ? null : 4;
+            from == to ? 0 : from, from == to ? 0 : to, null, null, sentAt, null));
   }
 
   void addOrderedFact(Observation.Builder fact, Observation.Order order) {

@@ -101,7 +101,10 @@ final class PharmacySegments {
     if (control == OrderControl.STOPPED) {
       fact.qualifier(Qualifiers.STOPPED);
     }
-    context.addFact(fact.namespace(namespace).instance(instance), revision, false);
+    context.addFact(
+        fact.namespace(namespace).instance(instance).clock(context.createRecordedClock()),
+        revision,
+        false);
   }
 
   private static void setPeriod(
@@ -224,7 +227,8 @@ final class PharmacySegments {
       context.addFact(
           Observation.builder(context.getPatientId(), recordId, revision)
               .status("retracted")
-              .namespace(namespace),
+              .namespace(namespace)
+              .clock(context.createClock(order, 9)),
           revision,
           isTimeRepeated);
       return;
@@ -259,7 +263,7 @@ final class PharmacySegments {
             .validFrom(filledAt)
             .daysSupply(findDaysSupply(dispense, filledAt, order, ordered));
     addRoute(fact, following, context);
-    context.addFact(fact, revision, isTimeRepeated);
+    context.addFact(fact.clock(context.createClock(order, 9)), revision, isTimeRepeated);
   }
 
   private static void addRoute(

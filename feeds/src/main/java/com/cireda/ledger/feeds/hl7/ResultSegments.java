@@ -63,6 +63,10 @@ final class ResultSegments {
           Observation.builder(context.getPatientId(), getOrderPrefix(), getRevision("X"))
               .status("retracted")
               .prefix()
+              .clock(
+                  context
+                      .createClock(order, 22)
+                      .withLocalRecordTime(findLocalTime(new TimeField(order, 7))))
               .namespace(getOrderNumber().namespace())
               .instance(
                   new Observation.Instance(
@@ -192,7 +196,19 @@ final class ResultSegments {
                       ? Integer.valueOf(counts.count(result.getText(14)))
                       : null));
     }
-    context.addFact(fact, getRevision(status), !order.getText(22).isEmpty());
+    Observation.Clock clock = context.createClock(order, 22);
+    String localTime =
+        context.hasSegment("OBR") || !result.getText(14).isEmpty()
+            ? findTimeField(result, following).map(this::findLocalTime).orElse(null)
+            : clock.zone().equals("source") ? context.getRecordedTime() : null;
+    context.addFact(
+        fact.clock(clock.withLocalRecordTime(localTime)),
+        getRevision(status),
+        !order.getText(22).isEmpty());
+  }
+
+  private @Nullable String findLocalTime(TimeField time) {
+    return context.isLocal(time.segment(), time.field()) ? time.readTime() : null;
   }
 
   private Multiset<String> getTimes(Hl7Segment result) {

@@ -183,7 +183,7 @@ final class Loader {
               .getPatientClient(options)
               .listMergedIds(
                   retraction.createRetraction(retraction.patientId()),
-                  Instant.ofEpochSecond(retraction.eventSecond()))) {
+                  Instant.ofEpochSecond(retraction.clock().second()))) {
         item.translation().addObservation(retraction.createRetraction(mergedId));
       }
     } catch (ApiException e) {

@@ -238,7 +238,7 @@ final class ClaimMoves {
     return row.getFiling().getTieTo() == 0 ? Role.UPDATE : Role.ORIGINAL;
   }
 
-  private static String formatKey(Fact row) {
+  static String formatKey(Fact row) {
     return KEY_PREFIX
         + row.getFiling().getNamespace()
         + '\0'

@@ -4,13 +4,16 @@ import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
+import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.base.Suppliers;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +36,10 @@ final class EarlierReleases {
   /** Likewise for the latest release whose readers differ from this one's. */
   private final Supplier<Long> lastUpgradeTime;
 
-  EarlierReleases(Snapshot snapshot, String sourceId) {
+  private final SourceZones zones;
+
+  EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
+    this.zones = zones;
     Environments environments = snapshot.catalog().getEnvironments();
     IntFunction<Long> findUpgradeTime =
         engineVersion -> {
@@ -67,6 +73,35 @@ final class EarlierReleases {
 
   boolean hasUpgraded() {
     return lastUpgradeTime.get() != 0;
+  }
+
+  /**
+   * A reader derives the revision of release 0.1.0 in the source's present zone. This converts it
+   * to the zone that the source had under that release.
+   */
+  List<Fact> convertEarlierRevisions(List<Fact> rows) {
+    if (!zones.hasChanged() || firstUpgradeTime.get() == 0) {
+      return rows;
+    }
+    ZoneId zone = zones.findZone(firstUpgradeTime.get() - 1);
+    return rows.stream()
+        .map(row -> {
+          if (row.getFiling().getClock().getZone() != RevisionClock.Zone.MESSAGE) {
+            return row;
+          }
+          Fact.Builder converted = row.toBuilder();
+          EarlierReading.Builder reading = converted.getFilingBuilder().getEarlierReadingBuilder();
+          long revision =
+              zones.convertRevision(
+                  reading.hasRevision() ? reading.getRevision() : row.getRevision(), row, zone);
+          if (revision == row.getRevision()) {
+            reading.clearRevision();
+          } else {
+            reading.setRevision(revision);
+          }
+          return converted.build();
+        })
+        .toList();
   }
 
   /** Gives a row the id under which release 0.1.0 stored its record. */
@@ -164,20 +199,23 @@ final class EarlierReleases {
   }
 
   /**
-   * Makes each of {@code facts} replace the variant of its revision that an earlier release read
-   * from the same input.
+   * Makes each of {@code facts} replace the variant of its revision that was read from the same
+   * input by an earlier release, or in another time zone.
    *
    * @param rows the rows, with their filing, from which {@code facts} follow
    */
   List<Fact> replaceVariants(
       List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
-    List<RecordKey> keys =
+    Set<RecordKey> rereadKeys =
         rows.stream()
-            .filter(row -> row.getFiling().hasEarlierReading())
+            .filter(row -> row.getFiling().hasEarlierReading() && hasUpgraded())
             .map(RecordKey::of)
-            .distinct()
-            .toList();
-    if (keys.isEmpty() || !hasUpgraded()) {
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    List<RecordKey> keys =
+        zones.hasChanged()
+            ? rows.stream().map(RecordKey::of).distinct().toList()
+            : List.copyOf(rereadKeys);
+    if (keys.isEmpty()) {
       return facts;
     }
     Map<RecordKey, List<Fact>> stored =
@@ -192,6 +230,7 @@ final class EarlierReleases {
         result.add(
             replaceVariant(
                 fact,
+                rereadKeys.contains(RecordKey.of(fact)),
                 revisions.stream()
                     .filter(other ->
                         other.getRevision() == fact.getRevision()
@@ -203,7 +242,7 @@ final class EarlierReleases {
     return result;
   }
 
-  private Fact replaceVariant(Fact fact, List<Fact> variants) {
+  private Fact replaceVariant(Fact fact, boolean hasEarlierReading, List<Fact> variants) {
     Set<Long> replacedDigests =
         variants.stream()
             .filter(Fact::hasFormerReading)
@@ -220,14 +259,19 @@ final class EarlierReleases {
       }
     }
     return current.stream()
-        .filter(variant -> isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
+        .filter(variant ->
+            (hasEarlierReading && isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
+                || (zones.hasChanged()
+                    && RecordContents.isActive(fact)
+                    && zones.hasSameInput(variant, fact)))
         .findFirst()
         .map(variant ->
             fact.toBuilder()
                 .setFormerReading(
                     FormerReading.newBuilder()
                         .setDigest(FormerReadings.computeDigest(variant))
-                        .setStoredBefore(lastUpgradeTime.get()))
+                        .setStoredBefore(
+                            Math.max(lastUpgradeTime.get(), variant.getSystemTime() + 1)))
                 .build())
         .orElse(fact);
   }

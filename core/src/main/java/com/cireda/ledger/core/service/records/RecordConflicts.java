@@ -14,6 +14,9 @@ final class RecordConflicts {
   static final String TWO_PATIENTS_CAUSE =
       "was sent for two patients, and is effective for both. If it is one record, retract it for the wrong patient; then resolve this item";
 
+  static final String UNKNOWN_ORDER_CAUSE =
+      "has another version, and nothing tells which is the later, so this one has no effect. Send a change with a later time; for a resend or an earlier version, resolve this item";
+
   private RecordConflicts() {}
 
   /**

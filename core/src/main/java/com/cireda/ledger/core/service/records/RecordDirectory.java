@@ -40,8 +40,13 @@ public final class RecordDirectory {
       hasFiling |= row.hasFiling();
     }
     entries.loadEntries(recordIds);
-    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
-    List<Fact> facts = hasFiling ? fileRows(snapshot, rows, entries, releases, proposal) : rows;
+    var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
+    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
+    var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ false);
+    List<Fact> facts =
+        hasFiling
+            ? fileRows(snapshot, rows, entries, releases, zoneChanges, proposal)
+            : zoneChanges.compareWithStored(rows, proposal);
     List<Fact> sent = facts.stream().map(RecordDirectory::removeFiling).toList();
     var finder = new RevisionFinder(entries, sent);
     var patientConflicts = new PatientConflicts(snapshot, entries, finder, proposal);
@@ -87,11 +92,14 @@ public final class RecordDirectory {
       List<Fact> rows,
       RecordEntries entries,
       EarlierReleases releases,
+      TimeZoneChanges zoneChanges,
       Proposal proposal) {
-    List<Fact> facts = releases.adoptRecordIds(rows, entries);
+    List<Fact> facts = releases.adoptRecordIds(releases.convertEarlierRevisions(rows), entries);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
     facts = releases.withdrawUnqualified(facts, entries);
+    facts = zoneChanges.alignRows(facts);
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
+    facts = zoneChanges.compareWithStored(facts, proposal);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
@@ -102,8 +110,11 @@ public final class RecordDirectory {
 
     ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
     var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
-    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId());
-    List<Fact> facts = RevisionTies.breakClaimTies(rows, entries, releases, proposal);
+    var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
+    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
+    var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ true);
+    List<Fact> facts = zoneChanges.compareWithStored(zoneChanges.alignRows(rows), proposal);
+    facts = RevisionTies.breakClaimTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);
     List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, proposal);

@@ -18,7 +18,9 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +29,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -38,6 +42,10 @@ final class RecordEntries {
   private static final int LARGE_ENTRIES_PER_READ = 8;
   private static final int MAX_COMPARED_REVISION_COUNT = 5_000_000;
   private static final int MAX_LOADED_BYTES = 32 << 20;
+  private static final Comparator<RecordKey> KEY_ORDER =
+      Comparator.comparing(RecordKey::sourceId)
+          .thenComparing(RecordKey::patientId)
+          .thenComparing(RecordKey::recordId);
 
   private final Snapshot snapshot;
   private final String sourceId;
@@ -45,8 +53,11 @@ final class RecordEntries {
   private final Map<String, RecordHolders> stored = new HashMap<>();
   private final Map<String, RecordHolders> changed = new LinkedHashMap<>();
   private long loadedBytes;
-  private final Map<String, Map<RecordKey, List<Fact>>> revisionsByHolder = new HashMap<>();
+  private final Map<String, SortedMap<RecordKey, List<Fact>>> revisionsByHolder = new HashMap<>();
   private long comparedRevisionCount;
+  private final Set<String> selectedIds = new HashSet<>();
+  private final Set<String> selectedPrefixes = new HashSet<>();
+  private final BitSet prefixLengths = new BitSet();
 
   RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
     this.snapshot = snapshot;
@@ -142,13 +153,48 @@ final class RecordEntries {
     keysByHolder.forEach((holder, keys) -> {
       boolean isCached = revisionsByHolder.containsKey(holder);
       Map<RecordKey, List<Fact>> chart =
-          revisionsByHolder.computeIfAbsent(holder, _ -> new HashMap<>());
+          revisionsByHolder.computeIfAbsent(holder, _ -> new TreeMap<>(KEY_ORDER));
       if (!isCached || !keys.stream().allMatch(key -> chart.containsKey(key) || isLoaded(key))) {
         chart.putAll(readChart(holder, new HashSet<>(keys)));
         keys.forEach(key -> chart.putIfAbsent(key, List.of()));
       }
       keys.forEach(key -> revisions.addAll(chart.getOrDefault(key, List.of())));
     });
+    countComparedRevisions(revisions.size());
+    return revisions;
+  }
+
+  /**
+   * Makes each later read of a chart also keep {@code recordIds} and the records under {@code
+   * prefixes}.
+   */
+  void selectRecords(Collection<String> recordIds, Collection<String> prefixes) {
+    boolean addsId = selectedIds.addAll(recordIds);
+    if (selectedPrefixes.addAll(prefixes) || addsId) {
+      prefixes.forEach(prefix -> prefixLengths.set(prefix.length()));
+      revisionsByHolder.clear();
+    }
+  }
+
+  /**
+   * Reads the stored revisions of the patient's records whose ids start with that of {@code
+   * prefix}.
+   */
+  List<Fact> readPrefix(RecordKey prefix) {
+    selectRecords(List.of(), List.of(prefix.recordId()));
+    List<Fact> revisions =
+        revisionsByHolder
+            .computeIfAbsent(
+                snapshot.getHolder(sourceId, prefix.patientId()),
+                holder -> readChart(holder, Set.of()))
+            .subMap(
+                prefix,
+                new RecordKey(
+                    sourceId, prefix.patientId(), prefix.recordId() + Character.MAX_VALUE))
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList();
     countComparedRevisions(revisions.size());
     return revisions;
   }
@@ -178,13 +224,13 @@ final class RecordEntries {
   }
 
   /** Also keeps the other loaded records, so that later rows need not read the chart again. */
-  private Map<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
+  private SortedMap<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
     Predicate<Fact> isKept =
         fact -> keys.contains(RecordKey.of(fact)) || isLoaded(RecordKey.of(fact));
     return snapshot.readChart(
         holder,
         chart -> {
-          var kept = new HashMap<RecordKey, List<Fact>>();
+          var kept = new TreeMap<RecordKey, List<Fact>>(KEY_ORDER);
           for (RecordHistory history :
               new ChartRecords(
                       chart.narrowToFacts(isKept), snapshot.getEnvironment().engineVersion())
@@ -201,7 +247,13 @@ final class RecordEntries {
   }
 
   private boolean isLoaded(RecordKey record) {
-    return stored.containsKey(record.recordId()) || stored.containsKey(formatClaimEntryId(record));
+    return stored.containsKey(record.recordId())
+        || stored.containsKey(formatClaimEntryId(record))
+        || selectedIds.contains(record.recordId())
+        || prefixLengths.stream()
+            .anyMatch(length ->
+                length <= record.recordId().length()
+                    && selectedPrefixes.contains(record.recordId().substring(0, length)));
   }
 
   /** Returns the id of the entry with the latest version of a claims source's {@code record}. */

@@ -327,9 +327,7 @@ final class RecordInstances {
     entries.loadEntries(List.copyOf(allIds));
     // Revisions of another scale can be compared only record by record.
     if (coveredIds.equals(allIds)
-        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())
-        && !new TimeZoneChanges(snapshot, row)
-            .hasShiftedRevision(() -> entries.readRevisions(allIds))) {
+        && (allIds.isEmpty() || !row.getFiling().getEarlierReading().hasRevision())) {
       result.add(row);
       return;
     }
@@ -447,12 +445,17 @@ final class RecordInstances {
 
   private static RecordInstance.Builder describeFact(
       RecordInstance.Builder instance, Fact fact, String baseId) {
+    // The instance's time is in the zone in which the record was first stored.
+    Fact content =
+        fact.getFiling().getClock().hasLocalRecordTime()
+            ? fact.toBuilder().setValidFrom(instance.getTime()).build()
+            : fact;
     return instance
         .setPatientId(fact.getPatientId())
         .setSentSuffix(fact.getRecordId().substring(baseId.length()))
         .setContentDigest(
             fact.getStatus() == Fact.Status.ACTIVE && MOVABLE_TYPES.contains(fact.getType())
-                ? RecordContents.hashEssentials(fact).asInt()
+                ? RecordContents.hashEssentials(content).asInt()
                 : 0);
   }
 
@@ -478,7 +481,7 @@ final class RecordInstances {
     return instances.stream().map(RecordInstance::getStoredSuffix).distinct().toList();
   }
 
-  private static String getBaseId(Fact row) {
+  static String getBaseId(Fact row) {
     String baseId = row.getFiling().getInstance().getBaseId();
     return baseId.isEmpty() ? row.getRecordId() : baseId;
   }

@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -154,11 +153,7 @@ final class RecordVersions {
       return;
     }
     LatestVersion current = findLatest(sent);
-    Optional<Relation> zoneRelation =
-        new TimeZoneChanges(snapshot, sent).findRelation(current, this::listRevisions);
-    if (zoneRelation.equals(Optional.of(Relation.OLDER))) {
-      return;
-    }
+
     Fact row =
         removeKnownReissue(
             filing.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
@@ -168,7 +163,7 @@ final class RecordVersions {
                     sent,
                     new EarlierOrders(releases, listRevisions()).restoreStarts(sent.getPatientId()),
                     stored -> getSentRevision(stored, sent)));
-    switch (zoneRelation.orElseGet(() -> compareVersions(row, current))) {
+    switch (compareVersions(row, current)) {
       case NEWER -> {
         checkFutureChange(sent);
         checkRestart(sent);
@@ -180,7 +175,7 @@ final class RecordVersions {
           RecordConflicts.proposeQuarantine(
               row,
               listRevisions().stream().filter(RecordContents::isActive).toList(),
-              "has another version, and nothing tells which is the later, so this one has no effect. Send a change with a later time; for a resend or an earlier version, resolve this item",
+              RecordConflicts.UNKNOWN_ORDER_CAUSE,
               proposal);
     }
   }
@@ -481,8 +476,12 @@ final class RecordVersions {
     addFact(renumberRow(row, revision));
     // A withdrawal from one patient does not end the record.
     if (row.getStatus() != Fact.Status.REASSIGNED) {
+      var version = LatestVersion.newBuilder();
+      if (row.getFiling().hasClock()) {
+        version.setClockZone(row.getFiling().getClock().getZone());
+      }
       setLatest(
-          LatestVersion.newBuilder()
+          version
               .setStoredRevision(revision)
               .setSentRevision(row.getRevision())
               .setOrder(order)

@@ -94,6 +94,7 @@ public final class FactJson {
       case "tie" -> FilingJson.readTie(reader, fact.getFilingBuilder());
       case "instance" -> FilingJson.readInstance(reader, fact.getFilingBuilder(), zone);
       case "order" -> FilingJson.readOrder(reader, fact.getFilingBuilder(), zone);
+      case "clock" -> FilingJson.readClock(reader, fact.getFilingBuilder(), zone);
       case "inherits" -> FilingJson.readInheritance(reader, fact.getFilingBuilder());
       case "earlierReading" -> FilingJson.readEarlierReading(reader, fact.getFilingBuilder());
       case "restatementRevision" ->

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
 import com.cireda.ledger.core.model.RecordInstance;
+import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.server.gateway.json.EnumNames;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
@@ -12,6 +13,7 @@ import com.cireda.ledger.server.gateway.json.JsonReader;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.EnumSet;
 
@@ -30,6 +32,11 @@ final class FilingJson {
           EnumSet.range(RecordInstance.Role.PROVISIONAL, RecordInstance.Role.CORRECTION));
   private static final EnumNames<Inheritance> INHERITANCES =
       new EnumNames<>(EnumSet.of(Inheritance.START, Inheritance.CONTENT));
+
+  private static final EnumNames<RevisionClock.Zone> CLOCK_ZONES =
+      new EnumNames<>(EnumSet.range(RevisionClock.Zone.SOURCE, RevisionClock.Zone.OWN));
+  private static final long MAX_CLOCK_SECOND =
+      Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
   private FilingJson() {}
 
@@ -89,14 +96,29 @@ final class FilingJson {
         case "from" -> order.setFrom(reader.getLong(0, Long.MAX_VALUE));
         case "to" -> order.setTo(reader.getLong(0, Long.MAX_VALUE));
         case "counter" -> order.setCounter(reader.getLong(0, Long.MAX_VALUE));
-        case "revisionsPerLocalSecond" ->
-            order.setRevisionsPerLocalSecond((int) reader.getLong(1, 1_000_000));
+
         case "dated" -> order.setDated(reader.getBoolean());
         case "sentAt" -> order.setSentAt(readStart(reader, zone));
         case "currentAt" -> order.setCurrentAt(readStart(reader, zone));
         default -> throw InvalidValueException.ofUnknownField();
       }
     }
+  }
+
+  static void readClock(JsonReader reader, Filing.Builder filing, ZoneId zone) throws IOException {
+    RevisionClock.Builder clock = filing.getClockBuilder().setSecond(-1);
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "second" -> clock.setSecond(reader.getLong(0, MAX_CLOCK_SECOND));
+        case "zone" -> clock.setZone(CLOCK_ZONES.parse(reader.getString()));
+        case "prefix" -> clock.setPrefix(readRecordId(reader));
+        case "localRecordTime" -> clock.setLocalRecordTime(readStart(reader, zone));
+        case "localSentAt" -> clock.setLocalSentAt(reader.getBoolean());
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(clock.getSecond() >= 0, "second");
   }
 
   static void readInheritance(JsonReader reader, Filing.Builder filing) throws IOException {

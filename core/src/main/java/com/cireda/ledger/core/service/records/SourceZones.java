@@ -1,0 +1,127 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.catalog.Environments;
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.Snapshot;
+import com.google.common.math.LongMath;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * The time zones in which a source's local times are read, and were read when its facts arrived.
+ */
+final class SourceZones {
+  static final int REVISIONS_PER_SECOND = 4;
+
+  private final Environments environments;
+  private final String sourceId;
+  private final ZoneId presentZone;
+  private final List<ZoneId> earlierZones;
+  private final Map<Long, ZoneId> zonesBySystemTime = new HashMap<>();
+
+  SourceZones(Snapshot snapshot, String sourceId) {
+    this.sourceId = sourceId;
+    environments = snapshot.catalog().getEnvironments();
+    Source source = snapshot.getSource(sourceId);
+    presentZone = parseZone(source.getTimeZone());
+    earlierZones =
+        environments.listEarlierTimeZones(source).stream().map(SourceZones::parseZone).toList();
+  }
+
+  boolean hasChanged() {
+    return !earlierZones.isEmpty();
+  }
+
+  ZoneId getPresentZone() {
+    return presentZone;
+  }
+
+  List<ZoneId> getEarlierZones() {
+    return earlierZones;
+  }
+
+  ZoneId findZone(long systemTime) {
+    return zonesBySystemTime.computeIfAbsent(
+        systemTime,
+        _ ->
+            environments
+                .findTimeZone(sourceId, systemTime)
+                .map(SourceZones::parseZone)
+                .orElse(presentZone));
+  }
+
+  /**
+   * Returns what reading the local time of the row's clock in {@code zone} adds to its revision.
+   */
+  long computeRevisionShift(Fact row, ZoneId zone) {
+    return computeShiftSeconds(row.getFiling().getClock().getSecond(), zone) * REVISIONS_PER_SECOND;
+  }
+
+  /**
+   * Returns the instant in {@code zone} of the local time that {@code time} has in the present
+   * zone.
+   */
+  long convertTime(long time, ZoneId zone) {
+    return time
+        + TimeUnit.SECONDS.toMicros(
+            computeShiftSeconds(TimeUnit.MICROSECONDS.toSeconds(time), zone));
+  }
+
+  /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
+  boolean hasSameInput(Fact stored, Fact row) {
+    if (!RecordContents.getContent(copyTimes(stored, row))
+        .equals(RecordContents.getContent(stored))) {
+      return false;
+    }
+    return mayHaveSameLocalTime(stored.getValidFrom(), row.getValidFrom())
+        && mayHaveSameLocalTime(stored.getValidTo(), row.getValidTo());
+  }
+
+  /** Whether one local time gives both instants, in any of the source's zones. */
+  public boolean mayHaveSameLocalTime(long first, long second) {
+    return first == second || !Collections.disjoint(listLocalTimes(first), listLocalTimes(second));
+  }
+
+  private List<LocalDateTime> listLocalTimes(long time) {
+    return Stream.concat(Stream.of(presentZone), earlierZones.stream())
+        .map(zone -> LocalDateTime.ofInstant(Instant.EPOCH.plus(time, ChronoUnit.MICROS), zone))
+        .toList();
+  }
+
+  /** Returns {@code row} with the instants of {@code stored}. */
+  static Fact copyTimes(Fact stored, Fact row) {
+    Fact.Builder copy = row.toBuilder().setValidFrom(stored.getValidFrom());
+    return (row.hasValidTo() ? copy.setValidTo(stored.getValidTo()) : copy).build();
+  }
+
+  /**
+   * Converts a {@code revision} on the scale of the row's own, which for a list item falls by 1 per
+   * second.
+   */
+  long convertRevision(long revision, Fact row, ZoneId zone) {
+    long shift = computeRevisionShift(row, zone);
+    return Math.max(
+        0,
+        LongMath.saturatedAdd(
+            revision,
+            row.getFiling().getRestatementRevision() == 0 ? shift : -shift / REVISIONS_PER_SECOND));
+  }
+
+  private static ZoneId parseZone(String id) {
+    return ZoneId.of(id.isEmpty() ? "UTC" : id);
+  }
+
+  private long computeShiftSeconds(long second, ZoneId zone) {
+    return Instant.ofEpochSecond(second).atZone(presentZone).withZoneSameLocal(zone).toEpochSecond()
+        - second;
+  }
+}
