@@ -34,6 +34,11 @@ public final class ClaimKeys {
     return addText('v', visitId);
   }
 
+  /** See {@code VisitLimit}. */
+  public static long hashVisitSlot(String memberId, int slot) {
+    return mixBits(addText('s', memberId) + slot);
+  }
+
   /** Claimed by the resolution of a review item or a quarantine item. */
   public static long hashResolution(String itemId) {
     return addText('z', itemId);

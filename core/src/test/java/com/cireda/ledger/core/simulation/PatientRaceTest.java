@@ -12,9 +12,9 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.ingestion.PatientCheck;
-import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,7 +49,35 @@ class PatientRaceTest {
   }
 
   @Test
-  @KnownIssue("K63")
+  void visitsOfTheSameMemberDoNotStarveARequest() {
+    tryPutVisits(
+        connectWithRival(() -> tryPutVisits(ledger.ledger, "rival" + writeCount++, 1)), "slow", 1);
+
+    assertThat(writeCount).isEqualTo(1);
+  }
+
+  @Test
+  void manySmallConcurrentRequestsDoNotExceedTheVisitLimit() {
+    tryPutVisits(ledger.ledger, "earlier", Schedule.MAX_MEMBER_ROW_COUNT / 2);
+
+    putVisitsFromOneSnapshot(150);
+
+    assertThat(countVisitRows()).isEqualTo(Schedule.MAX_MEMBER_ROW_COUNT);
+  }
+
+  /** Plans {@code requestCount} requests before the first of them commits. */
+  private void putVisitsFromOneSnapshot(int requestCount) {
+    var isFirstAttempt = new AtomicBoolean(true);
+    Runnable putOthers =
+        () -> {
+          if (isFirstAttempt.getAndSet(false) && requestCount > 1) {
+            putVisitsFromOneSnapshot(requestCount - 1);
+          }
+        };
+    tryPutVisits(connectWithRival(putOthers), requestCount + "-", 40);
+  }
+
+  @Test
   void concurrentRequestsDoNotExceedTheVisitLimit() {
     int visitCount = Schedule.MAX_MEMBER_ROW_COUNT / 2 + 1;
     tryPutVisits(
@@ -57,13 +85,15 @@ class PatientRaceTest {
         "second",
         visitCount);
 
+    assertThat(countVisitRows()).isEqualTo(visitCount);
+  }
+
+  private int countVisitRows() {
     var snapshot = ledger.readSnapshot();
-    assertThat(
-            snapshot
-                .catalog()
-                .getSchedule()
-                .countMemberRows(snapshot.getMember("a"), snapshot.asOf()))
-        .isEqualTo(visitCount);
+    return snapshot
+        .catalog()
+        .getSchedule()
+        .countMemberRows(snapshot.getMember("a"), snapshot.asOf());
   }
 
   private static void tryPutVisits(Ledger gateway, String clinicianId, int visitCount) {

@@ -40,8 +40,9 @@ public final class SetupService {
     return commitChange(
         admin,
         snapshot -> {
-          VisitLimit.checkVisits(snapshot, visits);
-          return planVisits(snapshot, visits);
+          Proposal proposal = planVisits(snapshot, visits);
+          VisitLimit.checkVisits(snapshot, visits, proposal);
+          return proposal;
         });
   }
 

@@ -3,16 +3,29 @@ package com.cireda.ledger.core.service.identity;
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 
-/** Refuses a change that gives one member too many visits. Concurrent requests can each pass it. */
+/**
+ * Refuses a change that gives one member too many visits.
+ *
+ * <p>Each added visit claims one of its member's slots, so requests that do not see each other add
+ * at most one visit per slot. Where those might not fit, a request claims the whole member. Always
+ * doing so would let small requests starve a large one.
+ */
 final class VisitLimit {
+  private static final int SLOT_COUNT = Schedule.MAX_MEMBER_ROW_COUNT / 2;
+
   private VisitLimit() {}
 
-  static void checkVisits(Snapshot snapshot, Iterable<Visit> visits) {
-    var addedCountsByMember = new TreeMap<String, Integer>();
+  static void checkVisits(Snapshot snapshot, Iterable<Visit> visits, Proposal proposal) {
+    var slotsByMember = new TreeMap<String, List<Integer>>();
     for (Visit visit : visits) {
       Visit previous =
           snapshot.catalog().getSchedule().getVisit(visit.getVisitId(), snapshot.asOf());
@@ -22,29 +35,42 @@ final class VisitLimit {
               && previous.getStart() == visit.getStart()
               && previous.getMemberId().equals(visit.getMemberId());
       if (!visit.getCancelled() && !keepsRow) {
-        addedCountsByMember.merge(
-            snapshot.catalog().getDirectory().resolveMerges(visit.getMemberId(), snapshot.asOf()),
-            1,
-            Integer::sum);
+        slotsByMember
+            .computeIfAbsent(
+                snapshot
+                    .catalog()
+                    .getDirectory()
+                    .resolveMerges(visit.getMemberId(), snapshot.asOf()),
+                _ -> new ArrayList<>())
+            .add(Math.floorMod(ClaimKeys.hashVisit(visit.getVisitId()), SLOT_COUNT));
       }
     }
-    addedCountsByMember.forEach(
-        (memberId, count) -> checkAddition(snapshot, snapshot.getMember(memberId), count));
+    slotsByMember.forEach((memberId, slots) -> {
+      int rowCount = countRows(snapshot, snapshot.getMember(memberId));
+      checkAddition(memberId, rowCount, slots.size());
+      if (rowCount + SLOT_COUNT <= Schedule.MAX_MEMBER_ROW_COUNT
+          && Set.copyOf(slots).size() == slots.size()) {
+        slots.forEach(slot -> proposal.claimExclusive(ClaimKeys.hashVisitSlot(memberId, slot)));
+      } else {
+        proposal.claimExclusive(ClaimKeys.hashMember(memberId));
+      }
+    });
   }
 
   static void checkMerge(Snapshot snapshot, Member from, Member into) {
-    checkAddition(
-        snapshot, into, snapshot.catalog().getSchedule().countMemberRows(from, snapshot.asOf()));
+    checkAddition(into.getMemberId(), countRows(snapshot, into), countRows(snapshot, from));
   }
 
-  private static void checkAddition(Snapshot snapshot, Member member, int addedCount) {
-    if (addedCount > 0
-        && addedCount + snapshot.catalog().getSchedule().countMemberRows(member, snapshot.asOf())
-            > Schedule.MAX_MEMBER_ROW_COUNT) {
+  private static int countRows(Snapshot snapshot, Member member) {
+    return snapshot.catalog().getSchedule().countMemberRows(member, snapshot.asOf());
+  }
+
+  private static void checkAddition(String memberId, int rowCount, int addedCount) {
+    if (addedCount > 0 && addedCount + rowCount > Schedule.MAX_MEMBER_ROW_COUNT) {
       throw new LedgerException(
           LedgerException.Code.REQUEST_TOO_LARGE,
           "member '"
-              + member.getMemberId()
+              + memberId
               + "' would have more than "
               + Schedule.MAX_MEMBER_ROW_COUNT
               + " current and future visits, counting moved and cancelled ones");
