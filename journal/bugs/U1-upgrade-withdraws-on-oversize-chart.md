@@ -16,8 +16,8 @@ rule version was tried only with non-expiring evidence, on which an overdue test
 - Cited facts that are still not loaded count as effective until a replacement is seen.
 - A new rule version keeps a recommendation whose rule is unknown if it fires on the cited facts at the time of their version.
 
-Retracting a cited fact that is not loaded withdraws the recommendation, but raises no review, as in 0.2.0.
+Retracting or correcting a cited fact that was not loaded raised no review, because its record seemed to begin with the change. Its history is now
+rebuilt from the citation and the later revisions. An inherited action cites only a record's id, so there a redelivery raises a review too.
 
 **Test.** `OversizeChartUpgradeTest`, `EvaluationScenarioTest#newRuleVersionKeepsARecommendationThatItWouldHaveIssued` and
 `ReleasedChartTest#millionReadings`.
-Expected to fail: `OversizeChartUpgradeTest#retractionOfEvidencePastTheLimitsRaisesAReview`.

@@ -18,6 +18,7 @@ import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
@@ -31,7 +32,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the review items that one slice raises. */
 final class ReviewCollector {
@@ -128,7 +131,13 @@ final class ReviewCollector {
    */
   void addAfterRetractions(MemberStore.Head before, MemberState after, Timeline timeline) {
     long evaluatedAt = before.state().getEvaluation().getSystemTime();
-    if (!timeline.mayHaveReplacedSince(evaluatedAt)) {
+    boolean mayLackEvidence =
+        environment.engineVersion() >= 3
+            && Triggers.needsAllRecords(before.state().getEvaluation(), environment)
+            && before.member().getIdentifiersList().stream()
+                .anyMatch(
+                    id -> ChartLimits.isTruncated(timeline, id.getSourceId(), id.getPatientId()));
+    if (!mayLackEvidence && !timeline.mayHaveReplacedSince(evaluatedAt)) {
       return;
     }
     boolean readsAllRecords = Triggers.needsAllRecords(before.state().getEvaluation(), environment);
@@ -142,23 +151,30 @@ final class ReviewCollector {
               && (readsAllRecords
                   || history.getRevisions().stream().anyMatch(environment.rules()::isRelevant))
               && !Timeline.isFrom(history.getRevisions().getFirst(), imported)) {
-            isEquivalentByReplacedRecord.put(
-                key,
-                isEvidence(history)
-                    && (environment.engineVersion() == 1
-                        || !history.hasValueChangedSince(evaluatedAt)));
+            isEquivalentByReplacedRecord.put(key, isEquivalent(history, evaluatedAt));
           }
         });
-    if (isEquivalentByReplacedRecord.isEmpty()) {
+    if (!mayLackEvidence && isEquivalentByReplacedRecord.isEmpty()) {
       return;
     }
+    Function<Fact, @Nullable Boolean> compareReplacement =
+        cited -> {
+          RecordHistory restored =
+              mayLackEvidence
+                  ? UnreadEvidence.restoreHistory(
+                      cited, timeline, evaluatedAt, environment.engineVersion())
+                  : null;
+          return (restored != null && restored.isReplacedSince(evaluatedAt))
+              ? Boolean.valueOf(isEquivalent(restored, evaluatedAt))
+              : isEquivalentByReplacedRecord.get(RecordKey.of(cited));
+        };
     BiPredicate<String, List<Fact>> isUndermined =
         (ruleId, supporting) -> {
           boolean withdrawnNow =
               Recommendations.findStanding(before.state(), ruleId) != null
                   && Recommendations.findStanding(after, ruleId) == null;
           return supporting.stream()
-              .map(fact -> isEquivalentByReplacedRecord.get(RecordKey.of(fact)))
+              .map(compareReplacement)
               .anyMatch(isEquivalent -> isEquivalent != null && (withdrawnNow || !isEquivalent));
         };
     listApplied(
@@ -208,6 +224,11 @@ final class ReviewCollector {
     return Iterables.all(items, item -> item.getCause() == ReviewItem.Cause.CONFLICT)
         ? items
         : new LinkedHashSet<>(items);
+  }
+
+  private boolean isEquivalent(RecordHistory replaced, long evaluatedAt) {
+    return isEvidence(replaced)
+        && (environment.engineVersion() == 1 || !replaced.hasValueChangedSince(evaluatedAt));
   }
 
   private boolean isEvidence(RecordHistory history) {

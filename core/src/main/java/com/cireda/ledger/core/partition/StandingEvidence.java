@@ -74,21 +74,27 @@ final class StandingEvidence {
    * Returns whether {@code timeline} has neither the revision of {@code cited} nor a replacement.
    */
   static boolean isUnloaded(Fact cited, Timeline timeline) {
+    return listLaterRevisions(cited, timeline).isEmpty();
+  }
+
+  /** Lists the revisions of the record from that of {@code cited} on, with prefix retractions. */
+  static List<Fact> listLaterRevisions(Fact cited, Timeline timeline) {
+    var revisions = new ArrayList<Fact>();
     String recordId = cited.getRecordId();
     for (int length = 1; length <= recordId.length(); length++) {
       var key =
           new RecordKey(cited.getSourceId(), cited.getPatientId(), recordId.substring(0, length));
       RecordHistory history = timeline.getRecords().get(key);
-      if (history != null
-          && history.getRevisions().stream()
-              .anyMatch(fact ->
-                  fact.getRecordId().equals(recordId)
-                      ? fact.getRevision() >= cited.getRevision()
-                      : fact.getPrefix() && fact.getRevision() > cited.getRevision())) {
-        return false;
+      if (history != null) {
+        history.getRevisions().stream()
+            .filter(fact ->
+                fact.getRecordId().equals(recordId)
+                    ? fact.getRevision() >= cited.getRevision()
+                    : fact.getPrefix() && fact.getRevision() > cited.getRevision())
+            .forEach(revisions::add);
       }
     }
-    return true;
+    return revisions;
   }
 
   /** Returns {@code facts} with {@code added} in place of the other facts of their records. */

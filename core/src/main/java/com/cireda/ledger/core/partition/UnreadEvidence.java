@@ -1,17 +1,21 @@
 package com.cireda.ledger.core.partition;
 
 import com.cireda.ledger.core.freshness.Environment;
+import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.timeline.ChartLimits;
+import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds actions whose supporting records have left the rules' value sets. Their retraction still
- * raises a review.
+ * Finds actions whose supporting records have left the rules' value sets, or are past the limits of
+ * a chart that release 0.1.0 stored. Their retraction still raises a review.
  */
 final class UnreadEvidence {
   private UnreadEvidence() {}
@@ -44,9 +48,35 @@ final class UnreadEvidence {
 
   static boolean containsUnread(List<Fact> supporting, Timeline timeline, Environment environment) {
     return supporting.stream()
-        .map(fact -> timeline.getRecords().get(RecordKey.of(fact)))
-        .anyMatch(history ->
-            history != null
-                && !history.listEffective().stream().allMatch(environment.rules()::isRelevant));
+            .anyMatch(
+                fact -> isTruncated(fact, timeline) && StandingEvidence.isUnloaded(fact, timeline))
+        || supporting.stream()
+            .map(fact -> timeline.getRecords().get(RecordKey.of(fact)))
+            .anyMatch(history ->
+                history != null
+                    && !history.listEffective().stream().allMatch(environment.rules()::isRelevant));
+  }
+
+  /**
+   * Returns the history of {@code cited}, if {@code timeline} lacked it at {@code systemTime}
+   * because of the chart limits.
+   */
+  static @Nullable RecordHistory restoreHistory(
+      Fact cited, Timeline timeline, long systemTime, int engineVersion) {
+    if (!isTruncated(cited, timeline)) {
+      return null;
+    }
+    List<Fact> revisions = StandingEvidence.listLaterRevisions(cited, timeline);
+    if (revisions.stream().anyMatch(fact -> fact.getSystemTime() <= systemTime)) {
+      return null;
+    }
+    var block = ChartBlock.newBuilder().addFacts(cited).addAllFacts(revisions).build();
+    return Timeline.ofBlocks(List.of(block), _ -> true, engineVersion)
+        .getRecords()
+        .get(RecordKey.of(cited));
+  }
+
+  private static boolean isTruncated(Fact fact, Timeline timeline) {
+    return ChartLimits.isTruncated(timeline, fact.getSourceId(), fact.getPatientId());
   }
 }

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.rules.FactNotation;
 import com.cireda.ledger.core.timeline.ChartLimits;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Release 0.1.0 stored more weights than an evaluation loads, and further facts after them. */
 class OversizeChartUpgradeTest {
@@ -47,9 +48,40 @@ class OversizeChartUpgradeTest {
         .anyMatch(item -> item.ruleId().equals("heart-failure-weight"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "retracted revision=2, 1",
+    "value=85 unit=kg revision=2, 1",
+    "value=84 unit=kg revision=2, 0",
+    "value=84 unit=kg, 0"
+  })
+  void changeOfEvidencePastTheLimitsRaisesAReview(String revision, int expectedCount)
+      throws IOException {
+    ScenarioLedger scenario = acceptAdvicePastTheLimits();
+
+    scenario.ingestFacts("m", "b vital loinc:29463-7 1 " + revision);
+    var _ = scenario.createAcceptances("tablet");
+
+    assertThat(scenario.listOpenReviews()).hasSize(expectedCount);
+  }
+
   @Test
-  @KnownIssue("U1")
-  void retractionOfEvidencePastTheLimitsRaisesAReview() throws IOException {
+  void retractionOfAnEarlierVersionsEvidenceRaisesAReview() throws IOException {
+    ScenarioLedger scenario = acceptAdvicePastTheLimits();
+    scenario.advanceClock(30);
+    scenario.ingestFacts(
+        "m",
+        "c vital loinc:29463-7 -28 value=80 unit=kg; d vital loinc:29463-7 -29 value=84 unit=kg");
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).endsWith("+d +h +c");
+    assertThat(scenario.listOpenReviews()).isEmpty();
+
+    scenario.ingestFacts("m", "b vital loinc:29463-7 1 retracted revision=2");
+    var _ = scenario.createAcceptances("tablet");
+
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
+  private static ScenarioLedger acceptAdvicePastTheLimits() throws IOException {
     var scenario = new ScenarioLedger(1, BundleUpgradeTest.readRules("0.1.0"));
     scenario.enrollMember("m");
     scenario.ingestFacts("m", "h condition icd:I50.9 90");
@@ -64,10 +96,7 @@ class OversizeChartUpgradeTest {
             .anyMatch(
                 result -> result.action().getRecommendationId().endsWith("heart-failure-weight")));
 
-    scenario.ingestFacts("m", "b vital loinc:29463-7 1 retracted revision=2");
-
-    checkState(scenario.formatStanding("m", "heart-failure-weight").equals("none"));
-    assertThat(scenario.listOpenReviews()).hasSize(1);
+    return scenario;
   }
 
   private static void ingestOldWeights(ScenarioLedger scenario) {
