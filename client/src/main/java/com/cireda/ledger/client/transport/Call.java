@@ -1,6 +1,7 @@
 package com.cireda.ledger.client.transport;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -204,10 +205,13 @@ final class Call {
   private void startAttempt(Target target, boolean isHedge) {
     target.inFlight = true;
     long startMillis = getElapsedMillis();
-    Map<String, String> headers =
-        attemptCount == 0 && targets.size() > 1
-            ? Map.of("Idempotency-Key", idempotencyKey, "Prefer", "fail-fast")
-            : Map.of("Idempotency-Key", idempotencyKey);
+    Map<String, String> headers = new HashMap<>(Map.of("Idempotency-Key", idempotencyKey));
+    if (attemptCount == 0 && targets.size() > 1) {
+      headers.put("Prefer", "fail-fast");
+    }
+    if (request.getWireBody().length > HANDSHAKE_BYTES) {
+      headers.merge("Prefer", "upload-progress", (first, second) -> first + ", " + second);
+    }
     target.exchange =
         connector.createExchange(
             request,

@@ -111,7 +111,10 @@ final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
       abort(
           new IOException(
               "the reply is malformed or unsolicited", response.decoderResult().cause()));
-    } else if (response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+    } else if (response.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+      // The upload is arriving, and the reply has not begun.
+      progress.reset();
+    } else {
       if (!upload.isSuccess() || !HttpUtil.isKeepAlive(response) || !context.channel().isActive()) {
         isClosed = true;
         progress.closeSocket();

@@ -13,25 +13,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 public final class TcpProxy implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final long ACCEPT_RETRY_MILLIS = 50;
-  private static final int MIN_CHUNK_BYTES = 1448;
-  private static final int MAX_CHUNK_BYTES = 16_384;
-  private static final int MIN_CHUNKS_IN_FLIGHT = 8;
-  private static final int MAX_BUFFER_BYTES = 8 << 20;
+  private static final int CHUNK_BYTES = 16_384;
+  private static final int MAX_CHUNKS_IN_FLIGHT = 512;
 
   private final ServerSocket listener = new ServerSocket();
   private final InetSocketAddress target;
   private final Network network;
-  private final int bufferBytes;
-  private final int chunkBytes;
 
   /** Creates the delay of one direction of the connection from {@code client}. */
   public interface Network {
     Delay createDelay(Socket client, boolean fromClient);
-
-    /** Returns about how many bytes one direction holds before its sender must wait. */
-    default long getBufferBytes() {
-      return MAX_BUFFER_BYTES;
-    }
   }
 
   /** Holds back the chunks of one direction, which it sees in order. */
@@ -48,13 +39,6 @@ public final class TcpProxy implements AutoCloseable {
       throws IOException {
     this.target = target;
     this.network = network;
-    bufferBytes =
-        Math.clamp(
-            network.getBufferBytes(), MIN_CHUNKS_IN_FLIGHT * MIN_CHUNK_BYTES, MAX_BUFFER_BYTES);
-    chunkBytes = Math.min(bufferBytes / MIN_CHUNKS_IN_FLIGHT, MAX_CHUNK_BYTES);
-    if (bufferBytes < MAX_BUFFER_BYTES) {
-      listener.setReceiveBufferSize(bufferBytes);
-    }
     listener.bind(address, BACKLOG);
     startThread(() -> {
       while (!listener.isClosed()) {
@@ -75,20 +59,16 @@ public final class TcpProxy implements AutoCloseable {
 
   private void relayConnection(Socket client) throws IOException, InterruptedException {
     try (client;
-        var server = new Socket()) {
-      if (bufferBytes < MAX_BUFFER_BYTES) {
-        server.setReceiveBufferSize(bufferBytes);
-      }
-      server.connect(target);
+        var server = new Socket(target.getAddress(), target.getPort())) {
       startThread(() -> relayBytes(client, server, network.createDelay(client, true)));
       relayBytes(server, client, network.createDelay(client, false));
     }
   }
 
   /** Closes {@code to} once {@code from} has ended; no protocol here uses half-open connections. */
-  private void relayBytes(Socket from, Socket to, Delay delay)
+  private static void relayBytes(Socket from, Socket to, Delay delay)
       throws IOException, InterruptedException {
-    BlockingQueue<Chunk> inFlight = new LinkedBlockingQueue<>(bufferBytes / chunkBytes);
+    BlockingQueue<Chunk> inFlight = new LinkedBlockingQueue<>(MAX_CHUNKS_IN_FLIGHT);
     Thread reader = startThread(() -> readChunks(from, inFlight));
     try (to) {
       to.setTcpNoDelay(true);
@@ -103,9 +83,9 @@ public final class TcpProxy implements AutoCloseable {
     }
   }
 
-  private void readChunks(Socket from, BlockingQueue<Chunk> inFlight)
+  private static void readChunks(Socket from, BlockingQueue<Chunk> inFlight)
       throws IOException, InterruptedException {
-    byte[] buffer = new byte[chunkBytes];
+    byte[] buffer = new byte[CHUNK_BYTES];
     try {
       for (int length; (length = from.getInputStream().read(buffer)) > 0; ) {
         inFlight.put(new Chunk(Arrays.copyOf(buffer, length), System.nanoTime()));

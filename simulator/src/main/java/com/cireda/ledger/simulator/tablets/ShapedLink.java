@@ -5,7 +5,6 @@ import com.cireda.ledger.simulator.scenario.Scenario;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,9 +14,7 @@ import java.util.List;
  * Loopback proxies that give each connection the link's bandwidth and round trip, including one
  * round trip for the TCP handshake. Slow start and packet loss are not modelled.
  */
-final class ShapedLink implements TcpProxy.Network, AutoCloseable {
-  private static final double QUEUE_NANOS = 100e6;
-
+final class ShapedLink implements AutoCloseable {
   private final long oneWayNanos;
   private final double nanosPerByte;
   private final List<URI> gateways = new ArrayList<>();
@@ -50,23 +47,12 @@ final class ShapedLink implements TcpProxy.Network, AutoCloseable {
     return gateways;
   }
 
-  @Override
-  public TcpProxy.Delay createDelay(Socket client, boolean fromClient) {
-    return new Direction(fromClient);
-  }
-
-  /** A larger buffer would hide a transfer's progress, and its client would hedge or time out. */
-  @Override
-  public long getBufferBytes() {
-    return (long) ((3 * oneWayNanos + QUEUE_NANOS) / nanosPerByte);
-  }
-
   private URI startProxy(URI target) throws IOException {
     var proxy =
         new TcpProxy(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             new InetSocketAddress(target.getHost(), target.getPort()),
-            this);
+            (_, fromClient) -> new Direction(fromClient));
     proxies.add(proxy);
     return URI.create("https://127.0.0.1:" + proxy.getPort());
   }

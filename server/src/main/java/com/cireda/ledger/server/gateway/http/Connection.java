@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** One read of the socket can hold ten thousand chunks. */
   private static final int MAX_PIPELINED_MESSAGE_COUNT = 256;
+
+  /** Below a client's hedge delay, and above the duration of an ordinary upload. */
+  private static final Duration PROGRESS_INTERVAL = Duration.ofMillis(500);
 
   /** What all connections share. */
   record Services(
@@ -61,6 +65,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean keepsAlive;
   private boolean isProcessing;
   private int pendingHeadCount;
+  private boolean reportsProgress;
+  private long progressNanos;
 
   Connection(Channel channel, Services services) {
     this.channel = channel;
@@ -111,6 +117,19 @@ final class Connection extends ChannelInboundHandlerAdapter {
     processMessages();
   }
 
+  /** Tells the client that its upload is arriving, which a buffer on the way hides from it. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (reportsProgress
+        && !isRequestComplete
+        && replyState == ReplyState.NONE
+        && channel.isWritable()
+        && System.nanoTime() - progressNanos >= PROGRESS_INTERVAL.toNanos()) {
+      progressNanos = System.nanoTime();
+      sendContinue();
+    }
+  }
+
   /** Stops reading from the socket while a request waits for the reply to an earlier one. */
   private void processMessages() {
     if (isProcessing) {
@@ -139,6 +158,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       services.limiter().setPendingHeadCount(channel, --pendingHeadCount);
       replyState = ReplyState.NONE;
       expectsContinue = HttpUtil.is100ContinueExpected(head);
+      reportsProgress =
+          head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+              && head.headers().containsValue("Prefer", "upload-progress", true);
+      progressNanos = System.nanoTime();
       keepsAlive = head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
     }
     isRequestComplete = message instanceof LastHttpContent || message.decoderResult().isFailure();
@@ -176,10 +199,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     services.limiter().markBusy(channel);
     if (expectsContinue) {
-      var _ =
-          channel.writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      sendContinue();
     }
+  }
+
+  private void sendContinue() {
+    var _ =
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
   }
 
   /** Answers the current request with {@code problem}, whether or not its body has been read. */
