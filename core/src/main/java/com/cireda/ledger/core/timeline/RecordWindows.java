@@ -4,11 +4,14 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.ChartOutline;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FactOutline;
+import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -137,14 +140,15 @@ final class RecordWindows extends AbstractIterator<RecordWindows.Window> {
     keys.forEach(key -> idFilter.set(getFilterBit(ByteString.copyFromUtf8(key.recordId()))));
     Supplier<TreeSet<String>> recordIds =
         Suppliers.memoize(() -> new TreeSet<>(Collections2.transform(keys, RecordKey::recordId)));
+    Supplier<ListMultimap<Identifier, RecordKey>> keysByIdentifier =
+        Suppliers.memoize(() -> Multimaps.index(keys, RecordKey::toIdentifier));
     var isSelectedByKey = new HashMap<RecordKey, Boolean>();
     var timeline = new Timeline(engineVersion);
     int index = 0;
     for (ChartOutline.Block block : chart.iterateOutlines(time)) {
       ChartBlock.Builder selected = ChartChanges.copyWithoutFacts(block);
-      if (block.getUnlinkedCount() > 0) {
-        var unlinked = new HashSet<>(selected.getUnlinkedList());
-        isSelectedByKey.keySet().removeIf(key -> unlinked.contains(key.toIdentifier()));
+      for (Identifier unlinked : selected.getUnlinkedList()) {
+        keysByIdentifier.get().get(unlinked).forEach(isSelectedByKey::remove);
       }
       for (ByteString encoded : block.getFactsList()) {
         boolean isInRange = index >= fromIndex && index < toIndex;

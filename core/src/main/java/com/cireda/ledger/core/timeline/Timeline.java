@@ -4,6 +4,8 @@ import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.google.common.base.Strings;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A chart as known at one system time. Writes append without reading; redeliveries and the order of
@@ -30,6 +33,10 @@ public final class Timeline {
   private final Map<RecordKey, RecordHistory> records = new LinkedHashMap<>();
   private final PrefixRetractions prefixRetractions = new PrefixRetractions(records);
   private final int engineVersion;
+
+  /** Built at the first unlink, so that each one costs only the records that it removes. */
+  private @Nullable ListMultimap<Identifier, RecordKey> keysByIdentifier;
+
   private long lastRevisedAt;
   private int factCount;
   private long heapBytes;
@@ -109,16 +116,11 @@ public final class Timeline {
 
   private void addRevisions(
       ChartBlock block, Predicate<Fact> includesRecord, Consumer<RecordHistory> onChanged) {
-    if (block.getUnlinkedCount() > 0) {
-      var unlinked = new HashSet<>(block.getUnlinkedList());
-      records.values().removeIf(history -> isFrom(history.getRevisions().getFirst(), unlinked));
-    }
+    block.getUnlinkedList().forEach(this::removeRecords);
     for (Fact stored : block.getFactsList()) {
       if (includesRecord.test(stored)) {
         Fact fact = stampFact(stored, block.getSystemTime());
-        RecordHistory history =
-            records.computeIfAbsent(
-                RecordKey.of(fact), _ -> new RecordHistory(factCount, engineVersion));
+        RecordHistory history = records.computeIfAbsent(RecordKey.of(fact), this::createHistory);
         if (fact.getPrefix() || !history.getRevisions().isEmpty()) {
           lastRevisedAt = block.getSystemTime();
         }
@@ -130,6 +132,25 @@ public final class Timeline {
         }
       }
     }
+  }
+
+  private RecordHistory createHistory(RecordKey key) {
+    indexKey(key);
+    return new RecordHistory(factCount, engineVersion);
+  }
+
+  private void indexKey(RecordKey key) {
+    if (keysByIdentifier != null) {
+      keysByIdentifier.put(key.toIdentifier(), key);
+    }
+  }
+
+  private void removeRecords(Identifier identifier) {
+    if (keysByIdentifier == null) {
+      keysByIdentifier = ArrayListMultimap.create();
+      records.keySet().forEach(this::indexKey);
+    }
+    keysByIdentifier.removeAll(identifier).forEach(records::remove);
   }
 
   private Fact stampFact(Fact stored, long blockTime) {
