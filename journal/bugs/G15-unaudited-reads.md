@@ -8,8 +8,8 @@ only in the whole trail. A split's preview was missing from the trail of its tar
 **Cause.** The record was written from the path, which names no member. An archived message did not name its patients at all.
 
 **Fix.** Such reads record the members of their answer before they return (W6), which costs one more log entry. An archived message has
-optional `patientIds`, which the importer takes from PID-3 without a look-up, because a look-up could quarantine the message. Messages
-that 0.2.0 archived, or that a program sends without ids, are opaque text, so their reads stay in the whole trail only.
+optional `patientIds`, which the importer takes from PID-3 without a look-up, because a look-up could quarantine the message. For a
+message without ids, as 0.2.0 archived them, the read takes the patients from PID-2, PID-3 and MRG-1, from its quarantine item, or from its first part.
+Other text that a program archives without ids names no patient that the ledger could know.
 
-**Test.** Three cases of `AccessRecordTest`, and `ImportSafetyTest#readOfAnArchivedMessageIsInItsMembersTrail`.
-Expected to fail: `AccessRecordTest#readOfAnArchivedMessageWithoutPatientIdsIsInItsMembersTrail`.
+**Test.** Five cases of `AccessRecordTest`, and `ImportSafetyTest#readOfAnArchivedMessageIsInItsMembersTrail`.
