@@ -1,6 +1,7 @@
 package com.cireda.ledger.cli.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.api.Action;
@@ -17,6 +18,7 @@ import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.api.Visit;
+import com.cireda.ledger.client.transport.ApiException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -288,6 +290,9 @@ final class FixtureWorkload {
 
   private void changeIdentities() {
     admin.mergeMembers(new Merge("merge-1", "merged", "survivor", "same person"));
+    assertThrows(
+        ApiException.class,
+        () -> admin.mergeMembers(new Merge("refused", "merged", "survivor", "same person")));
     admin.post(
         "/v1/identity/splits",
         Map.of(

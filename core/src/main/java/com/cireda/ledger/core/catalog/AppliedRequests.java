@@ -2,14 +2,16 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.PatientReply;
+import com.cireda.ledger.core.model.Refusal;
 import com.cireda.ledger.core.storage.KeyValueReader;
 import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
-/** The requests with an idempotency key that have been applied (journal/late-attempts.md). */
+/** The requests with an idempotency key that were applied or refused (journal/late-attempts.md). */
 public final class AppliedRequests {
   private final KeyValueReader reader;
 
@@ -33,7 +35,17 @@ public final class AppliedRequests {
         : Messages.parse(PatientReply.parser(), value);
   }
 
+  public @Nullable Refusal findRefusal(String requestId) {
+    byte[] value = reader.get(Table.REFUSED_REQUESTS, Keys.encode(requestId));
+    return value == null ? null : Messages.parse(Refusal.parser(), value);
+  }
+
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
+    if (change.hasRefusal()) {
+      Refusal refusal = change.getRefusal();
+      writer.put(
+          Table.REFUSED_REQUESTS, Keys.encode(refusal.getRequestId()), refusal.toByteArray());
+    }
     if (!change.getRequestId().isEmpty()) {
       writer.put(
           Table.APPLIED_REQUESTS, Keys.encode(change.getRequestId()), Keys.encode(systemTime));

@@ -14,6 +14,7 @@ public final class LedgerException extends RuntimeException {
     LOST_SYSTEM_TIME(410),
     FUTURE_WATERMARK(400),
     UNAUTHENTICATED(401),
+    FORBIDDEN(403),
     ACCESS_LIMIT_REACHED(403),
     NOT_FOUND(404),
     UNKNOWN_MEMBER(404),

@@ -26,7 +26,8 @@ public final class Transactions {
   private static final long MAX_FUTURE_WAIT_MICROS = TimeUnit.SECONDS.toMicros(1);
 
   private sealed interface Plan {
-    record Pending(Proposal proposal) implements Plan {}
+    /** With a {@code refusal}, the proposal only records it. */
+    record Pending(Proposal proposal, @Nullable LedgerException refusal) implements Plan {}
 
     record Applied(Position position) implements Plan {}
   }
@@ -34,11 +35,22 @@ public final class Transactions {
   private final Cluster cluster;
 
   private final @Nullable String requestId;
+  private final boolean isRepeatable;
 
-  /** With a {@code requestId}, at most one entry is ever admitted under that id. */
+  /** With a {@code requestId}, the first attempt that is applied or refused decides all others. */
   public Transactions(Cluster cluster, @Nullable String requestId) {
+    this(cluster, requestId, false);
+  }
+
+  private Transactions(Cluster cluster, @Nullable String requestId, boolean isRepeatable) {
     this.cluster = cluster;
     this.requestId = requestId;
+    this.isRepeatable = isRepeatable;
+  }
+
+  /** For a write that is idempotent by its content, so that only its refusal is recorded. */
+  public static Transactions ofRepeatable(Cluster cluster, @Nullable String requestId) {
+    return new Transactions(cluster, requestId, true);
   }
 
   /** Returns this node's latest snapshot, which may lack acknowledged writes. */
@@ -55,6 +67,10 @@ public final class Transactions {
 
   /** Runs {@code check} locally; a refusal counts only once the catalog has caught up. */
   public <T> T runConfirmedCheck(Function<Snapshot, T> check) {
+    return runConfirmedCheck(check, check);
+  }
+
+  private <T> T runConfirmedCheck(Function<Snapshot, T> check, Function<Snapshot, T> confirmation) {
     try {
       return check.apply(getLocalSnapshot());
     } catch (LedgerException e) {
@@ -62,7 +78,7 @@ public final class Transactions {
         throw e;
       }
       cluster.awaitCatalog(cluster.commitBarrier().index());
-      return check.apply(getLocalSnapshot());
+      return confirmation.apply(getLocalSnapshot());
     }
   }
 
@@ -72,18 +88,35 @@ public final class Transactions {
    */
   public Position commitPlan(Principal principal, Function<Snapshot, Proposal> planner) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      Plan plan = runConfirmedCheck(snapshot -> createPlan(snapshot, principal, planner));
+      Plan plan =
+          runConfirmedCheck(
+              snapshot -> createPlan(snapshot, principal, planner),
+              snapshot -> createFinalPlan(snapshot, principal, planner));
       if (plan instanceof Plan.Applied(Position position)) {
         return position;
       }
-      Cluster.Commit commit = cluster.submitProposal(((Plan.Pending) plan).proposal());
+      var pending = (Plan.Pending) plan;
+      Cluster.Commit commit = cluster.submitProposal(pending.proposal());
       if (commit.admitted()) {
+        if (pending.refusal() != null) {
+          throw pending.refusal();
+        }
         return commit.position();
       }
       cluster.awaitCatalog(commit.position().index());
     }
     throw new LedgerException(
         Code.UNAVAILABLE, "concurrent writes voided the request " + MAX_ATTEMPTS + " times");
+  }
+
+  /** Throws {@code refusal} as the request's outcome, unless another attempt was applied. */
+  public void refuseRequest(Principal principal, LedgerException refusal) {
+    var _ =
+        commitPlan(
+            principal,
+            _ -> {
+              throw refusal;
+            });
   }
 
   public boolean hasRequestId() {
@@ -104,6 +137,22 @@ public final class Transactions {
     return ((Plan.Pending) createPlan(getLocalSnapshot(), principal, planner)).proposal();
   }
 
+  /** A refusal is committed, or a delayed attempt could apply once its cause has gone. */
+  private Plan createFinalPlan(
+      Snapshot snapshot, Principal principal, Function<Snapshot, Proposal> planner) {
+    try {
+      return createPlan(snapshot, principal, planner);
+    } catch (LedgerException e) {
+      if (requestId == null || !Refusals.needsRecord(snapshot.catalog(), requestId, e)) {
+        throw e;
+      }
+      var proposal = new Proposal().setReadIndex(snapshot.index());
+      proposal.editCatalog().setRefusal(Refusals.encodeRefusal(requestId, e));
+      proposal.claimExclusive(ClaimKeys.hashRequest(requestId));
+      return new Plan.Pending(proposal, e);
+    }
+  }
+
   private Plan createPlan(
       Snapshot snapshot, Principal principal, Function<Snapshot, Proposal> planner) {
     snapshot.authenticatePrincipal(principal);
@@ -114,15 +163,17 @@ public final class Transactions {
     if (appliedAt.isPresent()) {
       return new Plan.Applied(new Position(snapshot.index(), appliedAt.getAsLong()));
     }
+    Refusals.checkNotRefused(snapshot.catalog(), requestId);
     Proposal proposal = planner.apply(snapshot);
-    if (requestId != null && proposal.completesRequest()) {
+    if (requestId != null && (isRepeatable || !proposal.completesRequest())) {
+      proposal.claimShared(ClaimKeys.hashRequest(requestId));
+    } else if (requestId != null) {
       proposal.editCatalog().setRequestId(requestId);
       proposal.claimExclusive(ClaimKeys.hashRequest(requestId));
     }
     return new Plan.Pending(
-        proposal
-            .setReadIndex(snapshot.index())
-            .requireUnchanged(Registers.EPOCH, snapshot.index()));
+        proposal.setReadIndex(snapshot.index()).requireUnchanged(Registers.EPOCH, snapshot.index()),
+        null);
   }
 
   /** Commits a read-modify-write of the state that {@code register} guards. */

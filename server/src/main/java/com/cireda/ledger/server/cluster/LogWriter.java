@@ -60,7 +60,7 @@ public final class LogWriter {
    * Commits {@code next} as the successor of the version that it was derived from, and waits until
    * this node has applied the entry. The entry is void if another successor came first.
    */
-  Commit submitTopology(Topology next, @Nullable String requestId) {
+  Commit submitTopology(Topology next, @Nullable CatalogChange outcome) {
     long version = next.version();
     Commit commit =
         awaitCommit(
@@ -69,13 +69,7 @@ public final class LogWriter {
                     List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
                     List.of(new Update.ToValue(TOPOLOGY_REGISTER, version + 1)),
                     List.of(),
-                    requestId == null
-                        ? null
-                        : ByteBuffer.wrap(
-                            CatalogChange.newBuilder()
-                                .setRequestId(requestId)
-                                .build()
-                                .toByteArray()),
+                    outcome == null ? null : ByteBuffer.wrap(outcome.toByteArray()),
                     EntryControls.encode(next.withVersion(version + 1)),
                     Duration.ZERO)));
     try {

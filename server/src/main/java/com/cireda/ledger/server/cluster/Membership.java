@@ -1,9 +1,12 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Refusals;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeAddress;
@@ -116,11 +119,34 @@ public final class Membership {
       if (appliedAt.isPresent()) {
         return appliedAt.getAsLong();
       }
-      Topology next = change.apply(current);
+      Catalog catalog = replicas.getCatalog().getCatalog();
+      Refusals.checkNotRefused(catalog, requestId);
+      Topology next;
+      try {
+        next = change.apply(current);
+      } catch (LedgerException refusal) {
+        if (requestId != null
+            && Refusals.needsRecord(catalog, requestId, refusal)
+            && !writer
+                .submitTopology(
+                    current,
+                    CatalogChange.newBuilder()
+                        .setRefusal(Refusals.encodeRefusal(requestId, refusal))
+                        .build())
+                .admitted()) {
+          continue;
+        }
+        throw refusal;
+      }
       if (next.equals(current) && requestId == null) {
         return barrier.systemTime();
       }
-      Commit commit = writer.submitTopology(next, requestId);
+      Commit commit =
+          writer.submitTopology(
+              next,
+              requestId == null
+                  ? null
+                  : CatalogChange.newBuilder().setRequestId(requestId).build());
       if (commit.admitted()) {
         return commit.position().systemTime();
       }

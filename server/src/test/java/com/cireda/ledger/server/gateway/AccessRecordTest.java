@@ -4,7 +4,6 @@ import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -198,7 +197,29 @@ class AccessRecordTest {
   }
 
   @Test
-  @KnownIssue("G15")
+  void readOfALaterPartWithoutPatientIdsIsInItsMembersTrail() {
+    var patient = new TestPatient(node, "later-part");
+    String batch = "{'observations': [], 'archive': [{'messageId': '%s', 'content': '%s'}]}";
+    String path = "/v1/sources/later-part-lab/";
+    node.post(
+        path + "observations",
+        patient.labToken,
+        batch.formatted(
+            "m-000", "MSH#$*\\\\&#\\nPID#1##other$$$A*later-part$$$B$MR\\nOBX#1#TX###Seen"));
+    node.post(path + "observations", patient.labToken, batch.formatted("m-001", " today"));
+    String secondPage = node.get(path + "archived-messages?limit=1", ADMIN).getText("/next");
+
+    assertThat(node.get(secondPage, ADMIN).listTexts("/messages", "messageId"))
+        .containsExactly("m-001");
+
+    assertThat(
+            node.get("/v1/audit?memberId=later-part&limit=10000", ADMIN)
+                .listTexts("/records", "operation"))
+        .filteredOn("listArchivedMessages"::equals)
+        .hasSize(2);
+  }
+
+  @Test
   void readOfAnArchivedMessageWithoutPatientIdsIsInItsMembersTrail() {
     var patient = new TestPatient(node, "no-patient-ids");
     node.post(

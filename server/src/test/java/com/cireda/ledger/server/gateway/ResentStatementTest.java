@@ -3,7 +3,6 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.testing.KnownIssue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -28,7 +27,42 @@ class ResentStatementTest {
   }
 
   @Test
-  @KnownIssue("G24")
+  void delayedAttemptOfARefusedMergeIsNotApplied(TestNode node) {
+    new TestPatient(node, "refused-from");
+    String path = "/v1/identity/merges";
+    String body =
+        """
+        {"changeId": "refused-merge", "fromMemberId": "refused-from", "intoMemberId": "refused-into", "reason": "Same person"}
+        """;
+    node.tryPostWithKey(path, ADMIN, body, "first").assertProblem(404, "unknownMember");
+    new TestPatient(node, "refused-into");
+
+    node.tryPostWithKey(path, ADMIN, body, "first").assertProblem(404, "unknownMember");
+    assertThat(node.get("/v1/members/refused-from", ADMIN).json().hasNonNull("mergedInto"))
+        .isFalse();
+
+    node.postWithKey(path, ADMIN, body, "second");
+    assertThat(node.get("/v1/members/refused-from", ADMIN).json().hasNonNull("mergedInto"))
+        .isTrue();
+  }
+
+  @Test
+  void delayedAttemptOfAForbiddenEnrolmentIsNotApplied(TestNode node) {
+    String token = node.putSource("refused-source", "home");
+    String path = "/v1/sources/refused-source/patients";
+    String body =
+        """
+        {"enroll": true, "patients": [{"patientId": "refused-patient", "purpose": "update"}]}
+        """;
+    node.tryPostWithKey(path, token, body, "first").assertProblem(403, "forbidden");
+    node.send(
+        "PUT", "/v1/sources/refused-source", ADMIN, "{\"kind\": \"home\", \"mayEnroll\": true}");
+
+    node.tryPostWithKey(path, token, body, "first").assertProblem(403, "forbidden");
+    node.postWithKey(path, token, body, "second");
+  }
+
+  @Test
   void delayedAttemptOfARefusedWriteIsNotApplied(TestNode node) {
     new TestPatient(node, "refused-holder");
     node.post(

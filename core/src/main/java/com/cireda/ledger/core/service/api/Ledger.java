@@ -2,6 +2,8 @@ package com.cireda.ledger.core.service.api;
 
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.Transactions;
@@ -68,6 +70,27 @@ public final class Ledger {
         new AccessService(transactions),
         new RuleService(transactions),
         new PatientService(transactions));
+  }
+
+  /** The services whose writes are idempotent by their content. */
+  public record RepeatableServices(
+      IdentityService identity, ReviewService reviews, IngestionService ingestion) {}
+
+  /**
+   * Returns services for one write, which is never applied after a refusal under {@code requestId}.
+   */
+  public RepeatableServices getRepeatableServices(@Nullable String requestId) {
+    var transactions = Transactions.ofRepeatable(cluster, requestId);
+    return new RepeatableServices(
+        new IdentityService(transactions),
+        new ReviewService(transactions),
+        new IngestionService(cluster, transactions));
+  }
+
+  /** See {@link Transactions#refuseRequest}. */
+  public void refuseRequest(
+      Principal principal, @Nullable String requestId, LedgerException refusal) {
+    new Transactions(cluster, requestId).refuseRequest(principal, refusal);
   }
 
   /** A write through the result is applied at most once if {@code requestId} is given. */

@@ -114,7 +114,9 @@ public final class IngestionService {
     }
     boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
     long systemTime =
-        (hasTie ? new Transactions(cluster, requestId.get()) : transactions)
+        (hasTie
+                ? new Transactions(cluster, requestId.get())
+                : Transactions.ofRepeatable(cluster, requestId.get()))
             .commitPlan(principal, plan::createAuditedProposal)
             .systemTime();
     return new Receipt(systemTime, plan.quarantinedRows);
@@ -133,11 +135,12 @@ public final class IngestionService {
                     Messages.parseAll(ArchivedMessage.parser(), rows).stream()
                         .map(List::of)
                         .toList());
+    var patients = new ArchivedPatients(snapshot, sourceId);
     transactions.auditMembers(
         principal,
         "listArchivedMessages",
         messages.items().stream()
-            .flatMap(message -> message.getPatientIdsList().stream())
+            .flatMap(message -> patients.listPatientIds(message).stream())
             .distinct()
             .map(patientId -> snapshot.getHolder(sourceId, patientId)));
     return messages;

@@ -18,9 +18,11 @@ import java.util.function.Function;
 
 /** Merges, splits, their traces, and identifier look-ups. */
 public final class IdentityRoutes {
+  private final Ledger ledger;
   private final IdentityService identity;
 
   public IdentityRoutes(Ledger ledger) {
+    this.ledger = ledger;
     identity = ledger.getIdentity();
   }
 
@@ -46,7 +48,10 @@ public final class IdentityRoutes {
 
   private Reply commitChange(Request request, Function<JsonFields, IdentityChange> decoder) {
     return Replies.ofCommit(
-        identity.commitChange(request.getCaller(), request.decodeBody(decoder)));
+        ledger
+            .getRepeatableServices(request.computeRequestId())
+            .identity()
+            .commitChange(request.getCaller(), request.decodeBody(decoder)));
   }
 
   private Reply previewSplit(Request request) {

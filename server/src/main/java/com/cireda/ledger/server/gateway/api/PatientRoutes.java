@@ -3,6 +3,7 @@ package com.cireda.ledger.server.gateway.api;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.patient.PatientStatement;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -165,9 +166,13 @@ public final class PatientRoutes {
         && ledger.getReads().listSources(request.getCaller(), OptionalLong.empty()).value().stream()
             .noneMatch(source ->
                 source.getSourceId().equals(request.getCaller().id()) && source.getMayEnroll())) {
-      throw Problem.FORBIDDEN.toException(
-          "This source may not enroll; an admin can set mayEnroll with PUT /v1/sources/"
-              + request.getCaller().id());
+      ledger.refuseRequest(
+          request.getCaller(),
+          request.computeRequestId(),
+          new LedgerException(
+              LedgerException.Code.FORBIDDEN,
+              "This source may not enroll; an admin can set mayEnroll with PUT /v1/sources/"
+                  + request.getCaller().id()));
     }
     return enroll;
   }

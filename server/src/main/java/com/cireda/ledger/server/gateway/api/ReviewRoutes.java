@@ -69,8 +69,11 @@ public final class ReviewRoutes {
     String reviewId = request.getPathParameter("reviewId", ActionJson::checkReference);
     String note = request.decodeBody(body -> body.get("note", Texts::checkReason));
     return Replies.ofCommit(
-        reviews.resolveReview(
-            request.getCaller(), reviewId, note, Queries.findSystemTime(request, "asOf")));
+        ledger
+            .getRepeatableServices(request.computeRequestId())
+            .reviews()
+            .resolveReview(
+                request.getCaller(), reviewId, note, Queries.findSystemTime(request, "asOf")));
   }
 
   private static void writeItem(JsonWriter json, QueueItem item) throws IOException {

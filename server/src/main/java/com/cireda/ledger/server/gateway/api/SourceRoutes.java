@@ -176,7 +176,8 @@ public final class SourceRoutes {
   private Reply resolveQuarantined(Request request) {
     return Replies.ofCommit(
         ledger
-            .getIngestion()
+            .getRepeatableServices(request.computeRequestId())
+            .ingestion()
             .resolveQuarantined(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),
