@@ -68,11 +68,9 @@ class OversizeChartUpgradeTest {
   @Test
   void retractionOfAnEarlierVersionsEvidenceRaisesAReview() throws IOException {
     ScenarioLedger scenario = acceptAdvicePastTheLimits();
-    scenario.advanceClock(30);
-    scenario.ingestFacts(
-        "m",
-        "c vital loinc:29463-7 -28 value=80 unit=kg; d vital loinc:29463-7 -29 value=84 unit=kg");
-    assertThat(scenario.formatStanding("m", "heart-failure-weight")).endsWith("+d +h +c");
+
+    scenario.ingestFacts("m", "c vital loinc:29463-7 0 value=85 unit=kg");
+    assertThat(scenario.formatStanding("m", "heart-failure-weight")).endsWith("+c +h +a");
     assertThat(scenario.listOpenReviews()).isEmpty();
 
     scenario.ingestFacts("m", "b vital loinc:29463-7 1 retracted revision=2");
