@@ -84,9 +84,9 @@ class SplitControlTest {
       ledger = new IdentityLedger();
     }
     random = new Random(31L * seed + 1000L * seed * seed);
-    people = Stream.of("a" + seed, "b" + seed, "c" + seed).map(Person::new).toList();
+    people = Stream.of("a" + seed, "b" + seed, "c" + seed, "d" + seed).map(Person::new).toList();
     steps = new ArrayList<>();
-    for (int step = 0; step < 40; step++) {
+    for (int step = 0; step < 56; step++) {
       runStep(step);
       for (Person person : people) {
         Demographics expected = ledger.readDemographics(person.controlId);
@@ -150,7 +150,10 @@ class SplitControlTest {
   private void mergeHolders(Person from, Person into) {
     String fromId = ledger.readHolder(from.patientId);
     String intoId = ledger.readHolder(into.patientId);
-    if (!fromId.equals(intoId) && people.stream().noneMatch(Person::isDivided)) {
+    if (!fromId.equals(intoId)
+        && people.stream()
+            .noneMatch(
+                p -> p.isDivided() && (p.memberId.equals(fromId) || p.memberId.equals(intoId)))) {
       steps.add("merge " + fromId + " into " + intoId);
       ledger.mergeMember(fromId, intoId);
     }

@@ -65,7 +65,7 @@ final class Lineage {
       if (!Keys.isMember(holder)) {
         return mergeTime.orElse(0);
       }
-      if (!snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty()) {
+      if (MemberHistory.isMovedByMerge(snapshot, identifier, linkTime)) {
         if (isOwn) {
           return linkTime;
         }

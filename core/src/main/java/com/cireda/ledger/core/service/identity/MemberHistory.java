@@ -16,6 +16,7 @@ import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -55,8 +56,7 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     while (true) {
       Snapshot before = snapshot.rewindTo(linkTime - 1);
       String holder = before.getHolder(identifier.getSourceId(), identifier.getPatientId());
-      if (!Keys.isMember(holder)
-          || snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty()) {
+      if (!isMovedByMerge(snapshot, identifier, linkTime)) {
         return joinTime;
       }
       if (getDirectory().resolveMerges(holder, snapshot.asOf()).equals(targetId)) {
@@ -91,7 +91,39 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
           Sets.intersection(
               findInheritedIdentifiers(last), Set.copyOf(last.member().getIdentifiersList())));
     }
-    return identifiers;
+    // A split may have restored the member that brought an identifier, and left that behind.
+    Set<Identifier> unmerged = Sets.difference(identifiers, findMergedIdentifiers(last));
+    return unmerged.isEmpty() ? identifiers : Set.copyOf(unmerged);
+  }
+
+  /** Returns the identifiers that last reached the member in a merge. */
+  private Set<Identifier> findMergedIdentifiers(MemberVersion last) {
+    var mergedIdentifiers = new HashSet<Identifier>();
+    var remaining = new HashSet<>(last.member().getIdentifiersList());
+    long linkTime = last.systemTime();
+    Iterator<MemberVersion> versions =
+        getDirectory().streamVersions(memberId, linkTime - 1).iterator();
+    while (versions.hasNext()) {
+      MemberVersion previous = versions.next();
+      List<Identifier> linked =
+          List.copyOf(
+              Sets.difference(remaining, new HashSet<>(previous.member().getIdentifiersList())));
+      if (!linked.isEmpty() && isMovedByMerge(snapshot, linked.getFirst(), linkTime)) {
+        mergedIdentifiers.addAll(linked);
+      }
+      linked.forEach(remaining::remove);
+      linkTime = previous.systemTime();
+    }
+    return mergedIdentifiers;
+  }
+
+  static boolean isMovedByMerge(Snapshot snapshot, Identifier identifier, long linkTime) {
+    String holder =
+        snapshot
+            .rewindTo(linkTime - 1)
+            .getHolder(identifier.getSourceId(), identifier.getPatientId());
+    return Keys.isMember(holder)
+        && !snapshot.rewindTo(linkTime).getMember(holder).getMergedInto().isEmpty();
   }
 
   private Set<Identifier> findInheritedIdentifiers(MemberVersion last) {
