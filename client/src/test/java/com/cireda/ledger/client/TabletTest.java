@@ -14,6 +14,7 @@ import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.tablet.Decision;
 import com.cireda.ledger.client.tablet.FileTabletStorage;
 import com.cireda.ledger.client.tablet.MemoryTabletStorage;
+import com.cireda.ledger.client.tablet.OutboxEntry;
 import com.cireda.ledger.client.tablet.PackageVerifier;
 import com.cireda.ledger.client.tablet.PackageView;
 import com.cireda.ledger.client.tablet.Tablet;
@@ -21,7 +22,6 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.protocol.Wire;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -425,15 +425,38 @@ class TabletTest {
   }
 
   @Test
-  @KnownIssue("LA20")
   void detectsAChangedByteInAnActionFile() throws IOException {
-    long sequence = recordDecisions(1).getFirst().sequence();
-    Path tabletDirectory = directory.resolve("tablet");
-    Path file = tabletDirectory.resolve(String.format(Locale.ROOT, "action-%019d.json", sequence));
+    List<Action> actions = recordDecisions(3);
+    Path file = directory.resolve(String.format(Locale.ROOT, "tablet/action-%019d.json", 2));
+    Files.writeString(file, Files.readString(file).replaceFirst("m-1", "n-1"));
+    assertThatThrownBy(() -> openTablet(transport)).hasMessageContaining(file + " is damaged");
+
+    Files.delete(file);
+    tablet = openTablet(transport);
+    assertThat(tablet.sync().failure()).isNull();
+    assertThat(tablet.getPendingActions()).isEmpty();
+    assertThat(tablet.getOutbox())
+        .map(OutboxEntry::action)
+        .contains(actions.getFirst(), actions.getLast());
+  }
+
+  @Test
+  void noFlippedBitInTheStateFileChangesAnAction() throws IOException {
+    List<Action> actions = recordDecisions(1);
+    var storage = new FileTabletStorage(directory.resolve("tablet"));
+    storage.saveState(storage.loadState());
+    Path file = directory.resolve("tablet/state.json");
     byte[] content = Files.readAllBytes(file);
-    content[new String(content, ISO_8859_1).indexOf("m-1")] = 'n';
-    Files.write(file, content);
-    assertThatThrownBy(() -> new FileTabletStorage(tabletDirectory).loadState())
-        .isInstanceOf(RuntimeException.class);
+    assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
+    for (int index = 0; index < content.length; index++) {
+      content[index] ^= 1;
+      Files.write(file, content);
+      content[index] ^= 1;
+      try {
+        assertThat(openTablet(transport).getPendingActions()).isEqualTo(actions);
+      } catch (UncheckedIOException e) {
+        assertThat(e).hasMessageContaining(file + " is damaged");
+      }
+    }
   }
 }

@@ -1,8 +1,6 @@
 package com.cireda.ledger.client.tablet;
 
-import com.cireda.ledger.client.AtomicFiles;
 import com.cireda.ledger.client.api.Action;
-import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,11 +28,11 @@ public final class FileTabletStorage implements TabletStorage {
       Files.createDirectories(directory);
       TabletState saved =
           Files.exists(stateFile)
-              ? Json.decode(Files.readAllBytes(stateFile), TabletState.class)
+              ? ChecksummedJson.readFile(stateFile, TabletState.class)
               : TabletState.EMPTY;
       List<Action> appended = new ArrayList<>();
       for (Path file : listActionFiles()) {
-        appended.add(Json.decode(Files.readAllBytes(file), Action.class));
+        appended.add(ChecksummedJson.readFile(file, Action.class));
       }
       return saved.withActions(appended);
     } catch (IOException e) {
@@ -45,9 +43,9 @@ public final class FileTabletStorage implements TabletStorage {
   @Override
   public void appendAction(Action action) {
     try {
-      AtomicFiles.writeFile(
+      ChecksummedJson.writeFile(
           directory.resolve(String.format(Locale.ROOT, "action-%019d.json", action.sequence())),
-          Json.encode(action));
+          action);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -56,7 +54,7 @@ public final class FileTabletStorage implements TabletStorage {
   @Override
   public void saveState(TabletState state) {
     try {
-      AtomicFiles.writeFile(stateFile, Json.encode(state));
+      ChecksummedJson.writeFile(stateFile, state);
       // Action files that survive a crash here are ignored on loading, by lastSequence.
       for (Path file : listActionFiles()) {
         Files.delete(file);
