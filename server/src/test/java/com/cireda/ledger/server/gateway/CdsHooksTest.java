@@ -1,9 +1,11 @@
 package com.cireda.ledger.server.gateway;
 
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.server.gateway.TestNode.Response;
+import java.util.Base64;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -108,6 +110,27 @@ class CdsHooksTest {
         .contains("dismiss", "urn:reasons|known", "Dose reduced");
     assertThat(node.post(SERVICE, token, formatCall("overridden")).listTexts("/cards", "indicator"))
         .doesNotContain("critical");
+  }
+
+  /** A restore can lose the member of a card that the EHR still shows. */
+  @Test
+  void feedbackOnAnUnknownMemberDoesNotRefuseTheOtherItems() {
+    new TestPatient(node, "retained");
+    String token = node.putDevice("cds-retained", "retained");
+    String card = node.post(SERVICE, token, formatCall("retained")).getText("/cards/0/uuid");
+    String lostCard =
+        Base64.getUrlEncoder()
+            .encodeToString(
+                ("lost-" + new String(Base64.getUrlDecoder().decode(card), UTF_8)).getBytes(UTF_8));
+    String item =
+        "{'card': '%s', 'outcomeTimestamp': '2027-01-06T15:04:00Z', 'outcome': 'accepted'}";
+    String feedback =
+        "{'feedback': [" + item.formatted(lostCard) + ", " + item.formatted(card) + "]}";
+
+    assertThat(node.post(SERVICE + "/feedback", token, feedback).listTexts("/results", "outcome"))
+        .containsExactly("rejected", "applied");
+    assertThat(node.post(SERVICE + "/feedback", token, feedback).listTexts("/results", "outcome"))
+        .isEmpty();
   }
 
   @Test

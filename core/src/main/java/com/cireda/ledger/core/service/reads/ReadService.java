@@ -168,6 +168,19 @@ public final class ReadService {
 
   public Page<ActionView> listActions(Principal user, String memberId, PageRequest page) {
     Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readActions", memberId);
+    return readActions(snapshot, memberId, page);
+  }
+
+  /** As {@link #listActions}, but {@code memberId} need not be enrolled. */
+  public Page<ActionView> listActionsOfAnyId(Principal user, String memberId, PageRequest page) {
+    return readActions(
+        transactions.beginAuditedRead(user, page.asOf(), "readActions", memberId, ""),
+        memberId,
+        page);
+  }
+
+  private static Page<ActionView> readActions(
+      Snapshot snapshot, String memberId, PageRequest page) {
     return Pager.readEventPage(
         snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
   }

@@ -67,7 +67,7 @@ final class FeedbackRecorder {
         Page<ActionView> page =
             ledger
                 .getReads()
-                .listActions(
+                .listActionsOfAnyId(
                     device, memberId, new PageRequest(OptionalLong.empty(), cursor, PAGE_LIMIT));
         page.items().stream()
             .filter(view -> view.deviceId().equals(device.id()))
