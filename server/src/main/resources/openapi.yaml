@@ -1053,6 +1053,16 @@ paths:
           description: The feedback is saved; its verdicts were not ready.
           content: {application/json: {schema: {$ref: "#/components/schemas/CdsFeedbackReply"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/fingerprint:
+    get:
+      operationId: getFingerprint
+      summary: Identifies the cluster at any URL; only a restore changes it
+      security: [token: [admin, source]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {type: object, required: [fingerprint], properties: {fingerprint: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /health:
     get:
       operationId: getHealth

@@ -52,7 +52,7 @@ public final class MllpCommand implements Callable<Integer> {
           try (var server =
               new MllpServer(
                   new InetSocketAddress(bindAddress, port),
-                  source.resolveSpoolDirectory(),
+                  source.resolveSpoolDirectory(session),
                   frame ->
                       loader.commitFrame(
                           frame, counts -> counts.formatNotes().forEach(messages::println)))) {

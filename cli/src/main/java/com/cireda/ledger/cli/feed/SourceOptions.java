@@ -7,18 +7,13 @@ import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.feeds.load.SourceSession;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -106,37 +101,34 @@ final class SourceOptions {
             urls.getFirst().getHost() + "-" + urls.getFirst().getPort());
   }
 
-  /** By default, every URL of the cluster that {@code --ca-file} identifies leads to one spool. */
-  Path resolveSpoolDirectory() throws IOException {
+  /**
+   * By default, the cluster's fingerprint and each of its URLs lead to one spool. So it is found
+   * after a change of the URL, and after a restore, which changes the fingerprint.
+   */
+  Path resolveSpoolDirectory(SourceSession session) throws IOException {
     Path spools = getStateDirectory().resolve("mllp");
-    if (stateDirectory == null
-        && directory == null
-        && caFile != null
-        && identifiesCluster(caFile)) {
-      Path link =
+    if (stateDirectory == null && directory == null) {
+      String fingerprint =
+          session.sourceApi().get("/v1/fingerprint").required("fingerprint").asText();
+      Path clusterLink =
           getStateDirectory()
-              .resolveSibling("mllp-" + Hashing.sha256().hashBytes(Files.readAllBytes(caFile)));
-      try {
-        Files.createSymbolicLink(link, Files.createDirectories(spools).toAbsolutePath());
-      } catch (FileAlreadyExistsException _) {
-        spools = Files.readSymbolicLink(link);
-      }
+              .resolveSibling("mllp-" + URLEncoder.encode(fingerprint, StandardCharsets.UTF_8));
+      Files.createDirectories(getStateDirectory());
+      createLinkIfAbsent(
+          clusterLink,
+          Files.isSymbolicLink(spools) ? Files.readSymbolicLink(spools) : spools.toAbsolutePath());
+      Path sharedSpools = Files.createDirectories(Files.readSymbolicLink(clusterLink));
+      createLinkIfAbsent(spools, sharedSpools);
+      spools = sharedSpools;
     }
     return spools.resolve(URLEncoder.encode(sourceId, StandardCharsets.UTF_8));
   }
 
-  /** A bundle, or an authority that no cluster generated, may serve several clusters. */
-  private static boolean identifiesCluster(Path caFile) throws IOException {
-    try (InputStream input = Files.newInputStream(caFile)) {
-      var certificates =
-          List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
-      return certificates.size() == 1
-          && ((X509Certificate) certificates.getFirst())
-              .getSubjectX500Principal()
-              .getName()
-              .startsWith("CN=Cireda Ledger CA ");
-    } catch (CertificateException e) {
-      throw new IOException(caFile + ": " + e.getMessage(), e);
+  private static void createLinkIfAbsent(Path link, Path target) throws IOException {
+    try {
+      Files.createSymbolicLink(link, target);
+    } catch (FileAlreadyExistsException _) {
+      // An earlier listener has chosen the spool.
     }
   }
 

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /** One embedded node, which a test can replace with a restore of its last backup. */
-final class RestorableCluster implements AutoCloseable {
+public final class RestorableCluster implements AutoCloseable {
   private final Path directory;
   private final Instant startTime = Instant.now();
   private EmbeddedCluster cluster;
@@ -24,12 +24,12 @@ final class RestorableCluster implements AutoCloseable {
   private String backupPath;
   private int nameCount;
 
-  RestorableCluster(Path directory) throws IOException {
+  public RestorableCluster(Path directory) throws IOException {
     this.directory = directory;
     startCluster("configure", "--partitions=2", "--memory-budget-mib=64");
   }
 
-  AdminClient getAdmin() {
+  public AdminClient getAdmin() {
     return admin;
   }
 
@@ -37,7 +37,7 @@ final class RestorableCluster implements AutoCloseable {
     return cluster.getDirectory();
   }
 
-  Transport getTransport() {
+  public Transport getTransport() {
     return cluster.getTransport();
   }
 
@@ -66,7 +66,7 @@ final class RestorableCluster implements AutoCloseable {
                 null));
   }
 
-  void createBackup() {
+  public void createBackup() {
     backupPath =
         CommandResult.runCommand(
                 "cluster", "backup", "--dir", getDirectory(), "--node=n1", "b" + ++nameCount)
@@ -77,7 +77,7 @@ final class RestorableCluster implements AutoCloseable {
   }
 
   /** Ends all tokens but the admin's. */
-  void restoreBackup() throws IOException {
+  public void restoreBackup() throws IOException {
     cluster.close();
     startCluster(
         "restore",

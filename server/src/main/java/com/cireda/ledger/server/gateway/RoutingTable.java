@@ -6,6 +6,7 @@ import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
 import com.cireda.ledger.server.gateway.api.DependencyRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
+import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
@@ -60,6 +61,7 @@ final class RoutingTable {
             new CdsHooksRoutes(ledger).getRoutes(),
             confirmation.wrapRoutes(new NodeRoutes(ledger, runtime, meters, admission).getRoutes()),
             confirmation.wrapRoutes(new OperationsRoutes(runtime).getRoutes()),
+            confirmation.wrapRoutes(new FingerprintRoutes(config.resolveHistoryId()).getRoutes()),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)
         .toList();

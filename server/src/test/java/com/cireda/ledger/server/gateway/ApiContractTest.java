@@ -266,6 +266,7 @@ class ApiContractTest {
   private void checkPatients() {
     String source = "/v1/sources/contract-lab";
     assertThat(node.get(source + "/token", ADMIN).getText("/token")).isEqualTo(patient.labToken);
+    node.get("/v1/fingerprint", patient.labToken);
     node.post(
         source + "/observations",
         patient.labToken,
