@@ -21,9 +21,9 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | Slow links, 30-day placeholders, key rotation | Existing tests | They hold. |
 | `uncorrectedDevices` covers one page | Reading | The API says so, and the console joins all pages. |
 | One acknowledgement for a frame of several messages | Reading | It follows the commit of all of them, so none is lost. |
-| CDS feedback with an unknown member | Reading | The whole request is refused, so nothing acknowledged is lost. Unchanged. |
-| The Java tablet's files have no checksum | Reading | True: a flipped bit in an unsent action goes unnoticed. Writes are atomic, and packages are signed. Unchanged. |
-| A browser that must trust a restored cluster's new authority | Not tried | The tests with restores ignore certificate errors. |
+| CDS feedback with an unknown member | Test | Bug `cds-feedback-unknown-member` |
+| The Java tablet's files have no checksum | Test | Bug LA20 |
+| A browser that must trust a restored cluster's new authority | Test | Decisions wait, and arrive once each after it trusts the authority. |
 
 ## Files as people save them
 

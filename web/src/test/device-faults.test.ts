@@ -11,6 +11,8 @@ import { clickButton, TIMEOUT_MS, waitForText } from "./pages";
 const PUBLIC_NAME = "127.0.0.2";
 const cluster = new TestCluster();
 const origin = `https://${PUBLIC_NAME}:${cluster.basePort + 98}`;
+// Chromium reads the user's trusted authorities from this directory of $HOME.
+const trustDirectory = join(cluster.rootDirectory, ".pki/nssdb");
 const balancerStop = new AbortController();
 
 before(async () => {
@@ -32,16 +34,18 @@ before(async () => {
     },
   );
   balancerStop.signal.onabort = () => balancer.kill();
-  // Chromium reads the user's trusted authorities from this directory of $HOME.
-  const database = join(cluster.rootDirectory, ".pki/nssdb");
-  mkdirSync(database, { recursive: true });
-  for (const args of [
-    ["-N", "--empty-password"],
-    ["-A", "-n", "cireda", "-t", "C,,", "-i", caFile],
-  ]) {
-    await runProgram(getVariable("CIREDA_CERTUTIL"), ["-d", `sql:${database}`, ...args]);
-  }
+  mkdirSync(trustDirectory, { recursive: true });
+  await runCertutil("-N", "--empty-password");
+  await trustAuthority("cireda");
 });
+
+async function runCertutil(...args: string[]): Promise<void> {
+  await runProgram(getVariable("CIREDA_CERTUTIL"), ["-d", `sql:${trustDirectory}`, ...args]);
+}
+
+async function trustAuthority(name: string): Promise<void> {
+  await runCertutil("-A", "-n", name, "-t", "C,,", "-i", join(cluster.directory, "ca.pem"));
+}
 
 after(async () => {
   balancerStop.abort();
@@ -60,10 +64,10 @@ async function launchProfile(context: TestContext, id: string, args: string[] = 
   return profile.newPage();
 }
 
-async function openTablet(context: TestContext, id: string): Promise<Page> {
+async function openTablet(context: TestContext, id: string, url = origin): Promise<Page> {
   await cluster.createCaseload(id);
   const tablet = await launchProfile(context, id);
-  await tablet.goto(`${origin}/tablet/${await cluster.registerDevice(id, id)}`);
+  await tablet.goto(`${url}/tablet/${await cluster.registerDevice(id, id)}`);
   await tablet.getByRole("article").first().waitFor();
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
   return tablet;
@@ -132,4 +136,23 @@ test("the app fails over from each killed node behind the load balancer", async 
     await cluster.listNotes("balanced"),
     nodes.map(({ id }) => id),
   );
+});
+
+test("decisions wait until the browser trusts a restored cluster's authority", async (context) => {
+  const nodeUrl = `https://127.0.0.1:${cluster.basePort}`;
+  const tablet = await openTablet(context, "restored", nodeUrl);
+  await cluster.createBackup();
+  await recordDecision(tablet, "lost");
+  await waitForText(tablet, "Last accepted");
+  await cluster.restoreBackup();
+  await tablet.reload();
+  await waitForText(tablet, "The server cannot be reached");
+  await recordDecision(tablet, "untrusted");
+  await tablet.context().close();
+
+  await trustAuthority("restored");
+  const restarted = await launchProfile(context, "restored");
+  await restarted.goto(`${nodeUrl}/tablet/${await cluster.registerDevice("restored", "restored")}`);
+  await waitForText(restarted, "Nothing to send");
+  assert.deepEqual(await cluster.listNotes("restored"), ["lost", "untrusted"]);
 });

@@ -19,6 +19,7 @@ import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -163,6 +164,25 @@ class RestoredClientTest {
     assertThat(importPharmacyWatermark()).contains("has no watermark", "holds the watermark");
     resolveItemsAsSource("pharmacy");
     assertThat(importPharmacyWatermark()).contains("complete through 2026-03-01");
+  }
+
+  @Test
+  void aFullExportDoesNotReleaseTheWatermark() throws IOException {
+    sendHttpWatermark("2026-03-01T00:00:00Z");
+    cluster.createBackup();
+    cluster.restoreBackup();
+    Path manifest =
+        Files.writeString(
+            directory.resolve("manifest.json"),
+            """
+            {"transactionTime": "2026-03-03T00:00:00Z", "request": "https://lab.example/$export",
+             "requiresAccessToken": false, "output": [], "error": []}
+            """);
+    assertThat(
+            CommandResult.runCommand(
+                    "import", "--dir", cluster.getDirectory(), "--source=lab", manifest)
+                .output())
+        .contains("complete through 2026-03-01", "stated 2026-03-03");
   }
 
   private String importPharmacyWatermark() {
