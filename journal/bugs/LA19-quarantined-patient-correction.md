@@ -6,8 +6,6 @@
 
 **Cause:** An item named only the patients in its own content.
 
-**Fix:** An item also names up to four records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and adjusted or numbered rows, if the record's id is readable. A claims source has no such directory, and a number that several patients' reports share is ignored.
+**Fix:** An item also names up to four records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and every row that can move its record, if the record's id is readable. A claims source uses the entries that follow a claim to another patient. A number that several patients' reports or claims share is ignored.
 
-**Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`.
-
-Expected to fail: `QuarantineItemTest#aCorrectionInAClaimsSourceNamesTheEarlierPatientToo`.
+**Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`, `aCorrectionInAClaimsSourceNamesTheEarlierPatientToo`, `anAdjustedClaimOfSeveralLinesNamesTheEarlierPatientToo` and `aCorrectedFhirClaimNamesTheEarlierPatientToo`.

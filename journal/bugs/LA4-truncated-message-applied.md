@@ -6,8 +6,15 @@
 
 **Cause:** Only the CSV reader was told of a possible truncation, and nothing remembered an unterminated record.
 
-**Fix:** An import that states a watermark quarantines the record. One without loads it with a warning, and keeps a digest of it in the cluster, under the digest of the file's head. If a longer copy gives that record other effects, an item flags the patients of both readings. This costs one request per import of HL7 or delimited files, and a row per unterminated file.
+**Fix:** An import that states a watermark quarantines the record. So does any import if the text shows the cut: a missing field, closing quote or batch trailer. A file is read only to the size that it had when its end was checked, and fails if that size changes. Otherwise the record is loaded with a warning, and the cluster keeps its digest under that of the file's head. If a longer copy gives the record other effects, an item flags the patients of both readings. This costs one request per import of HL7 or delimited files, and a row per unterminated file.
 
-Until the longer copy arrives, no fix is possible: `ORC|CA|7125` cut after `712` has the same bytes as a complete file, saved without a final line break, that cancels order 712. A reader gives both one result, and the second must be loaded. Undoing the record instead of flagging it was rejected, because the ledger cannot take back a cancellation or a merge in the source's name.
+The remainder has no fix:
+
+1. Source A writes a complete file whose last value is `10`, without a final line break. RFC 4180 allows that, and release 0.2.0 loads it, so the value must be loaded without a flag.
+2. Source B writes the same file with `105` and a line break. The transfer stops two bytes early, and is not repeated.
+3. Both imports have the same bytes, name, options and cluster state, and neither states a length or a watermark.
+4. So every importer treats them alike, and is wrong for A or for B. The same holds for `ORC|CA|712` and `ORC|CA|7125`.
+
+B's import states no watermark, so nothing vouches for its data. Undoing the record instead of flagging it was rejected, because the ledger cannot take back a cancellation or a merge in the source's name.
 
 **Test:** `UnterminatedFileTest`, and that of L2. The part without a fix is `UnterminatedFileTest.aTruncatedValueIsNeverLoaded`, expected to fail.

@@ -6,8 +6,6 @@
 
 **Cause:** An item's id was the digest of its content.
 
-**Fix:** A repeat within a file has its ordinal in its id; its line would change as the file grows. Replayed alone, such a rebill cannot be told from a resend, so it flags its patient; importing the file again restores the fill. A resumed import does not know the rows before its checkpoint.
+**Fix:** A repeat within a file has its ordinal in its id; its line would change as the file grows. Replayed alone, such a rebill cannot be told from a resend, so it flags its patient; importing the file again restores the fill. The checkpoint keeps the counts, and rows that the cluster refuses are counted too.
 
-**Test:** `RepeatedImportTest.aReplayFlagsARebillThatEqualsItsBill`.
-
-Expected to fail: `RepeatedImportTest#aResumedImportQuarantinesARepeatOfARowBeforeItsCheckpoint`.
+**Test:** `RepeatedImportTest.aReplayFlagsARebillThatEqualsItsBill`, `aResumedImportQuarantinesARepeatOfARowBeforeItsCheckpoint` and `equalRowsThatTheClusterRefusesGetAnItemEach`.

@@ -6,8 +6,6 @@
 
 **Cause:** Every line before the header was a title, and every line after it a row.
 
-**Fix:** A valid row above the header is loaded, and a later header replaces the first. An invalid row above the header still counts as a title.
+**Fix:** A line above the header is a row if it is valid or has a row's shape, by the test of LA12, and is then loaded or quarantined. A later header replaces the first.
 
-**Test:** `DelimitedReaderTest.readsAValidRowAboveTheHeader` and `readsEachRowUnderTheHeaderBeforeIt`.
-
-Expected to fail: `DelimitedReaderTest#reportsAnInvalidRowAboveTheHeader`.
+**Test:** `DelimitedReaderTest.readsAValidRowAboveTheHeader`, `reportsAnInvalidRowAboveTheHeader`, `reportsADamagedRowAboveTheHeader`, `ignoresATitleWithSeparators` and `readsEachRowUnderTheHeaderBeforeIt`.

@@ -44,6 +44,7 @@ public final class Translation {
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
   private @Nullable String subjectId;
+  private @Nullable String tieKey;
   private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
   private List<String> failedTypes = List.of();
@@ -105,6 +106,15 @@ public final class Translation {
   /** Names the patient of a record that has no {@link Instruction.Patient}. */
   public void setSubjectId(String patientId) {
     subjectId = patientId;
+  }
+
+  /** Only their arrival orders the records that have one {@code tieKey}. */
+  public void setTieKey(@Nullable String tieKey) {
+    this.tieKey = tieKey;
+  }
+
+  public @Nullable String getTieKey() {
+    return tieKey;
   }
 
   /** Names a patient whom a record with errors may concern. */

@@ -8,12 +8,14 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
-import com.cireda.ledger.testing.KnownIssue;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -229,7 +231,8 @@ class DelimitedReaderTest {
       strings = {
         "a, b, c, d,\ne, f, g, h, i",
         "Takes:\r\na,b,c,d,e,f,g,h,i\r\n",
-        "Readings\n120,130,125,128,122,131,127,126,124\nstable"
+        "Readings\n120, 130, 125, 128, 122, 131, 127, 126, 124\nstable",
+        "B12 1,000 mcg, D3, iron, zinc,\n81 mg aspirin, 5 mg ramipril, K2, Q10"
       })
   void readsAQuotedFieldWithAsManySeparatorsAsARow(String display) throws IOException {
     assertThat(translateText(CLEAN.replace("Potassium", '"' + display + '"')).getEffective())
@@ -281,7 +284,6 @@ class DelimitedReaderTest {
   }
 
   @Test
-  @KnownIssue("TA13")
   void reportsAnInvalidRowAboveTheHeader() throws IOException {
     assertThat(translateText("p-0,r-0,1,lab,LOINC,2823-3,4,2026-02-30,K\n" + CLEAN).errors())
         .singleElement()
@@ -290,7 +292,6 @@ class DelimitedReaderTest {
   }
 
   @Test
-  @KnownIssue("LA12")
   void refusesAQuoteThatIncludesAnInvalidRowWithNoSharedValue() {
     String text =
         """
@@ -300,5 +301,62 @@ class DelimitedReaderTest {
         """;
     assertThatThrownBy(() -> translateText(text))
         .hasMessageContaining("line 2: a quote is not closed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "p-0,,1,lab,LOINC,2823-3,4,2026-03-05,K",
+        ",r-0,1,lab,LOINC,2823-3,4,2026-03-05,K",
+        "p-0,r-0,1,lab,LOINC,2823-3,4,2,2026-03-05,K",
+        "p-0,r-0,1,lab,LOINC,2823-3",
+        "p-0,\"r-0,1,lab,LOINC,2823-3,4,2026-03-05,K",
+        "p-0,r-0,1,lab,LOINC,2823-3,4,2026-03-05,\"K\" serum"
+      })
+  void reportsADamagedRowAboveTheHeader(String row) throws IOException {
+    Translated result = translateText(row + "\n" + CLEAN);
+    assertThat(result.errors()).singleElement().asString().startsWith("1: ");
+    assertThat(result.observations()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Exported,2026-03-05,Jo,,,,,,",
+        "HDR,PAYER,20260305,2,v1",
+        "2026 results, east, west, north, south, all sites",
+        "Patient,Record,Version,Kind,System,ICD-10 or other code,Result,Date,Name"
+      })
+  void ignoresATitleWithSeparators(String title) throws IOException {
+    assertThat(translateText(title + "\n" + CLEAN).getEffective()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Readings\n120,130,125,128,122,131,127,126,124\nstable",
+        "K\np-3,,2,vital,X,3,7,unknown,Weight\n1/2",
+        "K\np-3,2,vital,X,3,7,unknown,Needle 1/2"
+      })
+  void loadsAndReportsARowWhoseQuotedLineMayBeAnotherRow(String display) throws IOException {
+    Translated result = translateText(CLEAN.replace("Potassium", '"' + display + '"'));
+    assertThat(result.errors()).singleElement().asString().contains("2: ", "may be another row");
+    assertThat(result.observations()).hasSize(2);
+  }
+
+  @Test
+  void aRowMeansTheSameWhenItIsTranslatedAgain() throws IOException {
+    String line = "INSERT|b|c|%d|01-Mar-2026|20-Feb-2026|20-Feb-2026|E119|0|||83036\n";
+    String text =
+        CARRIER_HEADER
+            + line.formatted(1)
+            + line.formatted(2)
+            + line.formatted(1).replace("INSERT", "DELETE");
+    List<FeedRecord> records = new ArrayList<>();
+    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, true, false)
+        .readRecords(new BufferedReader(new StringReader(text)), records::add);
+    var expected = records.stream().map(record -> record.translate().getObservations()).toList();
+    assertThat(expected.getFirst()).hasSize(2);
+    assertThat(records).map(record -> record.translate().getObservations()).isEqualTo(expected);
   }
 }

@@ -9,7 +9,6 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +24,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QuarantineItemTest {
   private static final String RESULT = "\rOBR|1||o|1|||20260305\rOBX|1|NM|33914-3^^LN||24||||||F";
   private static final String HEADER = "patientId,recordId,type,system,code,validFrom,value\n";
+  private static final String CLAIM =
+      """
+      DML_IND|BENE_ID|CLM_ID|LINE_NUM|NCH_WKLY_PROC_DT|CLM_FROM_DT|LINE_1ST_EXPNS_DT|PRNCPAL_DGNS_CD|PRNCPAL_DGNS_VRSN_CD|HCPCS_CD
+      INSERT|@a|c|1|01-Mar-2026|20-Feb-2026|20-Feb-2026|E119|0|83036
+      """;
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
@@ -243,7 +247,6 @@ class QuarantineItemTest {
   }
 
   @Test
-  @KnownIssue("LA19")
   void aCorrectionInAClaimsSourceNamesTheEarlierPatientToo() throws IOException {
     feed.createSource("claims");
     String header = "revision," + HEADER;
@@ -251,6 +254,63 @@ class QuarantineItemTest {
     feed.importText("b.csv", header + "2,@b,r,lab,LOINC,33914-3,unknown,24\n");
 
     assertThat(readItemField("patientIds")).containsExactlyInAnyOrder("@b", "@a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01-Mar-2026", "20-Feb-2026"})
+  void anAdjustedClaimOfSeveralLinesNamesTheEarlierPatientToo(String damagedDate)
+      throws IOException {
+    feed.createSource("claims");
+    feed.importText("a.csv", CLAIM).requireSuccess();
+    feed.importText(
+        "b.csv", CLAIM.replace("INSERT|@a", "UPDATE|@b").replace(damagedDate, "unknown"));
+    assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
+  }
+
+  @Test
+  void aCorrectedFhirClaimNamesTheEarlierPatientToo() throws IOException {
+    feed.createSource("claims");
+    String claim =
+        """
+        {"resourceType": "Claim", "id": "1", "status": "active", "use": "claim", \
+        "patient": {"reference": "Patient/@a"}, "billablePeriod": {"start": "2026-03-05"}, \
+        "diagnosis": [{"sequence": 1, "diagnosisCodeableConcept": {"coding": \
+        [{"system": "http://hl7.org/fhir/sid/icd-10-cm", "code": "E11.9"}]}}]}
+        """;
+    feed.importText("a.ndjson", claim).requireSuccess();
+    feed.importText("b.ndjson", claim.replace("@a", "@b").replace("2026-03-05", "unknown"));
+    assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
+  }
+
+  @Test
+  void aCorrectionOfAPatientsOwnClaimNamesNoOtherPatient() throws IOException {
+    feed.createSource("claims");
+    String header = "revision," + HEADER;
+    feed.importText(
+            "a.csv",
+            header
+                + "1,@a,r,lab,LOINC,33914-3,2026-03-05,24\n1,@b,r,lab,LOINC,33914-3,2026-02-01,90\n")
+        .requireSuccess();
+    feed.importText("b.csv", header + "2,@b,r,lab,LOINC,33914-3,unknown,91\n");
+    assertThat(readItemField("patientIds")).containsExactly("@b");
+  }
+
+  @Test
+  void aReplayedClaimLineKeepsTheFactsOfItsClaim() throws IOException {
+    feed.createSource("claims");
+    feed.importText("a.csv", CLAIM.replace("01-Mar-2026", "03/01/2026"));
+    feed.runCommand("quarantine replay", "--enroll", "--date-format=MM/dd/yyyy").requireSuccess();
+    assertThat(feed.readFacts("@a")).hasSize(2);
+  }
+
+  @Test
+  void aQuotedLineThatMayBeARowNamesBothPatients() throws IOException {
+    feed.importText(
+        "a.csv",
+        HEADER.strip()
+            + ",note\n@a,1,lab,LOINC,33914-3,2026-03-05,24,\"low\n@b,2,vital,X,3,unknown,70,none\n");
+    assertThat(readItemField("patientIds")).containsExactly("@a", "@b");
+    assertThat(readItemField("types")).contains("lab", "vital");
   }
 
   @Test

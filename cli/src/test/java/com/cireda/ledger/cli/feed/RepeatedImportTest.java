@@ -12,7 +12,6 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -21,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -142,19 +142,72 @@ class RepeatedImportTest {
     assertThat(feed.readQuarantine()).singleElement().asString().contains("after its retraction");
   }
 
+  /** In {@code imports}, a space separates imports, a slash files, and a plus rows. */
+  @ParameterizedTest
+  @CsvSource({
+    "B1 B2 B1,3",
+    "B1/B2/B1,3",
+    "B1 B2+B1,3",
+    "B1+B2 B1,3",
+    "B1 B1,1",
+    "B1 B1+B2 B1+B2,2",
+    "B1+B2+B1 B1+B2+B1,3"
+  })
+  void aRebillInAnotherFileGetsAnItemAndAResendGetsNone(String imports, int expectedCount)
+      throws IOException {
+    Path mapping = feed.writeFile("mapping.yaml", MAPPING);
+    List<List<Object>> commands = new ArrayList<>();
+    for (String files : imports.split(" ", -1)) {
+      List<Object> arguments = new ArrayList<>(List.of("--enroll", "--mapping", mapping));
+      for (String types : files.split("/", -1)) {
+        arguments.add(
+            feed.writeFile(
+                commands.size() + "-" + arguments.size() + ".csv",
+                "Member,Rx,Date,Type,Drug,Days\n"
+                    + types.replaceAll("(B.)\\+?", "@,1,03/05/2026,$1,860975,90\n")));
+      }
+      commands.add(arguments);
+    }
+    for (int round = 0; round < 2; round++) {
+      commands.forEach(arguments -> feed.runCommand("import", arguments.toArray()));
+      assertThat(feed.readQuarantine()).hasSize(expectedCount);
+    }
+  }
+
   @Test
-  @KnownIssue("TA11")
+  void aRebillGetsAnItemAfterItsBillWasReplayedAndReversed() throws IOException {
+    Path mapping = feed.writeFile("mapping.yaml", MAPPING);
+    String bill = "Member,Rx,Date,Type,Drug,Days\n@,1,2026-03-05,PAID,860975,90\n";
+    feed.runCommand("import", "--mapping", mapping, feed.writeFile("a.csv", bill));
+    feed.runCommand(
+            "quarantine replay",
+            "--enroll",
+            "--mapping",
+            feed.writeFile("paid.yaml", MAPPING.replace("B1", "PAID")))
+        .requireSuccess();
+    feed.runCommand(
+            "import", "--mapping", mapping, feed.writeFile("b.csv", bill.replace("PAID", "B2")))
+        .requireSuccess();
+    feed.runCommand("import", "--mapping", mapping, feed.writeFile("c.csv", bill));
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("c.csv");
+  }
+
+  @Test
+  void equalRowsThatTheClusterRefusesGetAnItemEach() throws IOException {
+    String row = "@," + "r".repeat(300) + ",lab,L,1,2026-03-05\n";
+    feed.importText("a.csv", "patientId,recordId,type,system,code,validFrom\n" + row + row);
+    assertThat(feed.readQuarantine()).hasSize(2).asString().contains("refused by the cluster");
+  }
+
+  @Test
   void aResumedImportQuarantinesARepeatOfARowBeforeItsCheckpoint() throws IOException {
     feed.createSource("claims");
     Path rows = writeLongFile();
     String invalidRow = Files.readAllLines(rows).get(1);
     Files.writeString(rows, invalidRow + "\n", StandardOpenOption.APPEND);
     interruptImport("--date-format=MM/dd/yyyy", rows);
-    String errorOutput = feed.runCommand("import", "--date-format=MM/dd/yyyy", rows).errorOutput();
-    if (!errorOutput.contains("Resuming after")) {
-      throw new IllegalStateException(
-          "the import did not resume from a checkpoint: " + errorOutput);
-    }
+    assertThat(feed.runCommand("import", "--date-format=MM/dd/yyyy", rows).errorOutput())
+        .contains("Resuming after");
 
     assertThat(feed.readQuarantine()).hasSize(2);
   }
@@ -227,6 +280,31 @@ class RepeatedImportTest {
   }
 
   /** The rows exceed what can be in flight, so the bad row is reported before the last is read. */
+  @Test
+  void aRowThatIsAppendedDuringTheImportIsNotLoadedInPart() throws IOException {
+    feed.createSource("claims");
+    Path rows = writeLongFile();
+    try (var writer = new PrintWriter(Files.newBufferedWriter(rows, StandardOpenOption.APPEND))) {
+      var messages =
+          new PrintWriter(new StringWriter()) {
+            @Override
+            public void println(String line) {
+              if (line.contains("rows.csv:2")) {
+                writer.append(feed.sourceId + "cut,1,claim,CPT,1,2026-03").flush();
+              }
+            }
+          };
+      runFailingImport(
+          messages,
+          "--enroll",
+          "--date-format=MM/dd/yyyy",
+          "--watermark=2026-03-06T00:00:00Z",
+          rows);
+    }
+    assertThat(feed.admin.find("/v1/members/" + feed.sourceId + "cut")).isEmpty();
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
   private Path writeLongFile() throws IOException {
     return feed.writeFile(
         "rows.csv",
@@ -257,6 +335,10 @@ class RepeatedImportTest {
             }
           }
         };
+    runFailingImport(messages, arguments);
+  }
+
+  private void runFailingImport(PrintWriter messages, Object... arguments) {
     assertThat(
             Main.createCommandLine()
                 .setErr(messages)

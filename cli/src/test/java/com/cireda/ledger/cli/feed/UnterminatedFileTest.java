@@ -79,6 +79,14 @@ class UnterminatedFileTest {
     assertThat(feed.readFactField("@", "value")).containsExactly("24");
   }
 
+  @Test
+  void aValueThatIsCutInsideItsQuotesIsQuarantined() throws IOException {
+    feed.importText("a.csv", ROWS.replace("105\n", "\"10"));
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("no closing quote");
+    assertThat(feed.readJson("/v1/sources/@/unlinked-patients").path("patients")).isEmpty();
+    assertThat(feed.admin.find("/v1/members/" + feed.sourceId)).isEmpty();
+  }
+
   /** The same bytes are a complete file whose value is 10. */
   @Test
   @KnownIssue("LA4")

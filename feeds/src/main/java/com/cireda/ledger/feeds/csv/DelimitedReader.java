@@ -2,10 +2,7 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
-import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -13,6 +10,7 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
@@ -23,7 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** Reads delimited text. The header is the first line that fits a layout with some separator. */
@@ -32,13 +30,20 @@ public final class DelimitedReader implements FeedReader {
   private static final int FIELD_OVERHEAD_BYTES = 48;
   private static final List<Character> SEPARATORS = List.of(',', '|', '\t', ';');
 
+  /** Blank lines that follow the text, and become part of its last field only in an open quote. */
+  private static final String END_MARK = "\r\r\n\n\r";
+
   private final Mapping mapping;
   private final DateParser dates;
   private final boolean claimsSource;
   private final boolean mayBeTruncated;
 
   private record Table(
-      char separator, List<String> names, Header header, RowTranslator translator) {}
+      char separator,
+      List<String> names,
+      Header header,
+      RowTranslator translator,
+      RowDetector detector) {}
 
   /** The start of a text, through its first header. */
   private record Preamble(List<String> titleLines, Table table) {}
@@ -122,8 +127,20 @@ public final class DelimitedReader implements FeedReader {
 
   private Table bindLayout(Mapping.Layout layout, char separator, List<String> names) {
     var header = new Header(names);
-    return new Table(
-        separator, names, header, new RowTranslator(mapping, layout, header, dates, claimsSource));
+    // A translator remembers the rows that it has read, so the detector uses new ones.
+    var detector =
+        new RowDetector(
+            separator,
+            names,
+            new Header(names).bindCell(layout.patientId()).index(),
+            cells ->
+                FeedRecord.of(1, "", createTranslator(layout, new Header(names)).bindRow(cells))
+                    .translate());
+    return new Table(separator, names, header, createTranslator(layout, header), detector);
+  }
+
+  private RowTranslator createTranslator(Mapping.Layout layout, Header header) {
+    return new RowTranslator(mapping, layout, header, dates, claimsSource);
   }
 
   private Optional<Table> findTable(char separator, List<String> names) {
@@ -141,23 +158,30 @@ public final class DelimitedReader implements FeedReader {
     // Sorting a file moves rows above its header.
     for (String title : preamble.titleLines()) {
       List<String> fields = splitLine(title, separator);
-      if (isValidRow(table, fields)) {
+      List<String> cells = table.detector().splitCells(title);
+      if (table.detector().mayBeRow(fields)) {
         consumer.accept(createRecord(table, line, fields));
+      } else if (table.detector().mayBeRow(cells)) {
+        consumer.accept(
+            createRecord(table, line, cells).withRefusal("the row has malformed quoting"));
       }
       line++;
     }
     long headerLine = line;
-    try (CsvReader<CsvRecord> rows = createBuilder(separator).ofCsvRecord(text)) {
+    try (CsvReader<CsvRecord> rows =
+        createBuilder(separator)
+            .ofCsvRecord(new SequenceReader(text, new StringReader(END_MARK)))) {
       for (Iterator<CsvRecord> iterator = rows.iterator(); iterator.hasNext(); ) {
         CsvRecord row = iterator.next();
         boolean suspect =
             mayBeTruncated && table.header().isLastColumnBound() && !iterator.hasNext();
         line = headerLine + row.getStartingLineNumber();
-        List<String> fields = row.getFields();
-        if (hasSwallowedRow(table, fields)) {
-          throw new IOException(
-              "line " + line + ": a quote is not closed, so a field includes the rows after it");
-        }
+        boolean isUnclosed = row.getFields().getLast().endsWith(END_MARK);
+        List<String> fields =
+            isUnclosed
+                ? row.getFields().stream().map(field -> field.replace(END_MARK, "")).toList()
+                : row.getFields();
+        List<Translation> quotedRows = table.detector().findQuotedRows(fields, line);
         if (isBlank(fields) || fields.equals(table.names())) {
           continue;
         }
@@ -168,7 +192,10 @@ public final class DelimitedReader implements FeedReader {
           table = nextTable.get();
           continue;
         }
-        FeedRecord record = createRecord(table, line, fields);
+        FeedRecord record = reportQuotedRows(createRecord(table, line, fields), quotedRows);
+        if (isUnclosed) {
+          record = record.markTruncated("the last field has no closing quote, so it");
+        }
         consumer.accept(
             suspect
                 ? record.markTruncated("the last row has no line break, so its last field")
@@ -189,7 +216,7 @@ public final class DelimitedReader implements FeedReader {
         line,
         fields.stream().mapToInt(field -> field.length() + FIELD_OVERHEAD_BYTES).sum(),
         () -> formatRows(table.separator(), table.names(), fields),
-        translation -> table.translator().translateRow(fields, translation),
+        table.translator().bindRow(fields),
         table.translator().hasOnlyPatients());
   }
 
@@ -205,65 +232,24 @@ public final class DelimitedReader implements FeedReader {
     return true;
   }
 
-  /** Uses a new translator, because a translator remembers the rows that it has read. */
-  private boolean isValidRow(Table table, List<String> fields) {
-    if (fields.size() != table.names().size()) {
-      return false;
+  /** The result is loaded, and its item also names the patients of {@code quotedRows}. */
+  private static FeedRecord reportQuotedRows(FeedRecord record, List<Translation> quotedRows) {
+    if (quotedRows.isEmpty()) {
+      return record;
     }
-    Table copy = findTable(table.separator(), table.names()).orElseThrow();
-    Translation translation = createRecord(copy, 1, fields).translate();
-    // A title that a spreadsheet padded with separators reads as a patient without demographics.
-    return !translation.getObservations().isEmpty()
-        || translation.getInstructions().stream()
-            .anyMatch(instruction ->
-                instruction instanceof Instruction.Patient(var patient)
-                    && patient.birthDate() != null);
-  }
-
-  /**
-   * An unclosed quote that a later quote or the end of the text closes is valid syntax, so only the
-   * content of the field tells it from text of several lines.
-   */
-  private boolean hasSwallowedRow(Table table, List<String> fields) {
-    int columnCount = table.names().size();
-    for (int index = 0; index < fields.size(); index++) {
-      String field = fields.get(index);
-      if (field.length() >= columnCount
-          && (field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-          && CharMatcher.is(table.separator()).countIn(field) >= columnCount - 1
-          && (fields.size() != columnCount || containsRow(table, fields, index))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /**
-   * Whether a line that starts inside the field at {@code fieldIndex} is a valid row, or has all
-   * columns and repeats a value of {@code fields} in its column.
-   */
-  private boolean containsRow(Table table, List<String> fields, int fieldIndex) {
-    List<String> lines = Splitter.onPattern("\r\n?|\n").splitToList(fields.get(fieldIndex));
-    // The last line of a first field is the enclosing row itself, so its first line is checked.
-    int startIndex = fieldIndex == 0 ? 0 : 1;
-    for (int lineIndex = startIndex; lineIndex < startIndex + lines.size() - 1; lineIndex++) {
-      List<String> cells = Splitter.on(table.separator()).splitToList(lines.get(lineIndex));
-      List<String> quoted =
-          cells.subList(
-              lineIndex == 0 ? Math.max(0, cells.size() - fields.size()) : 0, cells.size());
-      List<String> row = new ArrayList<>(quoted);
-      if (lineIndex == lines.size() - 1) {
-        row.addAll(fields.subList(fieldIndex + 1, fields.size()));
-      }
-      boolean repeatsValue =
-          IntStream.range(0, Math.min(quoted.size(), fields.size()))
-              .anyMatch(index ->
-                  !fields.get(index).isBlank() && fields.get(index).equals(quoted.get(index)));
-      if ((row.size() >= fields.size() && repeatsValue) || isValidRow(table, row)) {
-        return true;
-      }
-    }
-    return false;
+    Consumer<Translation> reporter =
+        translation -> {
+          for (Translation row : quotedRows) {
+            row.listPatientIds().forEach(translation::addPossiblePatient);
+            if (row.hasUnknownPatients() || row.listPatientIds().isEmpty()) {
+              translation.markUnknownPatients();
+            }
+          }
+          translation.setPartTypes(Translation.ALL_TYPES);
+          translation.addError(
+              "a line of a quoted field may be another row; if it is, close the quote and replay the item with --file, and otherwise resolve it");
+        };
+    return record.withTranslator(reporter.andThen(record.translator()));
   }
 
   private static boolean isBlank(List<String> fields) {

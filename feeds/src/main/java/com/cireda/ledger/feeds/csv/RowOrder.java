@@ -150,8 +150,25 @@ final class RowOrder {
         dates.isLocal(revisedAt, row));
   }
 
-  boolean hasRevisionColumn() {
-    return revision.index() >= 0;
+  /** Whether {@code row}, which may be invalid, can move its record from another patient. */
+  boolean mayMoveRecord(List<String> row) {
+    if (revision.index() >= 0) {
+      return true;
+    }
+    for (ActionColumn column : actionColumns) {
+      RowAction action = column.actionsByValue().get(column.cell().readValue(row));
+      if (action == null || action == RowAction.ADJUSTMENT) {
+        return true;
+      }
+    }
+    return actionColumns.isEmpty() && revisedAt.index() >= 0 && !tracksFills;
+  }
+
+  /** Returns what {@code row}, which may be invalid, shares with the rows that it may tie with. */
+  @Nullable String findTieKey(List<String> row, String patientId, String recordId, String lineId) {
+    return revision.index() >= 0 || actionColumns.isEmpty()
+        ? null
+        : String.join("\n", patientId, recordId, lineId, revisedAt.readValue(row));
   }
 
   /** Whether the version may follow another, whose facts it then replaces. */

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class RowTranslator {
   private final boolean singleFact;
 
   private RowOrder.@Nullable Version previousVersion;
+
+  /** What earlier rows contributed to the first successful translation of a row. */
+  private static final class RowContext {
+    RowOrder.@Nullable Version version;
+    boolean isContinuation;
+  }
 
   RowTranslator(
       Mapping mapping,
@@ -70,7 +77,13 @@ final class RowTranslator {
     return facts.isEmpty();
   }
 
-  void translateRow(List<String> row, Translation translation) {
+  /** The result may run again, at any later time, and then gives the same translation. */
+  Consumer<Translation> bindRow(List<String> row) {
+    var context = new RowContext();
+    return translation -> translateRow(row, context, translation);
+  }
+
+  private void translateRow(List<String> row, RowContext context, Translation translation) {
     // An unquoted separator shifts every later value, so the count must match exactly.
     if (row.size() != columnCount) {
       addPossiblePatients(row, translation);
@@ -88,7 +101,7 @@ final class RowTranslator {
       if (hasOnlyPatients()) {
         translation.setPartTypes(List.of("encounter"));
       } else {
-        translateFacts(row, patientKey, translation);
+        translateFacts(row, patientKey, context, translation);
       }
     } catch (InvalidRecordException e) {
       List<String> types =
@@ -106,11 +119,20 @@ final class RowTranslator {
    * Each fact has a fixed slot in its record, and an adjustment retracts the slots that it leaves
    * blank. So the result does not depend on whether the original arrives before or after it.
    */
-  private void translateFacts(List<String> row, String patientKey, Translation translation) {
-    RowOrder.Version version = order.readVersion(row, patientKey, readRecordId(row), translation);
+  private void translateFacts(
+      List<String> row, String patientKey, RowContext context, Translation translation) {
+    String recordKey = readRecordId(row);
+    translation.setTieKey(order.findTieKey(row, patientKey, recordKey, lineId.readValue(row)));
+    addCorrectedRecords(row, recordKey, translation);
+    boolean isRepeat = context.version != null;
+    RowOrder.Version version =
+        context.version != null
+            ? context.version
+            : order.readVersion(row, patientKey, recordKey, translation);
     RowAction action = version.action();
     boolean multiLine = lineId.index() >= 0;
-    boolean continuation = multiLine && version.equals(previousVersion);
+    boolean continuation =
+        isRepeat ? context.isContinuation : (multiLine && version.equals(previousVersion));
     boolean usesPrefix = multiLine || (remapped && !singleFact);
     boolean replacing = order.isReplacement(version);
     List<Observation> observations = new ArrayList<>(1);
@@ -123,16 +145,7 @@ final class RowTranslator {
         throw new InvalidRecordException("the row has no code or value for " + fact.code.name());
       }
       if (present || replacing) {
-        String recordId =
-            singleFact
-                ? version.recordId()
-                : version.recordId()
-                    + "/"
-                    + (fact.perLine && multiLine ? lineId.readValue(row) + "/" : "")
-                    + fact.slot;
-        if (action == RowAction.ADJUSTMENT || order.hasRevisionColumn()) {
-          translation.addCorrectedRecord(recordId, null);
-        }
+        String recordId = formatFactId(row, recordKey, fact);
         observations.add(
             order.buildObservation(
                 present
@@ -148,7 +161,26 @@ final class RowTranslator {
       // A row does not say which lines the earlier versions had.
       translation.addObservation(order.buildPrefixRetraction(version));
     }
-    previousVersion = version;
+    if (!isRepeat) {
+      previousVersion = version;
+      context.version = version;
+      context.isContinuation = continuation;
+    }
+  }
+
+  private void addCorrectedRecords(List<String> row, String recordKey, Translation translation) {
+    if (order.mayMoveRecord(row)) {
+      for (FactBinding fact : facts) {
+        if (singleFact || fact.isPresent(row)) {
+          translation.addCorrectedRecord(formatFactId(row, recordKey, fact), null);
+        }
+      }
+    }
+  }
+
+  private String formatFactId(List<String> row, String recordKey, FactBinding fact) {
+    String line = fact.perLine && lineId.index() >= 0 ? lineId.readValue(row) + "/" : "";
+    return singleFact ? recordKey : recordKey + "/" + line + fact.slot;
   }
 
   /** A missing or an extra separator may have shifted the patient's column. */

@@ -22,11 +22,13 @@ import java.util.UUID;
  */
 final class BatchSender {
   private final FeedClient feed;
+  private final RepeatCounter repeats;
   private final List<String> clusterCauses = new ArrayList<>();
   private String requestKey;
   private Instant systemTime = Instant.EPOCH;
 
-  BatchSender(FeedClient feed, String requestKey) {
+  BatchSender(FeedClient feed, RepeatCounter repeats, String requestKey) {
+    this.repeats = repeats;
     this.feed = feed;
     this.requestKey = requestKey;
   }
@@ -64,6 +66,7 @@ final class BatchSender {
 
   /** Saves the acceptable facts of a refused record, and quarantines it if any is left over. */
   private void isolateRefusedFacts(LoadItem item, ApiException unused) {
+    boolean isCounted = item.hasErrors();
     List<Observation> observations = item.translation().getObservations();
     Tasks.sendIsolatingRefusals(
         List.copyOf(observations),
@@ -77,7 +80,8 @@ final class BatchSender {
       sendBatch(new ObservationBatch(List.of(), null, null, null, List.of(part)));
     }
     if (item.hasErrors()) {
-      QuarantineItem named = item.toQuarantineItem();
+      QuarantineItem named =
+          (isCounted ? item : repeats.distinguishRepeat(item)).toQuarantineItem();
       // The patient id may be what the cluster refuses.
       Tasks.sendIsolatingRefusals(
           List.of(named),

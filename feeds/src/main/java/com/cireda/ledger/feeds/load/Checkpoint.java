@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class Checkpoint {
    * @param requestKey the idempotency key of the next batch with ties
    * @param systemTime by when they were saved
    * @param openItemCount the source's quarantine items before the import
+   * @param repeatCounts the state of a {@link RepeatCounter}
    */
   record Progress(
       long recordCount,
@@ -27,7 +29,8 @@ final class Checkpoint {
       @Nullable Instant watermark,
       String requestKey,
       Instant systemTime,
-      long openItemCount) {}
+      long openItemCount,
+      Map<String, Integer> repeatCounts) {}
 
   private final SourceSession session;
   private final Path file;

@@ -34,14 +34,20 @@ public record ImportPlan(List<InputFile> files, Map<Path, BulkManifest> manifest
   /** {@code lineDelimited} marks FHIR NDJSON; {@code manifest} lists the file. */
   public record InputFile(
       Path path, Format format, boolean lineDelimited, @Nullable BulkManifest manifest) {
-    /** Whether the file ends inside a line whose syntax does not show that it is complete. */
-    boolean isUnterminated(Charset charset) throws IOException {
-      if (format == Format.FHIR && (!lineDelimited || Files.size(path) == 0)) {
+    /**
+     * Whether the first {@code sizeBytes} end inside a line whose syntax does not show that it is
+     * complete.
+     */
+    boolean isUnterminated(Charset charset, long sizeBytes) throws IOException {
+      if (format == Format.FHIR && (!lineDelimited || sizeBytes == 0)) {
         return false;
       }
       try (InputStream input = Files.newInputStream(path)) {
-        input.skipNBytes(Math.max(0, Files.size(path) - TAIL_SIZE_BYTES));
-        if (COMPLETE_END.matcher(new String(input.readAllBytes(), charset)).find()) {
+        input.skipNBytes(Math.max(0, sizeBytes - TAIL_SIZE_BYTES));
+        if (COMPLETE_END
+            .matcher(
+                new String(input.readNBytes((int) Math.min(sizeBytes, TAIL_SIZE_BYTES)), charset))
+            .find()) {
           return false;
         }
       }

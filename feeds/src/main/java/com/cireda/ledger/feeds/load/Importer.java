@@ -1,6 +1,5 @@
 package com.cireda.ledger.feeds.load;
 
-import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
@@ -16,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -42,6 +42,8 @@ public final class Importer {
   private final Loader loader;
   private final DependencyClient dependencies;
   private final UnterminatedFiles unterminatedFiles;
+  private final RepeatCounter repeats;
+  private final Rebills rebills;
 
   /** What an interrupted run saved. */
   private final Checkpoint.Progress resumed;
@@ -84,10 +86,12 @@ public final class Importer {
             .readProgress()
             .orElseGet(() ->
                 new Checkpoint.Progress(
-                    0, 0, null, importId, Instant.EPOCH, session.countQuarantined()));
+                    0, 0, null, importId, Instant.EPOCH, session.countQuarantined(), Map.of()));
+    repeats = new RepeatCounter(resumed.repeatCounts());
+    rebills = new Rebills(session.feed(), dependencies);
     loader =
         new Loader(
-            session, options, importId, resumed.requestKey(), counts, this::printQuarantined);
+            session, options, importId, resumed.requestKey(), counts, repeats, this::finishItem);
   }
 
   /** Returns the highest watermark that a record stated, also before an interruption. */
@@ -152,6 +156,7 @@ public final class Importer {
     }
     unterminatedFiles.finishImport().forEach(loader::addItem);
     loader.flush();
+    rebills.flushRows();
     checkpoint.delete();
     return failedFileCount;
   }
@@ -187,14 +192,15 @@ public final class Importer {
   private void importFile(InputFile file, References references, boolean setsWatermark)
       throws IOException {
     Charset charset = options.getCharset(file.format());
-    boolean unterminated = file.isUnterminated(charset);
+    // What a writer appends from now on may end inside a record, so it is not read.
+    long fileSize = Files.size(file.path());
+    boolean unterminated = file.isUnterminated(charset, fileSize);
     boolean mayBeTruncated = unterminated && (setsWatermark || hasWatermarkSegment.get());
     fileRecordCount = 0;
     fileErrorCount = 0;
     lastItem = null;
-    long fileSize = Files.size(file.path());
     String name = file.path().toString();
-    try (var input = BoundedInputStream.builder().setPath(file.path()).get();
+    try (var input = BoundedInputStream.builder().setPath(file.path()).setMaxCount(fileSize).get();
         BufferedReader text = TextFiles.openText(input, charset);
         var queue =
             new TranslationQueue(
@@ -225,6 +231,10 @@ public final class Importer {
         unterminatedFiles.addLastRecord(file.path(), fileSize, fileRecordCount, lastItem);
       }
     }
+    if (Files.size(file.path()) != fileSize) {
+      throw new IOException(
+          "the file's size changed while it was read; import it again once it is complete");
+    }
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
     }
@@ -245,6 +255,8 @@ public final class Importer {
         }
       }
       loader.addItem(item);
+    } else {
+      rebills.addSavedItem(item);
     }
     if (failed && ++fileErrorCount >= ERROR_COUNT_MAX && fileErrorCount > fileRecordCount / 2) {
       throw new UncheckedIOException(
@@ -266,7 +278,8 @@ public final class Importer {
                 findWatermark().orElse(null),
                 loader.getCompletedRequestKey(),
                 Comparators.max(resumed.systemTime(), loader.getCompletedAt()),
-                resumed.openItemCount()));
+                resumed.openItemCount(),
+                repeats.getSavedCounts()));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -274,9 +287,16 @@ public final class Importer {
     messages.println(name + ": " + percent + "% read; saved " + counts.formatTotals());
   }
 
-  private void printQuarantined(QuarantineItem item) {
-    if (counts.getQuarantinedCount() <= PRINTED_QUARANTINE_COUNT_MAX) {
-      messages.println(item.file() + ":" + item.line() + ": quarantined: " + item.cause());
+  private void finishItem(LoadItem item) {
+    repeats.addSavedItem(item);
+    rebills.addSavedItem(item);
+    if (item.hasErrors() && counts.getQuarantinedCount() <= PRINTED_QUARANTINE_COUNT_MAX) {
+      messages.println(
+          item.file()
+              + ":"
+              + item.record().line()
+              + ": quarantined: "
+              + item.toQuarantineItem().cause());
     }
   }
 }

@@ -45,6 +45,10 @@ record LoadItem(
     return new LoadItem(file, format, record, record.translate(), null);
   }
 
+  LoadItem withAssignedId(String id) {
+    return new LoadItem(file, format, record, translation, id);
+  }
+
   boolean hasErrors() {
     return !translation.getErrors().isEmpty();
   }

@@ -2,11 +2,9 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.client.PatientClient;
 import com.cireda.ledger.client.api.Observation;
-import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.MergedIdRetraction;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -16,7 +14,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -30,7 +27,6 @@ final class Loader {
   private static final int BATCH_ROW_COUNT = 5000;
   private static final int BATCH_SIZE_BYTES = 4 << 20;
   private static final int IN_FLIGHT_BATCH_COUNT_MAX = 12;
-  private static final int DIGEST_COUNT_MAX = 100_000;
 
   /** Order keys that no record id can equal. */
   private static final String TIE_KEY = "\0tie";
@@ -48,13 +44,12 @@ final class Loader {
 
   private final SourceSession session;
   private final LoadCounts counts;
-  private final Consumer<QuarantineItem> onQuarantined;
+  private final RepeatCounter repeats;
+  private final Consumer<LoadItem> onSaved;
   private final ReadOptions options;
   private final PatientRegistrar registrar;
   private final List<LoadItem> previewedItems = new ArrayList<>();
   private final Deque<Batch> inFlight = new ArrayDeque<>();
-  private final Map<String, Integer> countsByDigest =
-      CacheBuilder.newBuilder().maximumSize(DIGEST_COUNT_MAX).<String, Integer>build().asMap();
   private List<LoadItem> openItems = new ArrayList<>();
 
   /** The batch whose patients are being registered while the next is read. */
@@ -73,11 +68,13 @@ final class Loader {
       String inputId,
       String requestKey,
       LoadCounts counts,
-      Consumer<QuarantineItem> onQuarantined) {
+      RepeatCounter repeats,
+      Consumer<LoadItem> onSaved) {
     completedRequestKey = requestKey;
     this.session = session;
     this.counts = counts;
-    this.onQuarantined = onQuarantined;
+    this.repeats = repeats;
+    this.onSaved = onSaved;
     this.options = options;
     registrar = new PatientRegistrar(session, options, inputId, counts);
   }
@@ -224,7 +221,7 @@ final class Loader {
   }
 
   private void startBatch(List<LoadItem> items) {
-    items.replaceAll(this::distinguishRepeat);
+    items.replaceAll(repeats::distinguishRepeat);
     Set<String> orderKeys = listOrderKeys(items);
     String requestKey = completedRequestKey;
     for (Batch batch : inFlight) {
@@ -239,29 +236,9 @@ final class Loader {
         || (!inFlight.isEmpty() && inFlight.getFirst().task().isDone())) {
       finishOldestBatch();
     }
-    var sender = new BatchSender(session.feed(), requestKey);
+    var sender = new BatchSender(session.feed(), repeats, requestKey);
     inFlight.add(
         new Batch(items, orderKeys, sender, Tasks.startTask(() -> sender.commitItems(items))));
-  }
-
-  /** Equal records of one file may be a bill and its rebill, so each needs its own item. */
-  private LoadItem distinguishRepeat(LoadItem item) {
-    if (!item.hasErrors() || item.assignedId() != null) {
-      return item;
-    }
-    QuarantineItem first = item.toQuarantineItem();
-    int count =
-        countsByDigest.merge(
-            LoadItem.computeDigest(first.file() + first.quarantineId()), 1, Integer::sum);
-    // An item without content is archived under its digest.
-    return count == 1 || first.content().isEmpty()
-        ? item
-        : new LoadItem(
-            item.file(),
-            item.format(),
-            item.record(),
-            item.translation(),
-            first.quarantineId() + "-copy-" + count);
   }
 
   private static Set<String> listOrderKeys(List<LoadItem> items) {
@@ -288,9 +265,7 @@ final class Loader {
     Tasks.joinTask(batch.task());
     for (LoadItem item : batch.items()) {
       counts.addItem(item);
-      if (item.hasErrors()) {
-        onQuarantined.accept(item.toQuarantineItem());
-      }
+      onSaved.accept(item);
     }
     counts.addClusterCauses(batch.sender().getClusterCauses());
     completedCount += batch.items().size();

@@ -224,7 +224,19 @@ public final class TextLoader {
   private List<QuarantineItem> commitItems(List<LoadItem> items, LoadCounts counts) {
     List<QuarantineItem> quarantined = new ArrayList<>();
     String inputId = UUID.randomUUID().toString();
-    var loader = new Loader(session, options, inputId, inputId, counts, quarantined::add);
+    var loader =
+        new Loader(
+            session,
+            options,
+            inputId,
+            inputId,
+            counts,
+            new RepeatCounter(Map.of()),
+            item -> {
+              if (item.hasErrors()) {
+                quarantined.add(item.toQuarantineItem());
+              }
+            });
     items.forEach(loader::addItem);
     loader.flush();
     return quarantined;

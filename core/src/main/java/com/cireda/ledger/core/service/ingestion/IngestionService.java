@@ -363,7 +363,8 @@ public final class IngestionService {
           SourceProgress.newBuilder()
               .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
               .addAllQuarantined(
-                  CorrectedRecords.addPatients(snapshot, batch.sourceId(), batch.quarantined())
+                  CorrectedRecords.addPatients(
+                          snapshot, batch.sourceId(), batch.quarantined(), proposal)
                       .stream()
                       .map(item -> assignId(snapshot, item, firstById))
                       .toList())
