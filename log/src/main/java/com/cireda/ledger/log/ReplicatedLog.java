@@ -67,7 +67,8 @@ public interface ReplicatedLog extends AutoCloseable {
    * Ends this voter's recovery on the operator's word that its directory is the one it last ran
    * with. If that is false, acknowledged entries can be lost.
    *
-   * @throws IllegalStateException if this node has no copy of the log
+   * @throws IllegalStateException if this node has no copy of the log, unless it waits to create a
+   *     grown cluster's
    */
   void vouchForDisk();
 

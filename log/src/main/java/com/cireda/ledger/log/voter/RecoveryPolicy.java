@@ -55,7 +55,12 @@ final class RecoveryPolicy {
             .map(NodeStatus::getLastEntry)
             .max(Protos.POSITION_ORDER)
             .orElse(Protos.EMPTY_LOG);
-    if (own.getVouched() || isDiskCurrent(own, statuses, cleanStop)) {
+    boolean mayCreateSuccessor =
+        history.isSuccessor() && isEmpty(own) && hasNeverCommitted(own, statuses, target);
+    if (own.getVouched() && mayCreateSuccessor) {
+      return decideCreation(own, statuses, history, new RecoveryTerms(term, target, false));
+    }
+    if ((own.getVouched() && !isEmpty(own)) || isDiskCurrent(own, statuses, cleanStop)) {
       return new Decision.Proceed(new RecoveryTerms(term, own.getLastEntry(), false));
     }
     boolean hasLeader =
@@ -82,7 +87,7 @@ final class RecoveryPolicy {
         "a reply from "
             + (silentIds.isEmpty() ? "a leader" : "log voters " + silentIds)
             + ", because this node has restarted and cannot determine whether its log is complete"
-            + (own.getLastEntry().getIndex() >= 0 ? VOUCH_HINT : ""));
+            + (!isEmpty(own) || mayCreateSuccessor ? VOUCH_HINT : ""));
   }
 
   /**
@@ -108,11 +113,7 @@ final class RecoveryPolicy {
       boolean hasLeader,
       HistoryId history,
       RecoveryTerms terms) {
-    boolean neverCommitted =
-        own.getVoters().getSeenAt().getTerm() == 0
-            && terms.target().getTerm() == 0
-            && statuses.stream().noneMatch(NodeStatus::getDamaged);
-    if (neverCommitted) {
+    if (hasNeverCommitted(own, statuses, terms.target())) {
       return isEmpty(own)
           ? decideCreation(own, statuses, history, terms)
           : new Decision.Proceed(terms);
@@ -161,6 +162,13 @@ final class RecoveryPolicy {
             .allMatch(status -> status.getInitialStateHash() == own.getInitialStateHash())
         ? creation
         : new Decision.Wait("the log voters to be configured with the same initial state");
+  }
+
+  private static boolean hasNeverCommitted(
+      NodeStatus own, List<NodeStatus> statuses, LogPosition target) {
+    return own.getVoters().getSeenAt().getTerm() == 0
+        && target.getTerm() == 0
+        && statuses.stream().noneMatch(NodeStatus::getDamaged);
   }
 
   private static boolean isEmpty(NodeStatus status) {

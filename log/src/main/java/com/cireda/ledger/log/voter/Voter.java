@@ -111,7 +111,10 @@ public final class Voter implements AutoCloseable {
     long commitMark = directory.getCommitMark().getIndex();
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (current == null) {
-      status.setAvailable(!directory.hasRaftDirectory()).setLastEntry(Protos.EMPTY_LOG);
+      status
+          .setAvailable(!directory.hasRaftDirectory())
+          .setLastEntry(Protos.EMPTY_LOG)
+          .setVouched(vouched && awaitsSuccessorLog());
     } else if (current.findFailure() == null && !predatesOtherVoters(current)) {
       RecoveryTerms terms = currentGate.getTerms();
       status =
@@ -185,12 +188,19 @@ public final class Voter implements AutoCloseable {
 
   public void vouchForDisk() {
     RaftSession current = session;
-    if (!directory.hasRaftDirectory()
+    if ((!directory.hasRaftDirectory() && !awaitsSuccessorLog())
         || (current != null && current.getLastEntry().getIndex() < 0)) {
       throw new IllegalStateException("node " + config.self().nodeId() + " has no copy of the log");
     }
     LOG.warn("An operator has vouched for the disk of {}", config.self().nodeId());
     vouched = true;
+  }
+
+  /** Whether this node has no log, in a grown cluster of whose first election it has not heard. */
+  private boolean awaitsSuccessorLog() {
+    return config.historyId().isSuccessor()
+        && view.getKnownVoters().getVoterSet().getSeenAt().getTerm() == 0
+        && !directory.hasRaftDirectory();
   }
 
   /** One thread calls this periodically. */
@@ -348,8 +358,10 @@ public final class Voter implements AutoCloseable {
           hasSearchedDamagedLogs = true;
         }
       }
-      case RecoveryPolicy.Decision.Proceed ignored ->
-          startSession(new RaftSession.Seed(group, null));
+      case RecoveryPolicy.Decision.Proceed ignored -> {
+        vouched = false; // A vouch for a disk without a log permits only the log's creation.
+        startSession(new RaftSession.Seed(group, null));
+      }
       case RecoveryPolicy.Decision.CreateCluster(RecoveryTerms terms) -> {
         // If the voters have changed since creation, the current ones get time to say so.
         if (System.nanoTime() - recoveryStartNanos > config.electionTimeout().toNanos()) {
