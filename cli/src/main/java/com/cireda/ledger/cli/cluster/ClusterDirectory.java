@@ -62,6 +62,10 @@ record ClusterDirectory(Path root) {
     return root.resolve(nodeId, "node.log");
   }
 
+  Path getDataDirectory(String nodeId) {
+    return root.resolve(nodeId).resolve(ClusterDefinition.DATA_DIRECTORY);
+  }
+
   boolean hasDefinition() {
     return Files.exists(getDefinitionFile());
   }
@@ -194,13 +198,12 @@ record ClusterDirectory(Path root) {
     List<ClusterFile.Node> entries = new ArrayList<>();
     for (NodeAddress node : nodes) {
       ProcessHandle process = processesByNodeId.get(node.id());
-      Path dataDirectory = root.resolve(node.id()).resolve(ClusterDefinition.DATA_DIRECTORY);
       entries.add(
           new ClusterFile.Node(
               node.id(),
               process == null ? null : process.pid(),
               URI.create(node.toUrl()),
-              dataDirectory.toString()));
+              getDataDirectory(node.id()).toString()));
     }
     PrivateFiles.writeJson(
         getConnectionFile(), new ClusterFile(getCaFile().toString(), adminToken, entries));

@@ -3,13 +3,17 @@ package com.cireda.ledger.cli.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.log.format.HistoryFile;
 import com.cireda.ledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -95,6 +99,41 @@ record LocalCluster(
     }
     writeConnectionFile(processes);
     return processes;
+  }
+
+  /**
+   * Finishes the restart of an interrupted {@link #addNodes}, and starts a cluster that lacks the
+   * quorum to add {@code addedIds}. The caller holds the directory's lock.
+   */
+  void resumeNodes(List<String> addedIds)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    List<NodeAddress> members =
+        settings.withNodes(addedIds).getNodes().stream()
+            .filter(definition.initialNodes()::contains)
+            .toList();
+    var runningIds = new HashSet<>(getProcesses().findRunning().keySet());
+    var outdatedNodes = new ArrayList<NodeAddress>();
+    for (NodeAddress node : members) {
+      if (runningIds.contains(node.id()) && hasPredecessorData(node)) {
+        outdatedNodes.add(node);
+        runningIds.remove(node.id());
+      }
+    }
+    List<String> voterIds = definition.initialVoters();
+    boolean hasQuorum =
+        voterIds.stream().filter(runningIds::contains).count() > voterIds.size() / 2;
+    stopNodes(outdatedNodes);
+    startNodes(
+        members.stream()
+            .filter(
+                node -> !hasQuorum || outdatedNodes.contains(node) || addedIds.contains(node.id()))
+            .toList());
+  }
+
+  private boolean hasPredecessorData(NodeAddress node) throws IOException {
+    HistoryId history = definition.toNodeConfig(node).resolveHistoryId();
+    Path stores = directory.getDataDirectory(node.id()).resolve("stores");
+    return history.isSuccessor() && !HistoryFile.readRelatedHistory(stores, history).isSuccessor();
   }
 
   /**

@@ -49,6 +49,11 @@ final class NodesCommand {
   void addNodes(@Mixin Target target)
       throws IOException, GeneralSecurityException, InterruptedException {
     var directory = new ClusterDirectory(target.path);
+    if (LocalCluster.exists(target.path)) {
+      try (var _ = LocalCluster.lockDirectory(directory)) {
+        LocalCluster.open(target.path).resumeNodes(target.nodeIds);
+      }
+    }
     Growth growth =
         new GrowthPlanner(
                 directory,

@@ -22,6 +22,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 @Order(SharedCluster.BEFORE_START)
@@ -180,6 +182,63 @@ class GrowthTest {
 
       adding.join().requireSuccess();
       writer.assertFacts(cluster, "n3", asOf);
+    }
+  }
+
+  @Test
+  void vouchedVotersCreateTheLogWithoutOneThatDiedAfterTheCheck(@TempDir Path directory)
+      throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      cluster.configureCluster(3, "configure");
+      cluster.startNodes("n1", "n2", "n3");
+      var writer = new FactWriter(cluster.getTransport(), cluster.readConfig("n1").adminToken());
+      writer.writeBatch();
+      CompletableFuture<CommandResult> adding = startGrowth(directory, "n2", "n3");
+      cluster.stopNode("n3");
+      cluster.restartNodes("n1", "n2");
+      cluster.waitForStatus(
+          "n1", status -> status.path("waitingFor").toString().contains("log voters [n3]"));
+
+      runCommand("cluster", "nodes", "vouch", "--dir", directory, "n1", "n2").requireSuccess();
+
+      cluster.waitForStatus("n2", status -> status.path("ready").asBoolean());
+      Instant asOf = writer.writeBatch();
+      writer.assertFacts(cluster, "n2", asOf);
+      cluster.startNodes("n3");
+      adding.join().requireSuccess();
+      writer.assertFacts(cluster, "n3", asOf);
+    }
+  }
+
+  /** The command was interrupted after it had written the configuration of three voters. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedCommandRestartsTheNodesOnOneMachine(boolean isVoterStopped, @TempDir Path directory)
+      throws Exception {
+    try (var cluster = new EmbeddedCluster(directory)) {
+      cluster.startProcess(3, "--partitions=1", "--memory-budget-mib=64", "--heap-mib=384");
+      var writer = new FactWriter(cluster.getTransport(), cluster.readConfig("n1").adminToken());
+      Instant asOf = writer.writeBatch();
+      // A directory in place of the log file fails the command at its launch of n1.
+      Path logFile = directory.resolve("n1/node.log");
+      Files.delete(logFile);
+      Files.createDirectory(logFile);
+      Object[] command = {
+        "cluster", "nodes", "add", "--timeout=180", "--dir", directory, "n2", "n3"
+      };
+      assertThat(runCommand(command).errorOutput()).contains("node.log");
+      Files.delete(logFile);
+      if (!isVoterStopped) {
+        runCommand("cluster", "start", "--no-wait", "--node=n1", "--dir", directory)
+            .requireSuccess();
+      }
+
+      runCommand(command).requireSuccess();
+
+      writer.assertFacts(cluster, "n3", asOf);
+    } finally {
+      runCommand("cluster", "stop", "--dir", directory);
     }
   }
 
