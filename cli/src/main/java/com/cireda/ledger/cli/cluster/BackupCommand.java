@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -65,10 +66,12 @@ final class BackupCommand implements Callable<Integer> {
 
   private String findReadyMember() throws IOException {
     try (var client = OperatorClient.connectExcept(path, List.of())) {
-      return client.fetchStatus().nodes().stream()
+      OperatorClient.Status status = client.fetchStatus();
+      return status.nodes().stream()
           .filter(NodeStatus.Member::ready)
           .map(NodeStatus.Member::id)
           .findFirst()
+          .or(() -> Optional.of(status.nodeId()).filter(_ -> status.acceptsOperations()))
           .orElseThrow(() -> new IOException("no member is ready to take the backup"));
     }
   }

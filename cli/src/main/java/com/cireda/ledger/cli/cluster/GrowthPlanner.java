@@ -56,7 +56,7 @@ record GrowthPlanner(
     try (OperatorClient client = connectToCluster()) {
       var _ = client.fetchStatus();
       return client.waitForStatus(
-          status -> status.ready() || isSuperseded(status), timeout, progress);
+          status -> status.acceptsOperations() || isSuperseded(status), timeout, progress);
     }
   }
 

@@ -6,6 +6,7 @@ import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
 import com.cireda.ledger.client.transport.UnavailableException;
+import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -29,6 +30,11 @@ public final class OperatorClient implements AutoCloseable {
     /** A node that is starting lists no nodes, and one that is behind lists outdated ones. */
     boolean reflectsChange(Instant changeTime) {
       return ready && !systemTime.isBefore(changeTime);
+    }
+
+    /** With a full log no node is ready, but changes of nodes and backups still commit. */
+    boolean acceptsOperations() {
+      return ready || waitingFor.contains(ClusterConditions.FULL_LOG_REASON);
     }
 
     List<NodeStatus.Member> selectNodes(List<String> nodeIds) {

@@ -11,9 +11,11 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodesCommandTest {
   private static final String BEFORE_CHANGE = "2027-01-01T00:00:00.000000Z";
   private static final String CHANGE = "2027-01-01T00:00:01.000000Z";
+  private static final String FULL_LOG_STATUS =
+      """
+      {"nodeId": "n1", "ready": false, "systemTime": "%s", "voterCount": 3, "nodes": [], "warnings": [],
+       "waitingFor": ["a majority of each partition's replicas, because the log is full"]}
+      """
+          .formatted(BEFORE_CHANGE);
 
   /** No status lists n2, but only the last is from a node that has reached the change. */
   @ParameterizedTest
@@ -35,6 +43,45 @@ class NodesCommandTest {
                 formatStatus(false, CHANGE),
                 formatStatus(true, BEFORE_CHANGE),
                 formatStatus(true, CHANGE)));
+    runAgainstReplies(directory, replies, "cluster", "nodes", change, "--dir", directory, "n2");
+  }
+
+  @Test
+  void nodeIsAddedWhileTheLogIsFull(@TempDir Path directory) throws IOException {
+    String joined =
+        """
+        {"ready": true, "systemTime": "%s", "waitingFor": [], "settled": true, "nodes": [
+          {"id": "n2", "state": "active", "ready": true, "voter": true}]}
+        """
+            .formatted(CHANGE);
+    var replies =
+        new ConcurrentLinkedQueue<>(
+            List.of(
+                FULL_LOG_STATUS,
+                FULL_LOG_STATUS,
+                FULL_LOG_STATUS,
+                formatStatus(true, CHANGE),
+                joined));
+
+    runAgainstReplies(
+        directory, replies, "cluster", "nodes", "add", "--timeout=5", "--dir", directory, "n2");
+  }
+
+  @Test
+  void backupIsTakenWhileTheLogIsFull(@TempDir Path directory) throws IOException {
+    String complete =
+        """
+        {"state": "complete", "directory": "b", "systemTime": "%s"}
+        """
+            .formatted(CHANGE);
+    var replies = new ConcurrentLinkedQueue<>(List.of(FULL_LOG_STATUS, complete));
+
+    runAgainstReplies(directory, replies, "cluster", "backup", "--dir", directory, "b");
+  }
+
+  /** Requires that {@code command} succeeds after n1 has sent exactly {@code replies}. */
+  private static void runAgainstReplies(Path directory, Queue<String> replies, Object... command)
+      throws IOException {
     Vertx vertx = Vertx.vertx();
     try (var port = new ReservedPort()) {
       runCommand(
@@ -51,11 +98,15 @@ class NodesCommandTest {
               .setKeyPath(directory.resolve("n1/key.pem").toString());
       vertx
           .createHttpServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(keys))
-          .requestHandler(request -> request.response().end(replies.remove()))
+          .requestHandler(request ->
+              request
+                  .response()
+                  .setStatusCode(replies.isEmpty() ? 400 : 200)
+                  .end(Objects.requireNonNullElse(replies.poll(), "{}")))
           .listen(port.getNumber(), "127.0.0.1")
           .await();
 
-      runCommand("cluster", "nodes", change, "--dir", directory, "n2").requireSuccess();
+      runCommand(command).requireSuccess();
 
       assertThat(replies).isEmpty();
     } finally {
