@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.Checkpoint;
@@ -27,6 +28,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -61,6 +63,7 @@ final class Database implements AutoCloseable {
   private final ColumnFamilies families;
   private final int factsFamilyId;
   private final OpenRecord openRecord;
+  private final TableFileRecord tableRecord;
   private final List<AbstractNativeReference> options;
   private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
   private final CompactRangeOptions compactOptions = new CompactRangeOptions();
@@ -74,6 +77,7 @@ final class Database implements AutoCloseable {
   private volatile @Nullable StoreException failure;
   private volatile boolean isEdited;
   private volatile boolean hasForeignWrite;
+  private volatile boolean hasLostTableFiles;
 
   Database(
       RocksDB database,
@@ -82,7 +86,10 @@ final class Database implements AutoCloseable {
       OpenRecord openRecord,
       boolean wasOpenedElsewhere) {
     this.openRecord = openRecord;
+    tableRecord = new TableFileRecord(openRecord.directory());
     isEdited = wasOpenedElsewhere;
+    // Until detectEdit has read the record, a close must not overwrite it.
+    hasLostTableFiles = wasOpenedElsewhere;
     this.families = families;
     factsFamilyId = families.facts().getID();
     this.database = database;
@@ -284,6 +291,37 @@ final class Database implements AutoCloseable {
     if (!isEdited) {
       openRecord.writeRecord();
     }
+    hasLostTableFiles = isEdited && tableRecord.hasFileOutside(listTableFiles());
+    recordTableFiles();
+  }
+
+  private Set<String> listTableFiles() {
+    return database.getLiveFilesMetaData().stream()
+        .map(LiveFileMetaData::fileName)
+        .collect(Collectors.toSet());
+  }
+
+  /** Keeps a record that is the evidence of a loss. */
+  private void recordTableFiles() {
+    if (!hasLostTableFiles) {
+      tableRecord.writeRecord(listTableFiles());
+    }
+  }
+
+  /** Runs {@code merge}, which removes table files. One thread at a time calls this. */
+  private void runMerge(NativeCall<@Nullable Object> merge) {
+    this.<@Nullable Object>runNativeCall(() -> {
+      if (!hasLostTableFiles) {
+        tableRecord.deleteRecord();
+      }
+      merge.call();
+      recordTableFiles();
+      return null;
+    });
+  }
+
+  boolean hasLostTableFiles() {
+    return hasLostTableFiles;
   }
 
   boolean isEdited() {
@@ -297,6 +335,8 @@ final class Database implements AutoCloseable {
   void markVerified() {
     if (isEdited) {
       openRecord.writeRecord();
+      tableRecord.deleteRecord();
+      hasLostTableFiles = false;
       hasForeignWrite = false;
       isEdited = false;
     }
@@ -329,7 +369,7 @@ final class Database implements AutoCloseable {
   }
 
   void compact() {
-    runNativeCall(() -> {
+    runMerge(() -> {
       for (ColumnFamilyHandle family : families.listHandles()) {
         database.compactRange(family, null, null, compactOptions);
       }
@@ -342,7 +382,7 @@ final class Database implements AutoCloseable {
    * compression.
    */
   void mergeRuns(int familyIndex, List<SortedRuns.Run> runs, boolean includesOldest) {
-    runNativeCall(() -> {
+    runMerge(() -> {
       ColumnFamilyHandle family = families.listHandles().get(familyIndex);
       try (var mergeOptions = new CompactionOptions()) {
         return database.compactFiles(
@@ -440,6 +480,7 @@ final class Database implements AutoCloseable {
     try {
       snapshots.forEach(database::releaseSnapshot);
       snapshots.clear();
+      recordTableFiles();
       database.close();
       compactOptions.close();
       writeOptions.close();

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * rest. Thread-safe; every operation throws {@link StoreException} on failure.
  */
 public final class Store implements KeyValueReader, AutoCloseable {
+  /** The file in a store's directory that lists its table files. */
+  public static final String TABLE_RECORD_NAME = "tables";
+
   static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final Database database;
@@ -107,6 +110,11 @@ public final class Store implements KeyValueReader, AutoCloseable {
   /** Returns whether that program is known to have written rows, and not only read them. */
   public boolean hasForeignWrite() {
     return database.hasForeignWrite();
+  }
+
+  /** Returns whether that program has deleted table files, or replaced them by a compaction. */
+  public boolean hasLostTableFiles() {
+    return database.hasLostTableFiles();
   }
 
   /** Records that the content equals that of another replica. */

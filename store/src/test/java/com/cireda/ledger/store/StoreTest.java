@@ -565,6 +565,33 @@ class StoreTest {
     assertThat(store.isEdited()).isFalse();
   }
 
+  @Test
+  void onlyTableFilesThatAnotherProgramRemovedCountAsLost() throws Exception {
+    Path path = directory.resolve("store");
+    commitAndReopen(1);
+    commitAndReopen(2);
+    store.compact();
+    byte[] recordAtCrash = Files.readAllBytes(path.resolve(Store.TABLE_RECORD_NAME));
+    store.close();
+    Files.write(path.resolve(Store.TABLE_RECORD_NAME), recordAtCrash);
+    openWithRocksDb(path).close();
+    store = engine.openStore(path);
+    assertThat(store.hasLostTableFiles()).isFalse();
+    store.close();
+
+    try (RocksDB database = openWithRocksDb(path)) {
+      database.deleteFilesInRanges(
+          database.getDefaultColumnFamily(), List.of(new byte[] {0}, new byte[] {-1}), true);
+    }
+    engine.openStore(path).close();
+    store = engine.openStore(path);
+    assertThat(store.hasLostTableFiles()).isTrue();
+
+    store.markVerified();
+    commitAndReopen(3);
+    assertThat(store.hasLostTableFiles()).isFalse();
+  }
+
   private static RocksDB openWithRocksDb(Path path) throws RocksDBException {
     var descriptors = new ArrayList<ColumnFamilyDescriptor>();
     try (var configOptions = new ConfigOptions();

@@ -76,14 +76,25 @@ class FileFaultTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void faultEndsInRecoveryOrARefusal(int nodeCount) throws Exception {
+    runRounds(nodeCount, FILE_REGEXES);
+  }
+
+  private void runRounds(int nodeCount, List<String> fileRegexes) throws Exception {
     startCluster(nodeCount);
     var rounds = new ArrayList<Round>();
-    FILE_REGEXES.forEach(regex ->
+    fileRegexes.forEach(regex ->
         Stream.of(FileFault.values()).forEach(fault -> rounds.add(new Round(regex, fault))));
     Collections.shuffle(rounds, random);
     for (Round round : rounds.stream().skip(FIRST_ROUND).limit(ROUND_COUNT).toList()) {
       runRound(round);
     }
+  }
+
+  /** These files are not synced, so a power loss can leave any content in them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void faultOfAnUnsyncedRecordEndsInRecoveryOrARefusal(int nodeCount) throws Exception {
+    runRounds(nodeCount, List.of("stores/digests", "tables"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import com.cireda.ledger.server.scrub.ScrubTarget;
 import com.cireda.ledger.server.scrub.Scrubber;
 import com.cireda.ledger.server.topology.Topology;
 import com.cireda.ledger.server.transport.wire.ServedDigest;
+import com.cireda.ledger.store.Store;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -119,7 +120,10 @@ public final class DigestAudit {
       divergenceCount += wasDisputed ? 0 : 1;
       return VerificationState.DISPUTED;
     }
-    if (peerIds.isEmpty() ? replica.getStore().hasForeignWrite() : replica.getStore().isEdited()) {
+    Store store = replica.getStore();
+    if (peerIds.isEmpty()
+        ? store.hasForeignWrite() || store.hasLostTableFiles()
+        : store.isEdited()) {
       // The digest does not cover the edit, so only the scrubber can confirm this store.
       return VerificationState.UNCONFIRMED;
     }

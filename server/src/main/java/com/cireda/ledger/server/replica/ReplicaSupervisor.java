@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.topology.PartitionNames;
 import com.cireda.ledger.server.topology.Topology;
+import com.cireda.ledger.store.Store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -213,6 +214,10 @@ public final class ReplicaSupervisor implements AutoCloseable {
     Replica replica = replicas.findReplica(storeId);
     if (replica != null && replica.getStore().hasForeignWrite()) {
       return "another replica's content, or a restore: another program has written to the store";
+    }
+    if (replica != null && replica.getStore().hasLostTableFiles()) {
+      return "another replica's content, or a restore: another program has removed table files; if it only compacted them, deleting stores/*/%s while this node is stopped accepts that"
+          .formatted(Store.TABLE_RECORD_NAME);
     }
     if (replica != null && replica.getDigests().getServedDigest().getContradicted()) {
       return "another replica: the replay differs from what this node had served; deleting stores/%s while it is stopped accepts that"

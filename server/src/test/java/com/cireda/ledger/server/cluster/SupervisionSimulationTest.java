@@ -40,6 +40,7 @@ import org.rocksdb.ConfigOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.OptionsUtil;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * Runs the real supervisors, apply loops, stores, digest audits and scrubbers of three nodes. A
@@ -164,21 +165,54 @@ class SupervisionSimulationTest {
     assertThat(restartAndReadActors()).isEmpty();
   }
 
-  private void deleteAuditRows(boolean leavesEvidence) throws Exception {
-    Path store = directory.resolve("n1/partition-0");
+  @Test
+  void onlyReplicaWhoseTableFilesAnotherProgramHasReplacedDoesNotAnswer() throws Exception {
+    createTopology(1);
+    writeEntry();
+    assertThat(restartAndReadActors()).contains(expectedActors);
+    stopNode("n1");
+    openWithRocksDb().close();
+    assertThat(restartAndReadActors())
+        .as("the answer after an inspection")
+        .contains(expectedActors);
+    stopNode("n1");
+
+    try (RocksDB database = openWithRocksDb()) {
+      database.compactRange();
+    }
+
+    assertThat(restartAndReadActors()).isEmpty();
+    assertThat(nodes.get("n1").supervisor.listProblems())
+        .singleElement()
+        .asString()
+        .contains("table files");
+    stopNode("n1");
+    assertThat(restartAndReadActors()).as("the answer after a second restart").isEmpty();
+    stopNode("n1");
+    Files.delete(directory.resolve("n1/partition-0/tables"));
+    assertThat(restartAndReadActors())
+        .as("the answer after the acceptance")
+        .contains(expectedActors);
+  }
+
+  private RocksDB openWithRocksDb() throws RocksDBException {
+    String store = directory.resolve("n1/partition-0").toString();
     var descriptors = new ArrayList<ColumnFamilyDescriptor>();
     try (var configOptions = new ConfigOptions();
         var options = new DBOptions()) {
-      OptionsUtil.loadLatestOptions(configOptions, store.toString(), options, descriptors);
-      try (RocksDB database =
-          RocksDB.open(options, store.toString(), descriptors, new ArrayList<>())) {
-        database.deleteRange(
-            new byte[] {(byte) Table.AUDIT.getId()}, new byte[] {(byte) (Table.AUDIT.getId() + 1)});
-        if (!leavesEvidence) {
-          // Without these two records nothing shows the edit, as after a wrong compaction.
-          database.delete(/* key= */ new byte[] {0, 3});
-          Files.delete(store.resolve("opened"));
-        }
+      OptionsUtil.loadLatestOptions(configOptions, store, options, descriptors);
+      return RocksDB.open(options, store, descriptors, new ArrayList<>());
+    }
+  }
+
+  private void deleteAuditRows(boolean leavesEvidence) throws Exception {
+    try (RocksDB database = openWithRocksDb()) {
+      database.deleteRange(
+          new byte[] {(byte) Table.AUDIT.getId()}, new byte[] {(byte) (Table.AUDIT.getId() + 1)});
+      if (!leavesEvidence) {
+        // Without these two records nothing shows the edit, as after a wrong compaction.
+        database.delete(/* key= */ new byte[] {0, 3});
+        Files.delete(directory.resolve("n1/partition-0/opened"));
       }
     }
   }
