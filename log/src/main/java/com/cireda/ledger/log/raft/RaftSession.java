@@ -114,6 +114,7 @@ public final class RaftSession implements AutoCloseable {
             division,
             stateMachine.getRecentSubmissions(),
             view.getClock(),
+            stateMachine::getLoggedClockMicros,
             leadership::isAccepting);
     tickIntervalNanos = config.electionTimeout().toNanos() / 3;
   }

@@ -17,8 +17,11 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -37,7 +40,15 @@ public final class Sequencer {
   private static final LogEntry VOID_ENTRY =
       new LogEntry(List.of(new Condition("", 1, 0)), List.of(), List.of(), null);
 
+  private static final long MAX_CLOCK_SKIP_MICROS = 100_000;
+
+  /** The lowest clock reading that the entries of {@code term} get. */
+  private record ClockFloor(long term, long micros) {}
+
   private final RaftServer.Division division;
+  private final LongSupplier loggedClockMicros;
+  private final AtomicReference<ClockFloor> clockFloor =
+      new AtomicReference<>(new ClockFloor(0, 0));
   private final RecentSubmissions recentSubmissions;
   private final ClusterClock clock;
   private final BooleanSupplier accepting;
@@ -53,10 +64,12 @@ public final class Sequencer {
       RaftServer.Division division,
       RecentSubmissions recentSubmissions,
       ClusterClock clock,
+      LongSupplier loggedClockMicros,
       BooleanSupplier accepting) {
     this.division = division;
     this.recentSubmissions = recentSubmissions;
     this.clock = clock;
+    this.loggedClockMicros = loggedClockMicros;
     this.accepting = accepting;
   }
 
@@ -148,9 +161,29 @@ public final class Sequencer {
     return division.getRaftLog().getNextIndex() - 1;
   }
 
+  /**
+   * While the clock is behind the log's time, each entry adds 1 µs, so two forks of a log would
+   * have equal times at equal indexes, and accept each other's stores. A term that starts in that
+   * state therefore skips a random time, of at most the clock's lag.
+   */
+  private long readClockMicros(long term) {
+    long clockMicros = clock.readMicros();
+    ClockFloor floor = clockFloor.get();
+    if (floor.term() < term) {
+      long loggedMicros = loggedClockMicros.getAsLong();
+      long maxSkipMicros = Math.min(loggedMicros - clockMicros, MAX_CLOCK_SKIP_MICROS);
+      long floorMicros =
+          maxSkipMicros > 0
+              ? loggedMicros + ThreadLocalRandom.current().nextLong(maxSkipMicros)
+              : 0;
+      clockFloor.compareAndSet(floor, new ClockFloor(term, floorMicros));
+    }
+    return Math.max(clockMicros, clockFloor.get().micros());
+  }
+
   private CompletableFuture<RaftClientReply> appendEntry(ByteBuffer entry, long term) {
     lastAppendNanos = System.nanoTime();
-    EntryFormat.setClockMicros(entry, clock.readMicros());
+    EntryFormat.setClockMicros(entry, readClockMicros(term));
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)

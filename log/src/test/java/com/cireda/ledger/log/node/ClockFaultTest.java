@@ -3,6 +3,7 @@ package com.cireda.ledger.log.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.cireda.ledger.log.Receipt;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -11,6 +12,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
@@ -65,6 +67,30 @@ class ClockFaultTest {
       Instant expected = Instant.now().plusMillis(500);
       TestCluster.waitUntil(
           "system time advances", () -> readSystemTime(cluster, 0).isAfter(expected));
+    }
+  }
+
+  /** A store belongs to a log if the log has its last index at its last system time. */
+  @Test
+  void forksOfALogHaveDifferentTimesWhileTheClockIsBehind(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(directory, 1, 1).startAll()) {
+      cluster.getLog(0).submitBarrier().join();
+      cluster.stopNode(0);
+      cluster.copyDisk(0);
+      cluster.clocks.put(0, Clock.offset(Clock.systemUTC(), Duration.ofHours(-1)));
+
+      // Behind the log's time, each entry adds 1 µs, so this difference is constant in a fork.
+      var timesMinusIndexes = new HashSet<Long>();
+      for (int fork = 0; fork < 3; fork++) {
+        cluster.restoreDiskCopy(0);
+        cluster.copyDisk(0);
+        Receipt receipt = cluster.startAll().getLog(0).submitBarrier().join();
+        timesMinusIndexes.add(receipt.systemTimeMicros() - receipt.index());
+        cluster.stopNode(0);
+      }
+
+      assertThat(timesMinusIndexes).hasSizeGreaterThan(1);
     }
   }
 
