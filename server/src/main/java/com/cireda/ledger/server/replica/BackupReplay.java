@@ -36,6 +36,7 @@ public final class BackupReplay {
                 context,
                 context.partitionCount()));
         opened.add(partitions.getLast());
+        partitions.getLast().setMaxImportStall(STALL_TIMEOUT);
       }
       replayLog(index, catalog, partitions, log);
       for (Replica replica : opened) {

@@ -46,6 +46,7 @@ public final class PartitionReplica extends Replica {
   private final ApplyContext context;
   private final long initialIndex;
   private volatile SliceRouter router;
+  private volatile Duration maxImportStall = MAX_IMPORT_STALL;
 
   private final SliceQueue queue;
 
@@ -141,7 +142,12 @@ public final class PartitionReplica extends Replica {
 
   /** Whether it waits for a partition that is unavailable, which is no sign of load. */
   public boolean isStalled() {
-    return queue.isImporting() && getLagNanos() > MAX_IMPORT_STALL.toNanos();
+    return queue.isImporting() && getLagNanos() > maxImportStall.toNanos();
+  }
+
+  /** For a replica whose router feeds no serving replica, and so may wait for longer. */
+  void setMaxImportStall(Duration duration) {
+    maxImportStall = duration;
   }
 
   void setRouter(SliceRouter router) {
