@@ -69,7 +69,7 @@ public final class Restore {
       // The versions continue, because the log's registers and the stored rows do.
       Topology saved = Topology.decode(Objects.requireNonNull(catalog.getAttachment()));
       catalog.replaceAttachment(
-          new Topology(saved.version(), topology.members(), topology.placements()).encode());
+          new Topology(saved.version(), topology.members(), topology.placements(), null).encode());
       catalog.flush();
     }
     for (int partition : topology.findPartitions(config.node().id())) {

@@ -59,6 +59,7 @@ public final class Controller {
                 PlacementPlanner.planNext(
                     addInitialVoters(topology, voterIds), plannedIds, reports),
                 status);
+    next = SecretAgreement.planSecret(next, voterIds, reports);
     if (!next.equals(topology)) {
       writer.submitTopology(next, null);
     } else if (mayChangeVoters(topology, voterIds)) {

@@ -7,7 +7,9 @@ import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import com.cireda.ledger.server.runtime.NodeRuntime;
+import com.cireda.ledger.server.runtime.NodeStatus;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Authenticates the callers of routes that answer from this node alone. Its catalog may lack a
@@ -49,11 +51,11 @@ record CallerConfirmation(AccessService access, NodeRuntime runtime) {
     }
   }
 
-  /** Waiting for the log on a node that is not ready would take the slots of the health checks. */
+  /** Waiting for a log that this node does not follow would take the slots of the health checks. */
   private boolean needsPeer(Principal caller) {
     return caller.kind() == Credential.Kind.USER
         && !caller.equals(Principal.ROOT)
-        && !runtime.isReady();
+        && !runtime.canCheckTokens();
   }
 
   private RuntimeException describeFailure(Principal caller, LedgerException failure) {
@@ -61,11 +63,20 @@ record CallerConfirmation(AccessService access, NodeRuntime runtime) {
         || caller.kind() != Credential.Kind.USER) {
       return failure;
     }
-    List<String> waitingFor = runtime.getStatus().waitingFor();
+    // The token may be revoked, so the reply omits the nodes' addresses and all counts.
+    NodeStatus status = runtime.getStatus();
     return Problem.NOT_READY
         .toException(
             "This node cannot check a user's token (%s), and accepts only adminToken. It waits for %s"
-                .formatted(failure.getMessage(), waitingFor))
-        .withProperty("waitingFor", waitingFor);
+                .formatted(failure.getMessage(), status.waitingFor()))
+        .withProperty("waitingFor", status.waitingFor())
+        .withProperty("warnings", status.listWarnings())
+        .withProperty("settled", status.settled())
+        .withProperty("clockSkewMillis", status.clockSkewMillis())
+        .withProperty(
+            "nodes",
+            status.nodes().stream()
+                .map(node -> Map.of("id", node.id(), "health", node.health()))
+                .toList());
   }
 }

@@ -9,6 +9,7 @@ import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.cluster.ClusterConditions;
 import com.cireda.ledger.server.cluster.Controller;
 import com.cireda.ledger.server.cluster.Reports;
+import com.cireda.ledger.server.cluster.SecretAgreement;
 import com.cireda.ledger.server.replica.LocalReplicas;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.runtime.NodeStatus;
@@ -51,6 +52,7 @@ final class NodeHealth {
   // Once the node has started, other nodes answer for a replica that fails, so it stays ready.
   private volatile boolean started;
   private volatile boolean ready;
+  private volatile boolean checksTokens;
 
   NodeHealth(
       String nodeId,
@@ -67,6 +69,10 @@ final class NodeHealth {
 
   boolean isReady() {
     return ready;
+  }
+
+  boolean canCheckTokens() {
+    return checksTokens;
   }
 
   boolean hasStarted() {
@@ -89,14 +95,13 @@ final class NodeHealth {
 
   void updateReadiness(long dispatchLagNanos) {
     boolean wasReady = ready;
-    ready =
-        started
-            && dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
+    checksTokens =
+        dispatchLagNanos < MAX_DISPATCH_LAG.toNanos()
             && replicas.isCatalogServing()
             && replicas.isReceivingEntries()
             && !isCutOff()
-            && isMember()
-            && listClusterWaitReasons().isEmpty();
+            && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
+    ready = started && checksTokens && isMember() && listClusterWaitReasons().isEmpty();
     if (ready != wasReady) {
       LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
     }

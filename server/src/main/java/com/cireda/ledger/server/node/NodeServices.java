@@ -220,6 +220,7 @@ final class NodeServices implements NodeRuntime {
         syncs
             .drainCounts(NodeReport.newBuilder())
             .setReady(health.isReady())
+            .setChecksTokens(health.canCheckTokens())
             .setSecretFingerprint(secretFingerprint)
             .setLogFull(lacksReplicas && LogTruncation.isFull(logStatus))
             .setSyncWaitMillis(syncWaitSource.get().toMillis())
@@ -293,6 +294,11 @@ final class NodeServices implements NodeRuntime {
   @Override
   public boolean isReady() {
     return health.isReady();
+  }
+
+  @Override
+  public boolean canCheckTokens() {
+    return health.canCheckTokens();
   }
 
   @Override

@@ -14,7 +14,7 @@ import com.cireda.ledger.server.transport.wire.UserToken;
 import java.io.IOException;
 import java.util.List;
 
-/** Lets a ready node check a user's token for a node whose own catalog may lack a revocation. */
+/** Lets a peer check a user's token for a node whose own catalog may lack a revocation. */
 record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secretFingerprint) {
   /** Answers a peer. A revoked or unknown token gets a revoked credential. */
   static Credential answerRequest(AccessService access, UserToken token) {
@@ -30,14 +30,14 @@ record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secr
     }
   }
 
-  /** Asks the first of {@code nodes} that is ready and has this node's cluster secret. */
+  /** Asks the first of {@code nodes} that checks tokens and has this node's cluster secret. */
   Credential authenticateUser(Principal user, List<NodeAddress> nodes) {
     var token = UserToken.newBuilder().setUserId(user.id()).setGeneration(user.generation());
     try {
       Credential credential =
           Futures.awaitResult(
               transport.sendRequest(
-                  findReadyNode(nodes),
+                  findCheckingNode(nodes),
                   PeerRequest.newBuilder().setUserToken(token),
                   Credential::parseFrom));
       if (!user.matchesCredential(credential)) {
@@ -50,13 +50,11 @@ record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secr
     }
   }
 
-  /** With a full log no node is ready, although the log commits. */
   static boolean canCheckTokens(NodeReport peer, long secretFingerprint) {
-    return (peer.getReady() || peer.getLogFull())
-        && peer.getSecretFingerprint() == secretFingerprint;
+    return peer.getChecksTokens() && peer.getSecretFingerprint() == secretFingerprint;
   }
 
-  private NodeAddress findReadyNode(List<NodeAddress> nodes) throws IOException {
+  private NodeAddress findCheckingNode(List<NodeAddress> nodes) throws IOException {
     for (NodeAddress node : nodes) {
       NodeMonitor.Attachment attachment = monitor.findAttachment(node.id());
       if (attachment != null
@@ -64,6 +62,6 @@ record PeerAuthenticator(NodeMonitor monitor, PeerTransport transport, long secr
         return node;
       }
     }
-    throw new IOException("it reaches no ready node");
+    throw new IOException("it reaches no node with a current catalog");
   }
 }

@@ -25,7 +25,10 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
-  /** Lets a ready node check a user's token against every acknowledged revocation. Blocks. */
+  /** Whether the catalog follows the log and the node's secret is in force. Does not block. */
+  boolean canCheckTokens();
+
+  /** Lets another node check a user's token against every acknowledged revocation. Blocks. */
   Credential authenticateAtPeer(Principal user);
 
   /** Whether its link, disk or replicas are far slower than the others'. Does not block. */

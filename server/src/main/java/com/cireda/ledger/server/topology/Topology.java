@@ -2,6 +2,7 @@ package com.cireda.ledger.server.topology;
 
 import com.cireda.ledger.server.config.NodeAddress;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,11 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version 0 until the first topology is committed
  * @param placements indexed by partition
+ * @param secretFingerprint that of the cluster secret in force; null until a leader records one
  */
 // Storage format 1 has this property.
 @JsonIgnoreProperties("engineVersion")
-public record Topology(long version, List<Member> members, List<Placement> placements) {
-  public static final Topology NONE = new Topology(0, List.of(), List.of());
+public record Topology(
+    long version,
+    List<Member> members,
+    List<Placement> placements,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long secretFingerprint) {
+  public static final Topology NONE = new Topology(0, List.of(), List.of(), null);
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -162,19 +168,26 @@ public record Topology(long version, List<Member> members, List<Placement> place
     var changed = new ArrayList<>(withoutMember(member.id()).members);
     changed.add(member);
     changed.sort(Comparator.comparing(Member::id));
-    return new Topology(version, changed, placements);
+    return new Topology(version, changed, placements, secretFingerprint);
   }
 
   public Topology withoutMember(String nodeId) {
     return new Topology(
-        version, members.stream().filter(other -> !other.id().equals(nodeId)).toList(), placements);
+        version,
+        members.stream().filter(other -> !other.id().equals(nodeId)).toList(),
+        placements,
+        secretFingerprint);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, placements);
+    return new Topology(newVersion, members, placements, secretFingerprint);
+  }
+
+  public Topology withSecretFingerprint(long fingerprint) {
+    return new Topology(version, members, placements, fingerprint);
   }
 
   Topology withPlacements(List<Placement> newPlacements) {
-    return new Topology(version, members, newPlacements);
+    return new Topology(version, members, newPlacements, secretFingerprint);
   }
 }

@@ -94,7 +94,8 @@ class ReadRouterTest {
     topology.setAccessible(true);
     topology.set(
         replicas,
-        new Topology(1, members, List.of(new Topology.Placement(List.of("n1", "n2"), null, null))));
+        new Topology(
+            1, members, List.of(new Topology.Placement(List.of("n1", "n2"), null, null)), null));
     return replicas;
   }
 }

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a node concludes from the reports of three nodes that each store both partitions. */
@@ -132,17 +133,31 @@ class ReportDecisionsTest {
   void onlyTheClusterSecretOfMostNodesServes() {
     reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
     reports.recordReport(createReport("n2", 0).setSecretFingerprint(2).build());
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).hasSize(1);
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).hasSize(1);
-
-    reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).setReady(true).build());
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).isEmpty();
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).hasSize(1);
+    reports.recordFailure("n3");
+    assertThat(listServingSecrets(topology)).isEmpty();
+    assertThat(listServingSecrets(topology.withSecretFingerprint(1))).containsExactly(1L);
+    assertThat(listServingSecrets(topology.withSecretFingerprint(2))).containsExactly(2L);
 
     reports.recordReport(createReport("n3", 0).setSecretFingerprint(2).build());
     reports.recordFailure("n3");
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 1)).hasSize(1);
-    assertThat(ClusterConditions.listWaitReasons(topology, reports, 2)).isEmpty();
+    assertThat(listServingSecrets(topology.withSecretFingerprint(1))).containsExactly(2L);
+  }
+
+  @Test
+  void voterWithAReplacedSecretDoesNotServeBeforeTheOthersReport() {
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
+    reports.recordFailure("n2");
+    reports.recordFailure("n3");
+
+    assertThat(listServingSecrets(topology.withSecretFingerprint(2))).containsExactly(2L);
+  }
+
+  private List<Long> listServingSecrets(Topology current) {
+    Topology planned = SecretAgreement.planSecret(current, Set.copyOf(VOTER_IDS), reports);
+    return Stream.of(1L, 2L)
+        .filter(fingerprint ->
+            ClusterConditions.listWaitReasons(planned, reports, fingerprint).isEmpty())
+        .toList();
   }
 
   private long findTruncationIndex(long retainedBytes) {

@@ -58,7 +58,7 @@ class CallerConfirmationTest {
                 NodeRuntime.class,
                 (_, method, _) ->
                     switch (method.getName()) {
-                      case "isReady" -> isReady;
+                      case "canCheckTokens" -> isReady;
                       case "authenticateAtPeer" ->
                           throw new LedgerException(
                               LedgerException.Code.UNAVAILABLE, "no ready node");

@@ -11,6 +11,7 @@ import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import com.cireda.ledger.testing.ReservedPort;
 import com.cireda.ledger.testing.TestCertificate;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -65,6 +66,60 @@ class TwoNodeStatusTest {
 
     assertThat(status).contains("clusterSecret");
     assertThat(isReady(status)).isFalse();
+  }
+
+  @Test
+  void currentSecretServesAfterBothNodesRestartWithDifferentOnes() throws Exception {
+    startNode(addresses.getLast(), SECRET);
+    String token = registerUser();
+    nodes.removeLast().close();
+    nodes.removeLast().close();
+
+    startNode(addresses.getLast(), SECRET);
+    startNode(addresses.getFirst(), "other-" + SECRET);
+
+    var _ = waitForStatus(TwoNodeStatusTest::isReady);
+    waitForResponse(createRequest("/v1/sources", token), 200);
+    HttpRequest.Builder voterStatus =
+        createRequest("/", ADMIN).uri(URI.create(addresses.getFirst().toUrl() + "/v1/status"));
+    String status =
+        POLLING.waitForValue(
+            "n1 has started",
+            () -> sendRequest(voterStatus).body(),
+            body -> isReady(body) || body.contains("clusterSecret"));
+    assertThat(isReady(status)).isFalse();
+  }
+
+  @Test
+  void userReadsTheStatusWhileTheLogCommitsAndNoNodeIsReady() throws Exception {
+    startNode(addresses.getLast(), SECRET);
+    String token = registerUser();
+    nodes.removeLast().close();
+    nodes.removeLast().close();
+    // A store that another program has opened waits for a scrub, which needs n2.
+    Files.writeString(directory.resolve("n1/stores/partition-0/opened"), "OPTIONS-0");
+
+    startNode(addresses.getFirst(), SECRET);
+
+    URI url = URI.create(addresses.getFirst().toUrl() + "/v1/status");
+    assertThat(isReady(waitForResponse(createRequest("/", token).uri(url), 200))).isFalse();
+  }
+
+  @Test
+  void nodeWithoutAQuorumGivesAUserItsDiagnosis() throws Exception {
+    startNode(addresses.getLast(), SECRET);
+    String token = registerUser();
+    nodes.removeFirst().close();
+
+    JsonNode body = TestNode.parseJson(sendRequest(createRequest("/v1/status", token)).body());
+
+    assertThat(body.fieldNames())
+        .toIterable()
+        .contains("waitingFor", "warnings", "settled", "clockSkewMillis");
+    assertThat(body.path("nodes"))
+        .hasSize(2)
+        .allSatisfy(
+            node -> assertThat(node.fieldNames()).toIterable().containsOnly("id", "health"));
   }
 
   @Test

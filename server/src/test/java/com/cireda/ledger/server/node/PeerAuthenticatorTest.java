@@ -8,18 +8,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerAuthenticatorTest {
   @ParameterizedTest
-  @CsvSource({
-    "true, false, 1, true",
-    "false, true, 1, true",
-    "false, false, 1, false",
-    "true, false, 2, false"
-  })
-  void peerChecksATokenIfItHasTheSecretAndIsReadyOrOnlyItsLogIsFull(
-      boolean isReady, boolean isLogFull, long fingerprint, boolean expected) {
+  @CsvSource({"true, 1, true", "false, 1, false", "true, 2, false"})
+  void peerChecksATokenIfItHasTheSecretAndACurrentCatalog(
+      boolean checksTokens, long fingerprint, boolean expected) {
     NodeReport report =
         NodeReport.newBuilder()
-            .setReady(isReady)
-            .setLogFull(isLogFull)
+            .setChecksTokens(checksTokens)
             .setSecretFingerprint(fingerprint)
             .build();
 
