@@ -6,13 +6,19 @@
 
 **Cause.** Both the users and the members are in the catalog, which was closed. [K52](K52-lagging-revocation.md)'s fix then refused users on every node that was not ready.
 
-**Fix.** Without a catalog the gauge counts the voters. A node that is not ready lets a ready one check the token against the log, so users get its status while it replays,
-copies its catalog or waits to be added. While the log is [full](S10-log-never-truncated.md), a voter checks it instead; only `PeerAuthenticatorTest` covers that.
+**Fix.** Without a catalog the gauge counts the voters. A node checks a token against the log as soon as its catalog follows the log, and otherwise asks a peer whose catalog does.
+So users get the status while no node is ready: during a replay on all nodes, with a partition in dispute, or with a [full log](S10-log-never-truncated.md).
+Without a quorum the reply has status 503, but every field that the manual promised for that state: `waitingFor`, `warnings`, `settled`, `clockSkewMillis` and each node's `health`.
+The cost: a token whose revocation has not reached the node can read those fields too.
 
 **Why a node that reaches no quorum has no fix.** Cut a node off, and compare a run in which the others then acknowledge a revocation with one in which they do not.
 The node sees the same in both, so it answers the valid token only if it answers the revoked one, which is K52. A lease moves the refusal but does not remove it. Acknowledging a
 revocation only once every node has it would make one dead node prevent all revocations. A voter that has crashed beside a dead one is in the same position: its disk may be an old one, from before a revocation that only those two stored.
-So the user gets 503 with `waitingFor`, and `adminToken`, which the log cannot revoke, gets the status.
+So only `adminToken`, which the log cannot revoke, gets 200.
 
-**Test.** `TwoNodeStatusTest#nodeWithoutACatalogGivesItsStatusToAUserUntilTheRevocation`, `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
+The reproduction also expects that voter to accept a user's vouch. A vouch does harm only on an old disk, and an old disk is what can lack the revocation.
+Checking the token against that disk and the third voter would therefore admit a revoked token in exactly the harmful case.
+
+**Test.** `TwoNodeStatusTest#nodeWithoutACatalogGivesItsStatusToAUserUntilTheRevocation`, `userReadsTheStatusWhileTheLogCommitsAndNoNodeIsReady`,
+`nodeWithoutAQuorumGivesAUserItsDiagnosis`, `OperationsTest.restartedVoterExplainsItsWaitAndServesOnceAnOperatorVouches`.
 Expected to fail: `TwoNodeStatusTest#userReadsTheStatusOfANodeWithoutAQuorum`.

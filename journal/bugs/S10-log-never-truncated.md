@@ -8,9 +8,9 @@
 
 **Fix.** The catalog needs a majority of the reachable members, and at least two. If a partition lacks replicas and the log exceeds its budget, a node counts
 as dead after 30 s, so the partition is copied and truncation resumes. If the log reaches three times its entry budget first, no node is ready until the partition has its replicas.
-That costs availability, also of `nodes add` and backups, but no node crashes. Idle ticks still add about 3 KB of heap a second until then.
+That costs availability, but no node crashes, and `nodes add` and backups still work. Idle ticks still add about 3 KB of heap a second until then.
 
 Truncating through what a single replica has flushed was rejected: an old disk on that node would then lose acknowledged writes.
 
 **Test.** `ReportDecisionsTest.logIsTruncatedWhileHalfOfTheCatalogsReplicasAreDown`, `partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated`
-and `requestsAreRefusedWhileAReachableVoterHasAFullLog`.
+and `requestsAreRefusedWhileAReachableVoterHasAFullLog`; `NodesCommandTest.nodeIsAddedWhileTheLogIsFull` and `backupIsTakenWhileTheLogIsFull`.

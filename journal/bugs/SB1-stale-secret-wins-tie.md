@@ -2,10 +2,14 @@
 
 **Who found it.** A model tester, in [OA6](OA6-configure-reverts-secret.md)'s fix.
 
-**How it showed.** With n3 dead, n1 became ready with an old `clusterSecret` beside n2, and accepted ended tokens.
+**How it showed.** With n3 dead, n1 became ready with an old `clusterSecret` beside n2, and accepted ended tokens. After a first fix, neither served.
 
-**Cause.** Of two groups of equal size, that of the first member served.
+**Cause.** Nodes only compared their reports, so in a tie nothing showed which secret was current.
 
-**Fix.** Only a group that is already serving wins a tie. If neither is, both wait for the operator, since neither can tell which secret is current. The tester's script expects service in that state, and so still fails its second half.
+**Fix.** The topology records the fingerprint of the secret in force, and only nodes with that secret serve. The leader records another when the largest group of members has it and includes
+most voters. An upgraded or restored cluster gets its first record in the same way.
 
-**Test.** `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`.
+A sole voter that starts with another secret while its second node is down is such a group: that is also how an operator changes the secret.
+
+**Test.** `TwoNodeStatusTest#currentSecretServesAfterBothNodesRestartWithDifferentOnes`, `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`
+and `voterWithAReplacedSecretDoesNotServeBeforeTheOthersReport`.

@@ -4,8 +4,9 @@
 
 **How it showed.** On one machine, the repeated `nodes add` tried to connect for 2 minutes and exited with 1.
 
-**Cause.** The manual said to repeat the command, which starts no node.
+**Cause.** The command asked for the cluster's status before it started any node.
 
-**Fix.** Only the manual changed: `cluster start` first recovers.
+**Fix.** On one machine, `add` first restarts each node that still runs the earlier history, starts the named nodes that are already in the definition,
+and starts all others if most voters are down. So `add` also starts a stopped cluster.
 
-**Test.** None of its own. [OB2](OB2-interrupted-growth-never-starts.md) has the test of an interrupted growth.
+**Test.** `GrowthTest.repeatedCommandRestartsTheNodesOnOneMachine`.
