@@ -1230,6 +1230,13 @@ components:
         field: {type: string, description: "The field at fault, such as observations[3].validFrom."}
         acknowledgedThrough: {type: integer, description: "With sequenceGap, sequenceReused and a sync's lostSystemTime."}
         waitingFor: {type: array, items: {type: string}, description: "As in the status, when the node cannot check a user's token."}
+        warnings: {type: array, items: {type: string}, description: With waitingFor.}
+        settled: {type: boolean, description: With waitingFor.}
+        clockSkewMillis: {type: object, additionalProperties: {type: integer}, description: With waitingFor.}
+        nodes:
+          description: With waitingFor.
+          type: array
+          items: {type: object, required: [id, health], properties: {id: {type: string}, health: {type: string}}}
     Commit:
       type: object
       required: [systemTime]
