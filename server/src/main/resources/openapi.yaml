@@ -198,6 +198,8 @@ paths:
       operationId: resolveQuarantined
       summary: Close a quarantine item without replaying it
       security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
@@ -576,6 +578,8 @@ paths:
       operationId: mergeMembers
       summary: Move every identifier of one member to another
       security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/MergeRequest"}}}
@@ -587,6 +591,8 @@ paths:
       operationId: splitMember
       summary: Move identifiers to a new, existing or merged-away member
       security: [token: [admin, steward]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/SplitRequest"}}}
@@ -690,6 +696,7 @@ paths:
       summary: Resolve a review item; 409 alreadyResolved if it has another resolution
       security: [token: [admin, steward]]
       parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
         - name: asOf
           in: query
           description: That of the page that showed the item, by default the time of the cause that reviewId names; 409 reviewChanged if it has gained a cause since.
@@ -1127,13 +1134,15 @@ components:
     idempotencyKey:
       name: Idempotency-Key
       in: header
-      description: Unique to a request, and the same in all its attempts. At most one is applied, and the others get its reply.
+      description: Unique to a request, and the same in all its attempts. The first that is applied or refused decides the others.
       schema: {type: string}
     prefer:
       name: Prefer
       in: header
-      description: On a first attempt only. A busy node then answers 503 instead of queueing the sync.
-      schema: {enum: [fail-fast]}
+      description: >-
+        With fail-fast, on a first attempt only, a busy node answers 503 instead of queueing the sync.
+        With upload-progress, which every route accepts, it repeats 100 Continue while the body arrives.
+      schema: {type: array, items: {enum: [fail-fast, upload-progress]}}
     asOf:
       name: asOf
       in: query
