@@ -74,7 +74,8 @@ record GroupCheck(Catalog catalog, Map<String, DeviceSyncs> syncsByDevice, Findi
       case Read.ACTIONS -> new ReadCheck(catalog, findings).checkActions(read, actions);
       default -> {
         MemberView view = Json.convert(read.loadAnswer(), MemberView.class);
-        ShownState shown = ShownState.ofRead(view, read.getRoute().id(), read.getTime());
+        ShownState shown =
+            ShownState.ofRead(view, read.getRoute().id(), read.getTime(), catalog.sources());
         FreshnessCheck.of(shown, member, catalog, findings).checkView(view);
         shownStates.add(shown);
       }

@@ -100,6 +100,10 @@ final class MemberModel {
     return tracker;
   }
 
+  FactTimeline getFacts() {
+    return facts;
+  }
+
   Situation getSituation() {
     return situation;
   }

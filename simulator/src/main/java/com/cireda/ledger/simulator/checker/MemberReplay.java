@@ -1,9 +1,11 @@
 package com.cireda.ledger.simulator.checker;
 
 import com.cireda.ledger.simulator.checker.model.Members;
+import com.cireda.ledger.simulator.checker.model.Situation;
 import com.cireda.ledger.simulator.checker.model.VersionTracker;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.rules.Truth;
+import com.cireda.ledger.simulator.checker.rules.UnclassifiedReadings;
 import com.cireda.ledger.simulator.checker.wire.Action;
 import com.cireda.ledger.simulator.checker.wire.Micros;
 import com.cireda.ledger.simulator.checker.wire.Trace;
@@ -32,6 +34,8 @@ final class MemberReplay {
 
   /** From this time on, an action with no known verdict may have decided a recommendation. */
   private long unresolvedTime = Micros.NEVER;
+
+  private @Nullable ShownState previousShown;
 
   /** The first appearance of a version in a reply, preferring one with content. */
   record ObservedVersion(int identityVersion, ShownState.@Nullable Content content) {}
@@ -181,14 +185,47 @@ final class MemberReplay {
       // FreshnessCheck covers the rules that are behind; what remains is an indeterminate value.
       if (shown.isComplete()
           && !shown.isPending()
-          && (isUnknown || !tracker.getPossibleTruths().contains(Truth.UNKNOWN))
           && model.getSituation().behindKindAlternatives().stream().noneMatch(rule::isBehind)) {
-        findings.expectEqual(
-            Violation.Kind.FRESHNESS,
-            () -> shown + ": cannotAssess of " + rule.getId(),
-            shown.unassessedRuleIds().contains(rule.getId()),
-            isUnknown);
+        checkUnassessed(shown, rule, tracker.getPossibleTruths());
       }
+    }
+    previousShown = shown;
+  }
+
+  private void checkUnassessed(ShownState shown, Rule rule, Set<Truth> truths) {
+    Situation situation = model.getSituation();
+    boolean isAllowed = truths.contains(Truth.UNKNOWN);
+    boolean isRequired = isAllowed && truths.size() == 1;
+    if (isAllowed
+        && !isRequired
+        && !situation.charts().isEmpty()
+        && situation.charts().stream()
+            .allMatch(
+                chart -> UnclassifiedReadings.changesConclusion(rule, chart, situation.time()))) {
+      findings.addCount("requiredFlags", 1);
+      isRequired = true;
+    }
+    if (isRequired || !isAllowed) {
+      findings.expectEqual(
+          Violation.Kind.FRESHNESS,
+          () -> shown + ": cannotAssess of " + rule.getId(),
+          shown.unassessedRuleIds().contains(rule.getId()),
+          isRequired);
+    }
+  }
+
+  /** A version that the previous reply lacked was issued after it, with no older watermarks. */
+  private void checkPinnedTime(ShownState shown, ShownState.Version version, long pinnedUntil) {
+    if (previousShown != null
+        && pinnedUntil <= previousShown.time()
+        && previousShown
+            .findVersion(version.rule())
+            .filter(earlier -> earlier.number() == version.number())
+            .isEmpty()) {
+      findings.reportViolation(
+          Violation.Kind.FRESHNESS,
+          "%s pins %s to a watermark that its source had passed before %s"
+              .formatted(shown, version.rule().getId(), previousShown));
     }
   }
 
@@ -208,6 +245,12 @@ final class MemberReplay {
       if (!content.isShortened()) {
         tracker.adoptConclusion(content.conclusion());
       }
+      if (!model.getFacts().containsAllContent(content.evidenceHashes())) {
+        findings.reportViolation(
+            Violation.Kind.RECOMMENDATION_CONTENT,
+            shown + " cites content that no source sent in " + key);
+      }
+      checkPinnedTime(shown, version, content.pinnedUntil());
       if (first.content.watermarksHash() != content.watermarksHash()) {
         findings.reportViolation(
             Violation.Kind.RECOMMENDATION_CONTENT,

@@ -102,7 +102,7 @@ final class PackageCheck {
   }
 
   private ShownState checkSigned(MemberView view, boolean hasValidSignature) {
-    ShownState shown = ShownState.ofPackage(view, deviceId);
+    ShownState shown = ShownState.ofPackage(view, deviceId, catalog.sources());
     findings.addCount("packagesVerified", 1);
     if (!hasValidSignature) {
       findings.reportViolation(Violation.Kind.PACKAGE_SIGNATURE, shown + " has no valid signature");

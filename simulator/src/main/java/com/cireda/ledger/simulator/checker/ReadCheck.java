@@ -16,7 +16,6 @@ import com.cireda.ledger.simulator.checker.wire.Verdict;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +64,8 @@ record ReadCheck(Catalog catalog, Findings findings) {
     long time = read.getTime();
     Map<Fact, Long> shown = new HashMap<>();
     for (Observation row : Json.convert(read.loadAnswer(), FactsReply.class).facts) {
-      String sourceId = Objects.requireNonNull(row.sourceId(), "sourceId");
       if (!Fact.REASSIGNED.equals(row.status())
-          && shown.put(
-                  Fact.of(sourceId, row, catalog.sources().getZone(sourceId)), row.systemTime())
-              != null) {
+          && shown.put(catalog.sources().parseFact(row), row.systemTime()) != null) {
         findings.reportViolation(
             Violation.Kind.EXACTLY_ONCE, read + " repeats record " + row.recordId());
       }

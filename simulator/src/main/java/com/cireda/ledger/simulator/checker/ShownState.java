@@ -1,6 +1,8 @@
 package com.cireda.ledger.simulator.checker;
 
+import com.cireda.ledger.simulator.checker.model.Sources;
 import com.cireda.ledger.simulator.checker.rules.Conclusion;
+import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.rules.Rule;
 import com.cireda.ledger.simulator.checker.wire.BinaryReader;
 import com.cireda.ledger.simulator.checker.wire.BinaryWriter;
@@ -12,6 +14,7 @@ import com.cireda.ledger.simulator.checker.wire.PackageSummary;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,11 +42,19 @@ record ShownState(
     }
   }
 
+  /**
+   * What a version states.
+   *
+   * @param pinnedUntil when a source first stated a later watermark than the one that is pinned
+   * @param evidenceHashes the {@link Fact#hashContent} of each item of evidence
+   */
   record Content(
       Conclusion conclusion,
       int supportingOmitted,
       int contradictingOmitted,
       int watermarksHash,
+      long pinnedUntil,
+      List<Integer> evidenceHashes,
       String disposition) {
     boolean isShortened() {
       return supportingOmitted + contradictingOmitted > 0;
@@ -69,8 +80,8 @@ record ShownState(
     }
   }
 
-  static ShownState ofPackage(MemberView view, String deviceId) {
-    return create(view, view.memberId(), view.systemTime(), view.packageId(), deviceId);
+  static ShownState ofPackage(MemberView view, String deviceId, Sources sources) {
+    return create(view, view.memberId(), view.systemTime(), view.packageId(), deviceId, sources);
   }
 
   static ShownState ofSummary(PackageSummary summary, String deviceId) {
@@ -128,12 +139,17 @@ record ShownState(
                 _ -> new Version(Rule.valueOf(input.readString()), input.readInt(), null)));
   }
 
-  static ShownState ofRead(MemberView view, String memberId, long time) {
-    return create(view, memberId, time, "", "");
+  static ShownState ofRead(MemberView view, String memberId, long time, Sources sources) {
+    return create(view, memberId, time, "", "", sources);
   }
 
   private static ShownState create(
-      MemberView view, String memberId, long time, String packageId, String deviceId) {
+      MemberView view,
+      String memberId,
+      long time,
+      String packageId,
+      String deviceId,
+      Sources sources) {
     return new ShownState(
         memberId,
         time,
@@ -147,18 +163,25 @@ record ShownState(
                 new Version(
                     Rule.parseRecommendationId(item.recommendationId()),
                     item.version(),
-                    toContent(item)))
+                    toContent(item, sources)))
             .toList(),
         view.cannotAssess().stream().map(MemberView.CannotAssess::ruleId).toList());
   }
 
-  private static Content toContent(MemberView.Recommendation item) {
+  private static Content toContent(MemberView.Recommendation item, Sources sources) {
+    List<Fact> supporting = item.supporting().stream().map(sources::parseFact).toList();
+    List<Fact> contradicting = item.contradicting().stream().map(sources::parseFact).toList();
     return new Content(
         new Conclusion(
-            item.severity(), Set.copyOf(item.supporting()), Set.copyOf(item.contradicting()), 0),
+            item.severity(),
+            Fact.collectEvidence(supporting),
+            Fact.collectEvidence(contradicting),
+            0),
         item.supportingOmitted(),
         item.contradictingOmitted(),
         item.watermarks().hashCode(),
+        sources.findFirstAdvance(item.watermarks()),
+        Stream.concat(supporting.stream(), contradicting.stream()).map(Fact::hashContent).toList(),
         item.disposition());
   }
 

@@ -72,11 +72,13 @@ class CheckerTest {
           RECOMMENDATION_CONTENT  | download d2            | 'recordId':'order'                     | 'recordId':'other'
           RECOMMENDATION_CONTENT  | download d2            | "'watermarks':\\{'lab':'2027"          | "'watermarks':{'lab':'2026"
           RECOMMENDATION_CONTENT  | recommendations        | "(?s)'recommendations':\\[(.*)]"       | "'recommendations':[$1,$1]"
+          RECOMMENDATION_CONTENT  | download d1            | 'value':24                             | 'value':25
           CONCLUSION_FROM_ABSENCE | silence                | "\\[]"                                 | "[{'recommendationId':'a:statin-gap','version':1,'severity':'info','disposition':'open'}]"
           FRESHNESS               | silence                | 'stale':true                           | 'stale':false
           FRESHNESS               | silence                | 'pharmacy'                             | 'lab'
           FRESHNESS               | download d1            | 'staleAt':'2027-01-08                  | 'staleAt':'2027-01-09
           FRESHNESS               | download d1            | "'watermarks':\\{'lab':'2027"          | "'watermarks':{'lab':'2028"
+          FRESHNESS               | download d1            | "'watermarks':\\{'lab':'2027"          | "'watermarks':{'lab':'2026"
           FRESHNESS               | recommendations        | 'watermarks'                           | 'other'
           DISPOSITION             | recommendations        | accepted                               | open
           RECALL                  | recall                 | 'recalls'                              | 'other'

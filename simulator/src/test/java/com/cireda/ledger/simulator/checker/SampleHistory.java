@@ -127,6 +127,11 @@ final class SampleHistory {
             .formatted(formatTime(3600)),
         5);
     addRows("order", "clinic", "[{" + ORDER + "}]", 6);
+    addRead(
+        "no advice",
+        "/v1/members/a/recommendations",
+        6,
+        "'stale':false,'staleAt':'%s'".formatted(formatTime(86_400)));
     addRows("egfr", "lab", "[{" + formatEgfr(1, 24) + "}]", 7);
   }
 
@@ -250,9 +255,14 @@ final class SampleHistory {
     return """
     'stale':false,'staleAt':'%s','recommendations':[{'recommendationId':'a:metformin-renal','version':1,
     'severity':'critical','disposition':'%s','staleAt':'%1$s','watermarks':{'lab':'%3$s','pharmacy':'%3$s','clinic':'%3$s'},
-    'supporting':[{'sourceId':'clinic','recordId':'order','revision':1},{'sourceId':'lab','recordId':'egfr','revision':1}]}]
+    'supporting':[%4$s,%5$s]}]
     """
-        .formatted(formatTime(86_400), disposition, formatTime(0));
+        .formatted(
+            formatTime(86_400),
+            disposition,
+            formatTime(0),
+            formatFact("clinic", ORDER, 6),
+            formatFact("lab", formatEgfr(1, 24), 7));
   }
 
   private Step addUpload(

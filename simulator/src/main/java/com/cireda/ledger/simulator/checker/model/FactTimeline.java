@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -23,6 +24,8 @@ public final class FactTimeline {
 
   /** The records that have a revision that some rule could read. */
   private final List<List<Row>> relevantRecords;
+
+  private final Set<Integer> relevantContentHashes;
 
   private record RecordKey(Identifier identifier, String recordId) {}
 
@@ -43,6 +46,16 @@ public final class FactTimeline {
         rowsByRecord.values().stream()
             .filter(rows -> rows.stream().anyMatch(row -> row.fact().isRelevant()))
             .toList();
+    relevantContentHashes =
+        relevantRecords.stream()
+            .flatMap(List::stream)
+            .map(row -> row.fact().hashContent())
+            .collect(Collectors.toSet());
+  }
+
+  /** Whether each of {@code contentHashes} is that of a revision that was sent. */
+  public boolean containsAllContent(List<Integer> contentHashes) {
+    return relevantContentHashes.containsAll(contentHashes);
   }
 
   /** Returns the revisions of each record of {@code identifiers}, refused ones included. */

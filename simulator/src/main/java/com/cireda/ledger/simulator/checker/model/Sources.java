@@ -1,12 +1,15 @@
 package com.cireda.ledger.simulator.checker.model;
 
+import com.cireda.ledger.simulator.checker.rules.Fact;
 import com.cireda.ledger.simulator.checker.wire.Json;
 import com.cireda.ledger.simulator.checker.wire.Micros;
+import com.cireda.ledger.simulator.checker.wire.Observation;
 import com.cireda.ledger.simulator.checker.wire.Route;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,9 @@ public final class Sources {
       new TreeMap<>(Map.of(Long.MIN_VALUE, List.of()));
   private final NavigableSet<Long> freshnessChangeTimes = new TreeSet<>();
   private final Map<String, SourceState> current = new TreeMap<>();
+
+  /** For each source, the time from which it certainly had each watermark. */
+  private final Map<String, NavigableMap<Long, Long>> watermarkTimes = new HashMap<>();
 
   private record Configuration(
       String kind, @Nullable String maxLag, @Nullable String scope, @Nullable String timeZone) {}
@@ -57,6 +63,10 @@ public final class Sources {
     changes.forEach((time, updates) -> {
       updates.forEach(Runnable::run);
       timeline.put(time, List.copyOf(current.values()));
+      current.forEach((sourceId, source) ->
+          watermarkTimes
+              .computeIfAbsent(sourceId, _ -> new TreeMap<>())
+              .putIfAbsent(source.lowWatermark(), time));
     });
     timeline.tailMap(Long.MIN_VALUE, false).forEach(this::indexFreshnessChanges);
   }
@@ -72,6 +82,25 @@ public final class Sources {
 
   public ZoneId getZone(String sourceId) {
     return findSource(sourceId).map(SourceState::zone).orElse(ZoneOffset.UTC);
+  }
+
+  /** Parses a fact of a reply, which names its source. */
+  public Fact parseFact(Observation row) {
+    String sourceId = Objects.requireNonNull(row.sourceId(), "sourceId");
+    return Fact.of(sourceId, row, getZone(sourceId));
+  }
+
+  /** Returns when a source first certainly passed its entry of {@code watermarks}, or never. */
+  public long findFirstAdvance(Map<String, Long> watermarks) {
+    return watermarks.entrySet().stream()
+        .map(entry ->
+            watermarkTimes
+                .getOrDefault(entry.getKey(), Collections.emptyNavigableMap())
+                .higherEntry(entry.getValue()))
+        .filter(Objects::nonNull)
+        .mapToLong(Map.Entry::getValue)
+        .min()
+        .orElse(Micros.NEVER);
   }
 
   /** Returns the times at which some source may fall behind or recover. */

@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -236,7 +235,8 @@ public final class VersionTracker {
         && step.behindKinds.contains("pharmacy")
         && !Objects.equals(
             next,
-            evaluateRule(step, listEvidence(step.chart), /* isInHand= */ false).conclusion())) {
+            evaluateRule(step, Fact.collectEvidence(step.chart.getFacts()), /* isInHand= */ false)
+                .conclusion())) {
       // The result depends on expired fills in evidence that no reply has shown.
       possibleTruths.add(Truth.TRUE);
       step.collector.accept(UNCONSTRAINED, new VersionRange(range.min(), range.max() + 1));
@@ -303,9 +303,5 @@ public final class VersionTracker {
     }
     nextChangeTime = Math.min(nextChangeTime, evaluation.nextChangeTime());
     return evaluation;
-  }
-
-  private static Set<Evidence> listEvidence(Chart chart) {
-    return chart.getFacts().stream().map(Fact::toEvidence).collect(Collectors.toSet());
   }
 }

@@ -54,6 +54,13 @@ public final class Chart {
     return unclassifiedFacts;
   }
 
+  Chart replaceFact(Fact original, Fact replacement) {
+    var replaced = new HashMap<>(arrivalTimes);
+    replaced.remove(original);
+    replaced.put(replacement, getArrivalTime(original));
+    return new Chart(member, replaced);
+  }
+
   long getArrivalTime(Fact fact) {
     return Objects.requireNonNull(arrivalTimes.get(fact));
   }

@@ -8,8 +8,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,6 +122,10 @@ public record Fact(
     return new Evidence(sourceId, recordId, revision);
   }
 
+  public static Set<Evidence> collectEvidence(Collection<Fact> facts) {
+    return facts.stream().map(Fact::toEvidence).collect(Collectors.toSet());
+  }
+
   /** Whether this is the revision that {@code item} cites, or a higher one of its record. */
   public boolean isRevisionOf(Evidence item) {
     return sourceId.equals(item.sourceId())
@@ -164,6 +171,49 @@ public record Fact(
 
   String getCodeKey() {
     return system + "|" + code.replace(".", "");
+  }
+
+  /** Hashes what an item of evidence shows, which names no patient. */
+  public int hashContent() {
+    return Objects.hash(
+        toEvidence(),
+        type,
+        system,
+        code,
+        number,
+        text,
+        unit,
+        comparator,
+        validFrom,
+        validFromEnd,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers);
+  }
+
+  Fact withCoding(String newSystem, String newCode) {
+    return new Fact(
+        sourceId,
+        patientId,
+        recordId,
+        revision,
+        status,
+        type,
+        newSystem,
+        newCode,
+        number,
+        text,
+        unit,
+        comparator,
+        validFrom,
+        validFromEnd,
+        validFromDay,
+        validToStart,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers);
   }
 
   Fact withValidFrom(long time) {

@@ -1,6 +1,5 @@
 package com.cireda.ledger.simulator.checker.rules;
 
-import com.cireda.ledger.simulator.checker.wire.Evidence;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,13 +24,9 @@ record Outcome(Truth truth, Supplier<Finding> finding) {
               .anyMatch(fact -> chart.getFacts().stream().anyMatch(fact::isVariantOf));
       return new Conclusion(
           severity,
-          toEvidence(supporting),
-          toEvidence(allContradicting),
+          Fact.collectEvidence(supporting),
+          Fact.collectEvidence(allContradicting),
           citesVariants ? Objects.hash(supporting, allContradicting) : 0);
-    }
-
-    private static Set<Evidence> toEvidence(Set<Fact> facts) {
-      return facts.stream().map(Fact::toEvidence).collect(Collectors.toSet());
     }
   }
 
