@@ -161,8 +161,8 @@ public final class Terminology {
   }
 
   /**
-   * A product code that now names another drug keeps its meaning for the retired packages, so each
-   * package of this release needs its own key.
+   * A known product code keeps its meaning for the retired packages, so each package of this
+   * release needs its own key.
    */
   private void mergePackages(Terminology earlier, SortedMap<Long, Composition> merged) {
     long packageKey = 0;
@@ -174,7 +174,7 @@ public final class Terminology {
       if (after == null) {
         continue;
       }
-      if (before != null && isOtherDrug(before, after)) {
+      if (before != null) {
         merged.put(productKey, before);
       }
       merged.put(
@@ -187,11 +187,6 @@ public final class Terminology {
   private Composition keepIngredients(long key, Composition imported) {
     Composition before = findByKey(key);
     return before != null && isProperPart(imported, before) ? before : imported;
-  }
-
-  private static boolean isOtherDrug(Composition before, Composition after) {
-    return !collectIngredients(after).containsAll(collectIngredients(before))
-        && !isProperPart(after, before);
   }
 
   public String getRelease() {

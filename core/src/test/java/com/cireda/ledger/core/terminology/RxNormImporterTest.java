@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RxNormImporterTest {
   private static final String CONCEPTS =
@@ -123,6 +124,24 @@ class RxNormImporterTest {
           .isNotNull()
           .isEqualTo(imported.findComposition(current));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"9||CUI|RO|4||CUI|has_dose_form", "2||CUI|RO|4||CUI|has_ingredient"})
+  void retiredPackageGainsNoRouteOrIngredientOfItsReusedProductCode(String addedRelation)
+      throws IOException {
+    files.put("RXNSAT.RRF", "4||||CUI||||NDC|RXNORM|01111222201|||\n");
+    Terminology earlier = Terminology.decode(importFiles());
+    files.put("RXNSAT.RRF", "4||||CUI||||NDC|RXNORM|01111222299|||\n");
+    files.merge("RXNREL.RRF", addedRelation + "|||RXNORM||||||\n", String::concat);
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    var retired = new Code(Code.NDC, "01111222201");
+    assertThat(merged.findComposition(retired))
+        .isEqualTo(earlier.findComposition(retired))
+        .isNotEqualTo(merged.findComposition(new Code(Code.NDC, "01111222299")));
   }
 
   @Test
