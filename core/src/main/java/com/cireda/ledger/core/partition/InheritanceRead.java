@@ -29,8 +29,10 @@ public record InheritanceRead(
   @Override
   public List<Row> execute(KeyValueReader reader) {
     var identifiers = new HashSet<>(source.getIdentifiersList());
-    Predicate<List<Fact>> citesMovedFact =
-        facts -> facts.stream().anyMatch(fact -> Timeline.isFrom(fact, identifiers));
+    // The survivor may hold, or later get, cited facts that an earlier split moved away.
+    boolean inheritsAll = source.getMerge() && engineVersion >= 3;
+    Predicate<List<Fact>> isInherited =
+        facts -> inheritsAll || facts.stream().anyMatch(fact -> Timeline.isFrom(fact, identifiers));
     var actions = new AppliedActions(engineVersion);
     // A split sends the holder's own actions to review at once, so only a merge passes them on.
     if (source.getMerge()) {
@@ -38,7 +40,7 @@ public record InheritanceRead(
           reader,
           source.getHolder(),
           systemTime,
-          version -> citesMovedFact.test(version.getSupportingList()));
+          version -> isInherited.test(version.getSupportingList()));
     }
     actions.addInherited(
         reader,
@@ -46,7 +48,7 @@ public record InheritanceRead(
         systemTime,
         action ->
             !action.getAction().getAction().getMemberId().equals(memberId)
-                && citesMovedFact.test(action.getSupportingList()));
+                && isInherited.test(action.getSupportingList()));
     return List.of(
         new Row(
             Keys.FIRST,

@@ -191,14 +191,7 @@ class ReviewScenarioTest {
             .filter(InheritanceRead.class::isInstance)
             .toList();
     List<List<Row>> expected = scenario.cluster.readReplicas(merge.position().index(), imports);
-    var split =
-        IdentityChange.newBuilder()
-            .setChangeId("split")
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId("survivor")
-            .setIntoMemberId("m");
-    split.addIdentifiersBuilder().setSourceId("clinic").setPatientId("m");
-    scenario.ledger.getIdentity().commitChange(ROOT, split.build());
+    splitMember("survivor", "m", "clinic");
 
     acceptAlerts();
 
@@ -208,18 +201,27 @@ class ReviewScenarioTest {
         .isEqualTo(expected);
   }
 
+  /** Each of {@code merges} is a member and its survivor. The split moves the facts to t. */
+  @ParameterizedTest
+  @ValueSource(strings = {"tm", "mt", "ms st", "ms ts", "ts ms"})
+  void retractionOpensAReviewAfterMergesRepairedASplit(String merges) {
+    acceptAlerts();
+    scenario.enrollMember("s");
+    splitMember("m", "t", "clinic");
+    for (String pair : merges.split(" ", -1)) {
+      commitMerge(pair.substring(0, 1), pair.substring(1));
+    }
+    resolveWithoutAsOf(scenario.ledger, readOpenReview().reviewId());
+
+    assertThat(sendAndReadNotices("m", EGFR + "retracted revision=2")).hasSize(1);
+    assertThat(scenario.listOpenReviews()).hasSize(1);
+  }
+
   @Test
   void openReviewShowsALaterSplit() {
     acceptAlerts();
     var _ = sendAndReadNotices("m", EGFR + "value=26 revision=2");
-    var split =
-        IdentityChange.newBuilder()
-            .setChangeId("split")
-            .setKind(IdentityChange.Kind.SPLIT)
-            .setFromMemberId("m")
-            .setIntoMemberId("other");
-    split.addIdentifiersBuilder().setSourceId("home").setPatientId("m");
-    scenario.ledger.getIdentity().commitChange(ROOT, split.build());
+    splitMember("m", "other", "home");
     var _ = sendAndReadNotices("m", EGFR + "value=27 revision=3");
 
     assertThat(scenario.listOpenReviews())
@@ -337,6 +339,10 @@ class ReviewScenarioTest {
 
   private void mergeMember(String memberId, String survivorId) {
     scenario.enrollMember(survivorId);
+    commitMerge(memberId, survivorId);
+  }
+
+  private void commitMerge(String memberId, String survivorId) {
     scenario
         .ledger
         .getIdentity()
@@ -347,6 +353,17 @@ class ReviewScenarioTest {
                 .setFromMemberId(memberId)
                 .setIntoMemberId(survivorId)
                 .build());
+  }
+
+  private void splitMember(String memberId, String targetId, String movedSourceId) {
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId(memberId)
+            .setIntoMemberId(targetId);
+    split.addIdentifiersBuilder().setSourceId(movedSourceId).setPatientId("m");
+    scenario.ledger.getIdentity().commitChange(ROOT, split.build());
   }
 
   private long acceptAlerts() {
