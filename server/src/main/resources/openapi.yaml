@@ -1323,6 +1323,8 @@ components:
         vitalStatus: {enum: [alive, deceased, unknown], description: "Unchanged if absent. Unknown withdraws only this source's own report of a death."}
         deceasedAt: {$ref: "#/components/schemas/TimeOrDate"}
         statedAt: {$ref: "#/components/schemas/TimeOrDate", description: "Orders a patient's statements; by default their arrival does."}
+        localTime: {type: boolean, description: "Whether statedAt was read in the source's time zone, so that it keeps its order if that changes."}
+        version: {type: integer, minimum: 0, description: "If not 0, rises with each statement, and orders two unless both have statedAt."}
         medicareNumber: {type: string}
         socialSecurityNumber: {type: string}
     PatientBatch:
@@ -1356,6 +1358,7 @@ components:
         otherPatientId: {$ref: "#/components/schemas/Id"}
         occurredAt: {$ref: "#/components/schemas/Time", description: At most a day ahead.}
         eventId: {type: string, description: "Tells a new event from a repeat of the same kind and occurredAt. If the opposite event came between them, a new id gets 409."}
+        localTime: {type: boolean, description: "Whether occurredAt was read in the source's time zone, so that it keeps its order if that changes."}
         enroll: {type: boolean}
     IdentityEventReply:
       type: object

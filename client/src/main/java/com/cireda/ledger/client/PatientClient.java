@@ -50,6 +50,18 @@ public final class PatientClient {
       Instant occurredAt,
       boolean enroll,
       String eventId) {
+    return sendIdentityEvent(kind, patientId, otherPatientId, occurredAt, enroll, eventId, false);
+  }
+
+  /** {@code isLocalTime} states that {@code occurredAt} was read in the source's time zone. */
+  public boolean sendIdentityEvent(
+      String kind,
+      String patientId,
+      String otherPatientId,
+      Instant occurredAt,
+      boolean enroll,
+      String eventId,
+      boolean isLocalTime) {
     return api.post(
             sourcePath + "/identity-events",
             Map.of(
@@ -61,6 +73,8 @@ public final class PatientClient {
                 otherPatientId,
                 "occurredAt",
                 occurredAt,
+                "localTime",
+                isLocalTime,
                 "eventId",
                 eventId,
                 "enroll",

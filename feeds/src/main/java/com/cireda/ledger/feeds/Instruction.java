@@ -14,8 +14,10 @@ public sealed interface Instruction {
    * A source's statement about two of its patient ids.
    *
    * @param eventSecond orders the statements about one pair, in seconds since the epoch
+   * @param isLocalTime whether that time was read in the source's time zone
    */
-  record IdentityEvent(Kind kind, String patientId, String otherPatientId, long eventSecond)
+  record IdentityEvent(
+      Kind kind, String patientId, String otherPatientId, long eventSecond, boolean isLocalTime)
       implements Instruction {
     /** MERGE and RENAME retire {@code otherPatientId}; only LINK can be undone by UNLINK. */
     public enum Kind {

@@ -154,6 +154,47 @@ class TimeZoneChangeTest {
         .contains(expectedTime);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "America/New_York, 010915, false, 0",
+    "America/Denver, 010915, false, 0",
+    "America/Denver, 010830, true, 1"
+  })
+  void theReversalOfADeathFollowsItsReport(
+      String zone, String reversalTime, boolean isDeceased, int itemCount) throws IOException {
+    String report = formatVitalStatus("010900", "202602010900|Y");
+    setTimeZone("clinic", FIRST_ZONE);
+    importMessages(List.of(report));
+    setTimeZone("clinic", zone);
+    importMessages(List.of(formatVitalStatus(reversalTime, "|N"), report));
+
+    assertThat(feed.readJson("/v1/members/@").hasNonNull("deceasedAt")).isEqualTo(isDeceased);
+    assertThat(feed.readQuarantine()).hasSize(itemCount);
+  }
+
+  private static String formatVitalStatus(String time, String fields) {
+    return RecordHistoryCase.formatSegments(
+        "MSH 1=^~\\& 6=202603" + time + " 8=ADT^A31 9=1 10=P / PID 3=@ 29=" + fields);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "America/New_York, 010915, false, 0",
+    "America/Denver, 010915, false, 0",
+    "America/Denver, 010830, true, 1"
+  })
+  void anUnlinkFollowsItsLink(String zone, String unlinkTime, boolean isMerged, int itemCount)
+      throws IOException {
+    String link = "010900 ADT^A24 a PID 3=%b";
+    setTimeZone("clinic", FIRST_ZONE);
+    RecordHistories.importRecords(feed, link);
+    setTimeZone("clinic", zone);
+    RecordHistories.importRecords(feed, unlinkTime + " ADT^A37 a PID 3=%b", link);
+
+    assertThat(feed.readJson("/v1/members/@b").hasNonNull("mergedInto")).isEqualTo(isMerged);
+    assertThat(feed.readQuarantine()).hasSize(itemCount);
+  }
+
   @Test
   void anAdjustmentFromAClockThatWasSetBackIsFlagged() throws IOException {
     setTimeZone("claims", FIRST_ZONE);

@@ -25,6 +25,18 @@ class VersionOrderTest {
     feed.admin.putSource(feed.sourceId, new Source("lab", null, "linked", zone));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPatientsHigherVersionIdWithoutATimeApplies(boolean isReversed) throws IOException {
+    List<String> versions =
+        List.of(
+            "{'resourceType':'Patient','id':'%a','meta':{'versionId':'1'},'deceasedBoolean':true}",
+            "{'resourceType':'Patient','id':'%a','meta':{'versionId':'2'}}");
+    importRecords(feed, (isReversed ? versions.reversed() : versions).toArray(String[]::new));
+
+    assertThat(feed.readJson("/v1/members/@a").hasNonNull("deceasedAt")).isFalse();
+  }
+
   @Test
   void onlyALocalTimeOfARepeatedHourIsMarked() throws IOException {
     setTimeZone("America/Chicago");

@@ -66,7 +66,11 @@ class ImportUpgradeTest {
             .isEqualTo(
                 sourceId.equals(STARTED_SOURCE_ID)
                     ? Map.of("deleting a duplicate allergy keeps the other", "a: pen 03-01; ?")
-                    : Map.of());
+                    // Until it is repeated, a stop that 0.1.0 stored may be a hold.
+                    : release.equals("0.1.0")
+                        ? Map.of(
+                            "an undated stop stands across releases", "a: drug 03-01 negated; ?")
+                        : Map.of());
         histories.importSteps(steps);
         assertThat(histories.findDifferences()).as("%s after a repeat", sourceId).isEmpty();
       }

@@ -56,24 +56,6 @@ class TwoUpgradesImportTest {
     assertThat(importCases(false, "open: a stored claim.*")).isEmpty();
   }
 
-  @Test
-  @KnownIssue("OB16")
-  void anUndatedRequestAfterAHoldIsFlagged() throws IOException {
-    assertThat(importCases(false, "open: an undated request.*")).isEmpty();
-  }
-
-  @Test
-  @KnownIssue("O2")
-  void aListFollowsADeletionWithAShiftedRevision() throws IOException {
-    assertThat(importCases(false, "open: a list restores.*")).isEmpty();
-  }
-
-  @Test
-  @KnownIssue("R21")
-  void aRepeatedDenialKeepsThePaidClaim() throws IOException {
-    assertThat(importCases(false, "open: a denial.*")).isEmpty();
-  }
-
   /** Returns the facts of the selected cases that do not have the expected ones. */
   private Map<String, String> importCases(boolean usesFrames, String titlePattern)
       throws IOException {

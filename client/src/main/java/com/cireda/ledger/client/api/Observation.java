@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,11 @@ public record Observation(
       @Nullable String prefix,
       @Nullable String localRecordTime,
       @Nullable Boolean localSentAt) {
+    @JsonIgnore
+    public boolean isLocal() {
+      return zone.equals("source");
+    }
+
     public Clock withPrefix(String prefix) {
       return new Clock(second, zone, prefix, localRecordTime, localSentAt);
     }

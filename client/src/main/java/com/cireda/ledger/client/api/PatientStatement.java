@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param purpose lookup, reference (the default) or update, which may correct the member
  * @param vitalStatus alive, deceased, or unknown, which withdraws the source's own report of a
  *     death
+ * @param localTime whether {@code statedAt} was read in the source's time zone
+ * @param version rises with each statement, and orders two unless both have {@code statedAt}
  */
 public record PatientStatement(
     String patientId,
@@ -22,7 +24,40 @@ public record PatientStatement(
     @Nullable String deceasedAt,
     @Nullable String statedAt,
     @Nullable String medicareNumber,
-    @Nullable String socialSecurityNumber) {
+    @Nullable String socialSecurityNumber,
+    @Nullable Boolean localTime,
+    @Nullable Long version) {
+  /** Creates a statement that only {@code statedAt} orders. */
+  public PatientStatement(
+      String patientId,
+      @Nullable String authority,
+      @Nullable List<PatientNumber> otherIds,
+      @Nullable String purpose,
+      @Nullable String name,
+      @Nullable String birthDate,
+      @Nullable String sex,
+      @Nullable String vitalStatus,
+      @Nullable String deceasedAt,
+      @Nullable String statedAt,
+      @Nullable String medicareNumber,
+      @Nullable String socialSecurityNumber) {
+    this(
+        patientId,
+        authority,
+        otherIds,
+        purpose,
+        name,
+        birthDate,
+        sex,
+        vitalStatus,
+        deceasedAt,
+        statedAt,
+        medicareNumber,
+        socialSecurityNumber,
+        null,
+        null);
+  }
+
   /** A patient id as it was sent, with its assigning authority. */
   public record PatientNumber(String patientId, @Nullable String authority) {}
 

@@ -83,6 +83,7 @@ public final class SourcePatients {
         .clearFieldUpdatedAt()
         .clearChangedAt()
         .clearFutureReceivedAt()
+        .clearOrder()
         .build();
   }
 

@@ -5,9 +5,21 @@ package com.cireda.ledger.core.patient;
  * pair.
  *
  * @param eventId tells a new event from a repeat of the same kind and time; may be empty
+ * @param isLocalTime whether {@code occurredAt} was read in the source's time zone
  */
 public record IdentityEvent(
-    Kind kind, String patientId, String otherPatientId, long occurredAt, String eventId) {
+    Kind kind,
+    String patientId,
+    String otherPatientId,
+    long occurredAt,
+    String eventId,
+    boolean isLocalTime) {
+  /** Creates an event whose time has its own offset. */
+  public IdentityEvent(
+      Kind kind, String patientId, String otherPatientId, long occurredAt, String eventId) {
+    this(kind, patientId, otherPatientId, occurredAt, eventId, false);
+  }
+
   /** MERGE and RENAME retire {@code otherPatientId}; only LINK can be undone by UNLINK. */
   public enum Kind {
     MERGE,

@@ -15,6 +15,8 @@ import java.util.OptionalLong;
  * @param statedAt the source's own time of the statement; without it, arrival orders statements
  * @param strongIds identifiers that are the same in every source, as {@link #formatStrongId} writes
  *     them
+ * @param isLocalTime whether {@code statedAt} was read in the source's time zone
+ * @param version if not 0, orders two statements unless both have {@code statedAt}
  */
 public record PatientStatement(
     List<Id> identifiers,
@@ -22,7 +24,20 @@ public record PatientStatement(
     Demographics demographics,
     VitalStatus vitalStatus,
     OptionalLong statedAt,
-    List<String> strongIds) {
+    List<String> strongIds,
+    boolean isLocalTime,
+    long version) {
+  /** Creates a statement that only {@code statedAt} orders. */
+  public PatientStatement(
+      List<Id> identifiers,
+      Purpose purpose,
+      Demographics demographics,
+      VitalStatus vitalStatus,
+      OptionalLong statedAt,
+      List<String> strongIds) {
+    this(identifiers, purpose, demographics, vitalStatus, statedAt, strongIds, false, 0);
+  }
+
   /** A patient number with its assigning authority, which may be empty. */
   public record Id(String value, String authority) {
     /** Returns the patient id that it takes when another authority has the plain number. */

@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.feeds.Times;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +32,7 @@ final class PatientBinding {
   PatientStatement readStatement(
       List<String> row, String patientId, boolean updates, Cell revisedAt) {
     String deathTime = dates.findTime(deceasedAt, row);
+    String statedAt = updates || deathTime != null ? dates.findTime(revisedAt, row) : null;
     return new PatientStatement(
         patientId,
         null,
@@ -44,9 +46,11 @@ final class PatientBinding {
         readSex(row),
         updates && deathTime == null && deceasedAt.index() >= 0 ? "unknown" : null,
         deathTime,
-        updates || deathTime != null ? dates.findTime(revisedAt, row) : null,
+        statedAt,
         medicareNumber.readValue(row),
-        socialSecurityNumber.readValue(row));
+        socialSecurityNumber.readValue(row),
+        statedAt != null && !Times.isPartialDate(statedAt) && dates.isLocal(revisedAt, row),
+        null);
   }
 
   /** A value that is read as unknown would switch off the check against the member's sex. */

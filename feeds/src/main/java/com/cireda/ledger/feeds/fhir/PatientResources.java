@@ -44,7 +44,9 @@ final class PatientResources {
                 ResourceFacts.findTime(patient.getMeta().getLastUpdatedElement()),
                 findIdentifier(
                     patient, "MC", ".*/us-(mbi|medicare)|urn:oid:2.16.840.1.113883.4.927"),
-                findIdentifier(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1"))));
+                findIdentifier(patient, "SS", ".*/us-ssn|urn:oid:2.16.840.1.113883.4.1"),
+                null,
+                ResourceFacts.readCounter(patient))));
     for (Patient.PatientLinkComponent link : patient.getLink()) {
       boolean survives = link.getType() == Patient.LinkType.REPLACES;
       if (survives || link.getType() == Patient.LinkType.REPLACEDBY) {
@@ -54,7 +56,8 @@ final class PatientResources {
                 Instruction.IdentityEvent.Kind.MERGE,
                 survives ? patientId : otherId,
                 survives ? otherId : patientId,
-                0));
+                0,
+                false));
       }
     }
   }

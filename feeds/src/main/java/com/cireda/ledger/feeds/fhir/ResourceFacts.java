@@ -88,8 +88,14 @@ final class ResourceFacts {
     return time == null ? getCounter() : Instant.parse(time).toEpochMilli();
   }
 
-  /** A versionId is opaque, but where it is a counter it orders versions. */
   private long getCounter() {
+    return readCounter(resource);
+  }
+
+  /**
+   * A versionId is opaque, but where it is a counter it orders versions. Returns 0 for any other.
+   */
+  static long readCounter(Resource resource) {
     String versionId = String.valueOf(resource.getMeta().getVersionId());
     return versionId.matches("\\d{1,9}") ? Long.parseLong(versionId) : 0;
   }

@@ -6,6 +6,7 @@ import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent;
 import com.cireda.ledger.feeds.Instruction.IdentityEvent.Kind;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.Times;
 import com.cireda.ledger.feeds.Translation;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +147,8 @@ final class IdentitySegments {
     } else if (patient.isNull(29) || patient.isNull(30)) {
       vitalStatus = "alive";
     }
+    String statedAt =
+        updates || vitalStatus != null ? context.findRecordedTime().orElse(null) : null;
     context.translation.addInstruction(
         new Instruction.Patient(
             new PatientStatement(
@@ -158,10 +161,14 @@ final class IdentitySegments {
                 SEXES.get(patient.getCode(8)),
                 vitalStatus,
                 deceasedAt,
-                updates || vitalStatus != null ? context.findRecordedTime().orElse(null) : null,
+                statedAt,
                 toNullable(findId(patient, "MC")),
                 toNullable(
-                    MessageContext.getFirstNonEmpty(findId(patient, "SS"), patient.getText(19))))));
+                    MessageContext.getFirstNonEmpty(findId(patient, "SS"), patient.getText(19))),
+                statedAt != null
+                    && !Times.isPartialDate(statedAt)
+                    && context.createRecordedClock().isLocal(),
+                null)));
   }
 
   /** Links pair two PID segments. Merges and changes pair each PID with the MRG that follows it. */
@@ -189,7 +196,8 @@ final class IdentitySegments {
               kind,
               context.translation.resolvePatientId(readNumber(pairs.get(index))),
               context.translation.resolvePatientId(readNumber(other)),
-              context.toSecond(context.getRecordedTime())));
+              context.toSecond(context.getRecordedTime()),
+              context.createRecordedClock().isLocal()));
     }
   }
 

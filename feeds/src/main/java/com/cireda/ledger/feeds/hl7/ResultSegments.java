@@ -200,7 +200,7 @@ final class ResultSegments {
     String localTime =
         context.hasSegment("OBR") || !result.getText(14).isEmpty()
             ? findTimeField(result, following).map(this::findLocalTime).orElse(null)
-            : clock.zone().equals("source") ? context.getRecordedTime() : null;
+            : clock.isLocal() ? context.getRecordedTime() : null;
     context.addFact(
         fact.clock(clock.withLocalRecordTime(localTime)),
         getRevision(status),

@@ -161,7 +161,8 @@ final class Loader {
                     event.otherPatientId(),
                     Instant.ofEpochSecond(event.eventSecond()),
                     options.enroll(),
-                    LoadItem.computeDigest(item.record().content().get()));
+                    LoadItem.computeDigest(item.record().content().get()),
+                    event.isLocalTime());
         counts.identityChangeCount += changed ? 1 : 0;
       } catch (ApiException e) {
         if (!SourceSession.isRefusal(e)) {

@@ -42,7 +42,7 @@ final class MergedIds {
               .append(unindexedIds.contains(id) ? unindexedIds : List.of())
               .filter(indexesByRemainingId::containsKey)
               .toSortedList(Comparator.comparing(indexesByRemainingId::get))) {
-        if (PatientPairs.isMerged(pairs.getPair(id, otherId), eventSecond)
+        if (pairs.isMerged(pairs.getPair(id, otherId), eventSecond)
             && indexesByRemainingId.remove(otherId) != null) {
           mergedIds.add(otherId);
         }

@@ -8,7 +8,9 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.records.SourceZones;
 import com.cireda.ledger.core.storage.Keys;
+import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -58,22 +60,18 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
         && pair.getEventsList().getLast().getKind() != PatientPair.Kind.UNLINK;
   }
 
-  static boolean isMerged(PatientPair pair, long eventSecond) {
+  boolean isMerged(PatientPair pair, long eventSecond) {
     return isJoined(pair)
         && pair.hasMergedAt()
         && pair.getLinkChangeId().isEmpty()
-        && TimeUnit.MICROSECONDS.toSeconds(pair.getFirstMergedAt()) <= eventSecond;
+        && (eventSecond == Long.MAX_VALUE
+            || truncateToSecond(pair.getFirstMergedAt())
+                <= convertTime(pair, TimeUnit.SECONDS.toMicros(eventSecond)));
   }
 
   /** Names the pair, the event's second and its kind. */
   String createChangeId(PatientPair pair, IdentityEvent event) {
-    String baseId =
-        String.format(
-            Locale.ROOT,
-            "%s%012d-%s",
-            formatChangePrefix(pair.getPairId()),
-            Math.max(0, TimeUnit.MICROSECONDS.toSeconds(event.occurredAt())),
-            event.kind());
+    String baseId = formatChangeId(pair, event);
     String changeId = baseId;
     for (int number = 2; getDirectory().getChange(changeId, snapshot.asOf()) != null; number++) {
       changeId = baseId + "-" + number;
@@ -81,8 +79,50 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     return changeId;
   }
 
+  private String formatChangeId(PatientPair pair, IdentityEvent event) {
+    return String.format(
+        Locale.ROOT,
+        "%s%012d-%s",
+        formatChangePrefix(pair.getPairId()),
+        Math.max(0, TimeUnit.MICROSECONDS.toSeconds(convertTime(pair, event.occurredAt()))),
+        event.kind());
+  }
+
+  /**
+   * A pair keeps the zone of its first event, so that a change of the source's zone reorders
+   * nothing.
+   */
+  private PatientPair assignTimeZone(PatientPair pair, IdentityEvent event) {
+    if (pair.hasTimeZone()) {
+      return pair;
+    }
+    var zones = new SourceZones(snapshot, sourceId);
+    ZoneId zone = pair.getEventsCount() == 0 ? zones.getPresentZone() : zones.findZoneAtUpgrade();
+    return pair.toBuilder().setTimeZone(event.isLocalTime() ? zone.getId() : "").build();
+  }
+
+  private long convertTime(PatientPair pair, long time) {
+    return pair.getTimeZone().isEmpty()
+        ? time
+        : new SourceZones(snapshot, sourceId).convertTime(time, ZoneId.of(pair.getTimeZone()));
+  }
+
+  /**
+   * Refuses a new event whose local {@code time} is outdated, unless the sender's clock was set
+   * back.
+   */
+  private void requireOutdatedAsInstant(PatientPair pair, IdentityEvent event, long time) {
+    if (time == convertTime(pair, event.occurredAt())
+        && event.occurredAt() >= pair.getOccurredAt()
+        && isJoined(pair) == (event.kind() == IdentityEvent.Kind.UNLINK)
+        && getDirectory().getChange(formatChangeId(pair, event), snapshot.asOf()) == null) {
+      throw createRefusal(
+          "the source's time zone has changed, so an earlier event may be the later one");
+    }
+  }
+
   Update addEvent(IdentityEvent event) {
-    PatientPair pair = getPair(event.patientId(), event.otherPatientId());
+    PatientPair pair = assignTimeZone(getPair(event.patientId(), event.otherPatientId()), event);
     long time = alignWithFirstRelease(pair, event);
     if (pair.getIsTruncated() && truncateToSecond(time) == pair.getOccurredAt()) {
       time = pair.getOccurredAt();
@@ -106,10 +146,11 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
       updated.setMergedAt(time).clearLinkChangeId();
     }
     if (pair.getEventsCount() == 0 || time > pair.getOccurredAt()) {
-      requirePossibleTime(time);
+      requirePossibleTime(event.occurredAt());
       updated.setOccurredAt(time).clearIsTruncated().clearEvents();
     } else if (time < pair.getOccurredAt()) {
       requireOutdated(pair, time, isMerge);
+      requireOutdatedAsInstant(pair, event, time);
       return new Update(updated.build(), false);
     } else if (!isMerge && isRepeat(pair, added)) {
       // A resend with a new id must still be known after the opposite event.
@@ -130,9 +171,10 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     if (pair.getEventsCount() == 0) {
       return event.occurredAt();
     }
+    long occurredAt = convertTime(pair, event.occurredAt());
     long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(2);
     String prefix = formatChangePrefix(pair.getPairId());
-    long time = truncateToSecond(event.occurredAt());
+    long time = truncateToSecond(occurredAt);
     return getDirectory()
         .listChanges(prefix, "", Math.min(snapshot.asOf(), upgradeTime - 1), 64)
         .stream()
@@ -143,7 +185,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
             Math.abs(stored - time) <= MAX_OFFSET_MICROS
                 && (stored - time) % OFFSET_STEP_MICROS == 0)
         .min(Comparator.comparingLong(stored -> Math.abs(stored - time)))
-        .orElse(event.occurredAt());
+        .orElse(occurredAt);
   }
 
   /** Events of one time apply in their order of arrival, each kind once. */

@@ -16,6 +16,7 @@ import com.cireda.ledger.core.patient.UpdateTimes;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.records.SourceZones;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -206,9 +207,12 @@ final class PatientPlan {
 
   /** {@code member} is the one that the patient has or is about to have. */
   private PatientOutcome reconcileStatement(
-      PatientStatement statement, String patientId, @Nullable Member member) {
+      PatientStatement sent, String patientId, @Nullable Member member) {
     Identifier identifier = toIdentifier(patientId);
     SourcePatient.Builder known = getPatient(patientId).toBuilder().setIdentifier(identifier);
+    var order =
+        new StatementOrder(new SourceZones(snapshot, identifier.getSourceId()), known, sent);
+    PatientStatement statement = order.alignStatement();
     Optional<String> authorityConflict =
         AuthorityCheck.verifyAuthority(statement, known, options.confirm());
     if (authorityConflict.isPresent()) {
@@ -259,7 +263,8 @@ final class PatientPlan {
           Status.CONTRADICTED,
           describeContradiction(statement, patientId, fields.get()));
     }
-    Optional<String> orderError = reconciliation.findOrderError(snapshot.asOf());
+    Optional<String> orderError =
+        reconciliation.findOrderError(snapshot.asOf()).or(order::findOrderError);
     if (orderError.isPresent() && !options.confirm()) {
       return new PatientOutcome(
           patientId,
@@ -284,6 +289,7 @@ final class PatientPlan {
             && reconciliation.hasLatestVitalStatus()
             && reconciliation.isOwnDeath();
     boolean disputesDeath = reconciliation.applyStatement(snapshot.asOf());
+    order.recordStatement();
     Optional<String> dateError =
         LifeDates.findError(statement.demographics(), snapshot.asOf())
             .or(() -> LifeDates.findNewError(stored, demographics, snapshot.asOf()));

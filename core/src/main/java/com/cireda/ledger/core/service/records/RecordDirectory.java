@@ -97,7 +97,7 @@ public final class RecordDirectory {
     List<Fact> facts = releases.adoptRecordIds(releases.convertEarlierRevisions(rows), entries);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
     facts = releases.withdrawUnqualified(facts, entries);
-    facts = zoneChanges.alignRows(facts);
+    facts = releases.expandListRetractions(zoneChanges.alignRows(facts), entries);
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
     facts = zoneChanges.compareWithStored(facts, proposal);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);

@@ -13,6 +13,7 @@ import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -153,6 +154,11 @@ final class RecordVersions {
       return;
     }
     LatestVersion current = findLatest(sent);
+    if (filing.getRestatementRevision() != 0
+        && current.getSentRevision() != current.getStoredRevision()) {
+      // Restatements reads the sent revision from the entry.
+      setLatest(current);
+    }
 
     Fact row =
         removeKnownReissue(
@@ -167,6 +173,7 @@ final class RecordVersions {
       case NEWER -> {
         checkFutureChange(sent);
         checkRestart(sent);
+        checkRepeatedRefusal(sent, current);
         addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
       }
       case SAME -> addSame(row, current);
@@ -213,6 +220,27 @@ final class RecordVersions {
           sent,
           List.of(),
           "was sent again without a start after it ended, and is effective again. If it is a resend, send its end; then resolve this item",
+          proposal);
+    }
+  }
+
+  /**
+   * Earlier releases stored an undated claim alike whether it was paid or denied. After a paid
+   * version that this release has read, a denial is therefore a new version or the repeat of the
+   * stored one.
+   */
+  private void checkRepeatedRefusal(Fact sent, LatestVersion current) {
+    if (!isActive(sent)
+        && sent.getFiling().getTieTo() != 0
+        && !sent.getGroupPrefix().isEmpty()
+        && current.hasOrder()
+        && releases.hasUpgraded()
+        && listRevisions().stream().allMatch(RecordContents::isActive)
+        && listRevisions().stream().anyMatch(releases::isFromEarlierRelease)) {
+      RecordConflicts.proposeQuarantine(
+          sent,
+          listRevisions(),
+          "is withdrawn by a denial without a time, which may be older than the paid version. If it was paid, send it with meta.lastUpdated; then resolve this item",
           proposal);
     }
   }
@@ -592,9 +620,17 @@ final class RecordVersions {
     if (latest != null && stored.getRevision() == latest.getStoredRevision()) {
       return latest.getSentRevision();
     }
-    return getShift(row) != 0 && releases.isFromFirstRelease(stored)
-        ? stored.getRevision() - getShift(row)
-        : stored.getRevision();
+    if (getShift(row) == 0 || !releases.isFromFirstRelease(stored)) {
+      return stored.getRevision();
+    }
+    // The revision of a list item falls by 1 per second. Its restatement, like a change, has the
+    // usual scale.
+    long restatementRevision = row.getFiling().getRestatementRevision();
+    boolean hasOtherScale =
+        restatementRevision != 0
+            && stored.getRevision() > LongMath.mean(row.getRevision(), restatementRevision);
+    return stored.getRevision()
+        - getShift(row) * (hasOtherScale ? -SourceZones.REVISIONS_PER_SECOND : 1);
   }
 
   /** Returns what release 0.1.0 added to the revisions of the row's source. */

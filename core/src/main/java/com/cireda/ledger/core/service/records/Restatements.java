@@ -3,7 +3,9 @@ package com.cireda.ledger.core.service.records;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.LatestVersion;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,16 +51,44 @@ final class Restatements {
       long retractionRevision = entry.getReissues().getRetractionRevision();
       long revision = entry.getRestatement().getRevision();
       if (highestRevision <= retractionRevision
-          ? revision > retractionRevision
+          ? revision > getSentRevision(entry, retractionRevision)
           // The revision just below is that of a change in the same message.
           : entry.hasLatest()
-              && revision - 1 > highestRevision
+              && revision - 1 > getSentRevision(entry, highestRevision)
               && finder.listVariants(recordId, highestRevision).stream()
                   .noneMatch(effective -> isRepeat(entry, effective))) {
         due.add(entry.getRestatement());
       }
     });
-    return due;
+    return due.stream().map(statement -> raiseRevision(statement, entries)).toList();
+  }
+
+  /** Release 0.1.0 may have stored an earlier change above {@code statement}. */
+  private static Fact raiseRevision(Fact statement, RecordEntries entries) {
+    RecordHolders entry = entries.getEntry(statement.getRecordId());
+    long highestRevision = RecordEntries.findHighestRevision(entry).orElse(0);
+    if (statement.getRevision() > highestRevision) {
+      return statement;
+    }
+    long revision = LongMath.saturatedAdd(highestRevision, 1);
+    entries.putEntry(
+        statement.getRecordId(),
+        entry.toBuilder()
+            .setLatest(
+                LatestVersion.newBuilder()
+                    .setStoredRevision(revision)
+                    .setSentRevision(statement.getRevision())
+                    .setRenumbered(true))
+            .build());
+    return statement.toBuilder().setRevision(revision).build();
+  }
+
+  private static long getSentRevision(RecordHolders entry, long storedRevision) {
+    LatestVersion latest = entry.getLatest();
+    // A version with a range of incomparable revisions may be later than its sent revision says.
+    return latest.getStoredRevision() == storedRevision && latest.getOrder().getTo() == 0
+        ? latest.getSentRevision()
+        : storedRevision;
   }
 
   private static boolean isRepeat(RecordHolders entry, Fact effective) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * revision.
  */
 final class RevisionTies {
+  private static final long FIRST_RELEASE_ENDING_REVISION = 2;
   private static final Comparator<Fact> PRECEDENCE =
       Comparator.comparingLong(Fact::getRevision).thenComparing(RecordContents::isActive);
 
@@ -181,7 +182,12 @@ final class RevisionTies {
       UnaryOperator<List<Fact>> readRevisions,
       EarlierReleases releases,
       Proposal proposal) {
-    if (facts.stream().noneMatch(RevisionTies::hasTie)) {
+    Predicate<Fact> mayRepeatEnding =
+        row ->
+            row.getNegated()
+                && row.getFiling().getOrder().getTo() != 0
+                && releases.hasFirstReleaseData();
+    if (facts.stream().noneMatch(mayRepeatEnding.or(RevisionTies::hasTie))) {
       return facts;
     }
     Map<String, List<Fact>> contested =
@@ -192,11 +198,12 @@ final class RevisionTies {
         .values()
         .removeIf(rows ->
             rows.stream()
-                .noneMatch(row ->
-                    hasTie(row)
-                        && (rows.size() > 1
-                            || row.getFiling().getReplayedAt() != 0
-                            || isContested.test(row))));
+                .noneMatch(
+                    mayRepeatEnding.or(row ->
+                        hasTie(row)
+                            && (rows.size() > 1
+                                || row.getFiling().getReplayedAt() != 0
+                                || isContested.test(row)))));
     Map<String, List<Fact>> stored =
         readRevisions.apply(contested.values().stream().map(List::getFirst).toList()).stream()
             .collect(Collectors.groupingBy(getKey));
@@ -235,10 +242,15 @@ final class RevisionTies {
           "was replayed, and may have overridden a row that followed it with the same time. Import the record's rows again in their order, or check it; then resolve this item",
           proposal);
     }
-    OptionalLong revision =
-        latest != null && isTied(row, latest.getRevision())
-            ? chooseRevision(row, latest)
-            : OptionalLong.of(row.getRevision());
+    OptionalLong revision = OptionalLong.of(row.getRevision());
+    if (latest != null && row.getNegated() && mayBeHold(latest)) {
+      // The repeat tells whether it is a hold, and that an active version before it was a repeat
+      // too.
+      RecordConflicts.proposeResolution(formatItemId(row, latest), row, proposal);
+      revision = OptionalLong.of(Math.max(row.getRevision(), latest.getRevision() + 1));
+    } else if (latest != null && isTied(row, latest.getRevision())) {
+      revision = chooseRevision(row, latest);
+    }
     revision.ifPresent(value -> addRevision(row.toBuilder().setRevision(value).build()));
     return revision;
   }
@@ -281,7 +293,7 @@ final class RevisionTies {
         && (current.getNegated() || !isActive(current))
         && row.getFiling().hasOrder()
         && releases.isFromFirstRelease(current)) {
-      if (wasActive && !isRepeat) {
+      if ((wasActive && !isRepeat) || mayBeHold(current)) {
         proposeQuarantine(row, current);
       }
       return OptionalLong.empty();
@@ -310,10 +322,7 @@ final class RevisionTies {
     Fact active = isActive(row) ? row : current;
     RecordConflicts.proposeItem(
         RecordConflicts.createItem(
-            "tie-"
-                + Long.toHexString(ClaimKeys.hashRecord(active.getPatientId(), row.getRecordId()))
-                + "-"
-                + current.getRevision(),
+            formatItemId(active, current),
             row.toBuilder().setPatientId(active.getPatientId()).build(),
             List.of(active),
             "record '"
@@ -324,6 +333,24 @@ final class RevisionTies {
                 + ", with no time that tells a change from a resend. Send a change with a later time; for a resend, resolve this item"),
         row,
         proposal);
+  }
+
+  private static String formatItemId(Fact active, Fact current) {
+    return "tie-"
+        + Long.toHexString(ClaimKeys.hashRecord(active.getPatientId(), active.getRecordId()))
+        + "-"
+        + current.getRevision();
+  }
+
+  /**
+   * Release 0.1.0 stored the undated hold of a medication exactly like its stop, which is final.
+   */
+  private boolean mayBeHold(Fact current) {
+    return current.getNegated()
+        && current.getRevision() == FIRST_RELEASE_ENDING_REVISION
+        && (current.getType() == Fact.Type.MEDICATION_ORDER
+            || current.getType() == Fact.Type.MEDICATION_STATEMENT)
+        && releases.isFromFirstRelease(current);
   }
 
   private static boolean isContested(Fact row, RecordEntries entries) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * The time zones in which a source's local times are read, and were read when its facts arrived.
  */
-final class SourceZones {
+public final class SourceZones {
   static final int REVISIONS_PER_SECOND = 4;
 
   private final Environments environments;
@@ -28,7 +28,7 @@ final class SourceZones {
   private final List<ZoneId> earlierZones;
   private final Map<Long, ZoneId> zonesBySystemTime = new HashMap<>();
 
-  SourceZones(Snapshot snapshot, String sourceId) {
+  public SourceZones(Snapshot snapshot, String sourceId) {
     this.sourceId = sourceId;
     environments = snapshot.catalog().getEnvironments();
     Source source = snapshot.getSource(sourceId);
@@ -41,12 +41,17 @@ final class SourceZones {
     return !earlierZones.isEmpty();
   }
 
-  ZoneId getPresentZone() {
+  public ZoneId getPresentZone() {
     return presentZone;
   }
 
   List<ZoneId> getEarlierZones() {
     return earlierZones;
+  }
+
+  /** Returns the zone that the source had when release 0.3.0 took over. */
+  public ZoneId findZoneAtUpgrade() {
+    return findZone(environments.findEngineStartTime(3) - 1);
   }
 
   ZoneId findZone(long systemTime) {
@@ -63,17 +68,28 @@ final class SourceZones {
    * Returns what reading the local time of the row's clock in {@code zone} adds to its revision.
    */
   long computeRevisionShift(Fact row, ZoneId zone) {
-    return computeShiftSeconds(row.getFiling().getClock().getSecond(), zone) * REVISIONS_PER_SECOND;
+    long time = TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond());
+    return TimeUnit.MICROSECONDS.toSeconds(convertTime(time, zone) - time) * REVISIONS_PER_SECOND;
   }
 
   /**
    * Returns the instant in {@code zone} of the local time that {@code time} has in the present
    * zone.
    */
-  long convertTime(long time, ZoneId zone) {
+  public long convertTime(long time, ZoneId zone) {
+    return convertTime(time, presentZone, zone);
+  }
+
+  /**
+   * Returns the instant in {@code toZone} of the local time that {@code time} has in {@code
+   * fromZone}.
+   */
+  public static long convertTime(long time, ZoneId fromZone, ZoneId toZone) {
+    long second = TimeUnit.MICROSECONDS.toSeconds(time);
     return time
         + TimeUnit.SECONDS.toMicros(
-            computeShiftSeconds(TimeUnit.MICROSECONDS.toSeconds(time), zone));
+            Instant.ofEpochSecond(second).atZone(fromZone).withZoneSameLocal(toZone).toEpochSecond()
+                - second);
   }
 
   /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
@@ -118,10 +134,5 @@ final class SourceZones {
 
   private static ZoneId parseZone(String id) {
     return ZoneId.of(id.isEmpty() ? "UTC" : id);
-  }
-
-  private long computeShiftSeconds(long second, ZoneId zone) {
-    return Instant.ofEpochSecond(second).atZone(presentZone).withZoneSameLocal(zone).toEpochSecond()
-        - second;
   }
 }

@@ -60,7 +60,9 @@ public final class PatientJson {
                     .find(type, Texts::checkLabel)
                     .flatMap(value -> PatientStatement.formatStrongId(type, value))
                     .stream())
-            .toList());
+            .toList(),
+        fields.getFlag("localTime"),
+        fields.findLong("version", 0, Long.MAX_VALUE).orElse(0L));
   }
 
   public static IdentityEvent readEvent(JsonFields fields) {
@@ -69,7 +71,8 @@ public final class PatientJson {
         fields.getIdentifier("patientId"),
         fields.getIdentifier("otherPatientId"),
         fields.get("occurredAt", Times::parseTime),
-        fields.find("eventId", Texts::checkLabel).orElse(""));
+        fields.find("eventId", Texts::checkLabel).orElse(""),
+        fields.getFlag("localTime"));
   }
 
   public static void writeOutcome(JsonWriter json, PatientOutcome outcome) throws IOException {
