@@ -63,6 +63,9 @@ final class ReferenceModel {
   /** The same, less what it had from members merged into it. */
   private final Map<MemberModel, Set<Identifier>> ownIdentifiers = new HashMap<>();
 
+  /** Those that a merge moved last. */
+  private final Set<Identifier> mergedIdentifiers = new HashSet<>();
+
   /** A split's new target: its identifiers, and the own ones of each member then merged away. */
   private record Creation(List<Identifier> identifiers, Map<MemberModel, Set<Identifier>> own) {}
 
@@ -200,12 +203,18 @@ final class ReferenceModel {
         }
       });
       own.addAll(Sets.intersection(findInheritedIdentifiers(from), Set.copyOf(moved)));
+      if (!mergedIdentifiers.containsAll(own)) {
+        own.removeAll(mergedIdentifiers);
+      }
+      mergedIdentifiers.addAll(moved);
       ownIdentifiersAtMerge.put(
           from,
           Map.copyOf(
               Maps.filterKeys(ownIdentifiers, member -> listMergeChain(member).getLast() == from)));
       ownIdentifiers.put(from, own);
       broughtIdentifiers.put(from, Set.copyOf(moved));
+    } else {
+      moved.forEach(mergedIdentifiers::remove);
     }
     from.identityVersion++;
     into.identityVersion++;
