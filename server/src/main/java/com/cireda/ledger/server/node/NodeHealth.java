@@ -75,6 +75,10 @@ final class NodeHealth {
     return checksTokens;
   }
 
+  boolean acceptsOperations() {
+    return started && checksTokens && isMember();
+  }
+
   boolean hasStarted() {
     return started;
   }
@@ -101,7 +105,7 @@ final class NodeHealth {
             && replicas.isReceivingEntries()
             && !isCutOff()
             && SecretAgreement.isInForce(secretFingerprint, replicas.getTopology(), reports);
-    ready = started && checksTokens && isMember() && listClusterWaitReasons().isEmpty();
+    ready = acceptsOperations() && listClusterWaitReasons().isEmpty();
     if (ready != wasReady) {
       LOG.info("Node {} is {}", nodeId, ready ? "ready" : "not ready");
     }

@@ -297,6 +297,11 @@ final class NodeServices implements NodeRuntime {
   }
 
   @Override
+  public boolean acceptsOperations() {
+    return health.acceptsOperations();
+  }
+
+  @Override
   public boolean canCheckTokens() {
     return health.canCheckTokens();
   }

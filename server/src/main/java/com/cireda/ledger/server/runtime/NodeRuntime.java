@@ -25,6 +25,9 @@ public interface NodeRuntime {
   /** Whether the node is a member, has caught up and still receives the log. Does not block. */
   boolean isReady();
 
+  /** Whether the node is ready, or would be if the log were not full. Does not block. */
+  boolean acceptsOperations();
+
   /** Whether the catalog follows the log and the node's secret is in force. Does not block. */
   boolean canCheckTokens();
 

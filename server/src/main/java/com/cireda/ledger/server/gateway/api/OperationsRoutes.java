@@ -33,15 +33,32 @@ public final class OperationsRoutes {
 
   public List<Route> getRoutes() {
     return List.of(
-        Route.of(HttpMethod.PUT, NODE_PATH, Access.ADMIN, this::addNode),
-        Route.of(HttpMethod.DELETE, NODE_PATH, Access.ADMIN, this::removeNode),
-        Route.post(NODE_PATH + "/drain", Access.ADMIN, this::drainNode),
+        allowWithFullLog(Route.of(HttpMethod.PUT, NODE_PATH, Access.ADMIN, this::addNode)),
+        allowWithFullLog(Route.of(HttpMethod.DELETE, NODE_PATH, Access.ADMIN, this::removeNode)),
+        allowWithFullLog(Route.post(NODE_PATH + "/drain", Access.ADMIN, this::drainNode)),
         Route.post("/v1/admin/growth", Access.ADMIN, _ -> prepareGrowth()),
         // A node that needs this is not ready.
         Route.post("/v1/admin/vouch", Access.ADMIN, _ -> vouchForDisk())
             .withPriority(Priority.STATUS),
-        Route.of(HttpMethod.PUT, BACKUP_PATH, Access.ADMIN, this::startBackup),
-        Route.get(BACKUP_PATH, Access.ADMIN, this::getBackup));
+        allowWithFullLog(Route.of(HttpMethod.PUT, BACKUP_PATH, Access.ADMIN, this::startBackup)),
+        allowWithFullLog(Route.get(BACKUP_PATH, Access.ADMIN, this::getBackup)));
+  }
+
+  /** With a full log no node is ready, and a change of nodes may be what ends that state. */
+  private Route allowWithFullLog(Route route) {
+    return new Route(
+        route.method(),
+        route.path(),
+        route.access(),
+        route.priority(),
+        route.maxBodyBytes(),
+        /* needsReadyNode= */ false,
+        request -> {
+          if (!runtime.acceptsOperations()) {
+            throw Problem.NOT_READY.toException("This node is not ready; GET /v1/status says why");
+          }
+          return route.handler().handle(request);
+        });
   }
 
   private Reply addNode(Request request) {
