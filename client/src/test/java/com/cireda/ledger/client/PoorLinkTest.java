@@ -1,6 +1,7 @@
 package com.cireda.ledger.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Action;
 import com.cireda.ledger.client.api.MemberPackage;
@@ -11,6 +12,7 @@ import com.cireda.ledger.client.transport.Attempt;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.cireda.ledger.client.transport.TransportOptions;
+import com.cireda.ledger.client.transport.UnavailableException;
 import com.cireda.ledger.testing.LossyProxy;
 import com.cireda.ledger.testing.Throttle;
 import java.io.IOException;
@@ -163,6 +165,18 @@ class PoorLinkTest {
     try (var transport = new Transport(options.withGateways(List.of(gateway)))) {
       assertThat(transport.execute(Request.of("POST", "/", null, List.of())).status())
           .isEqualTo(200);
+    }
+  }
+
+  @Test
+  void advisesSplittingAnUploadThatTheGatewayAlwaysFindsStalled() throws Exception {
+    URI gateway =
+        stubs.startGateway((request, _) -> request.response().setStatusCode(408).end("{}"));
+    try (var transport = new Transport(options.withGateways(List.of(gateway)))) {
+      assertThatThrownBy(() ->
+              transport.execute(Request.of("POST", "/", null, List.of()).withSplittable(true)))
+          .isInstanceOfSatisfying(
+              UnavailableException.class, failure -> assertThat(failure.isSplitAdvised()).isTrue());
     }
   }
 

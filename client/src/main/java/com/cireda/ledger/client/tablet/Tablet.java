@@ -262,7 +262,7 @@ public final class Tablet {
       batchLimit.recordFailure(batch);
       return Progress.PARTIAL;
     } catch (ApiException e) {
-      if ((e.getStatus() == 408 || e.getStatus() == 413) && batch.actions().size() > 1) {
+      if (e.getStatus() == 413 && batch.actions().size() > 1) {
         batchLimit.recordFailure(batch);
         return Progress.PARTIAL;
       }

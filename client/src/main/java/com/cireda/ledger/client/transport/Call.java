@@ -270,7 +270,7 @@ final class Call {
     if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
       failRequest("the outcome is unknown and the request is not idempotent", false);
     }
-    if (request.splittable() && wasUploading && reply == null) {
+    if (request.splittable() && (reply == null ? wasUploading : reply.status() == 408)) {
       lostConnectionCount++;
       boolean isStalled =
           attempt.failure() instanceof TimeoutException
