@@ -24,6 +24,10 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | CDS feedback with an unknown member | Test | Bug `cds-feedback-unknown-member` |
 | The Java tablet's files have no checksum | Test | Bug LA20 |
 | A browser that must trust a restored cluster's new authority | Test | Decisions wait, and arrive once each after it trusts the authority. |
+| A retried 408 never shrinks the tablet's batch | Test | Bug `stalled-upload-never-split` |
+| RB4's item stays open after a later correction | Test | True, and fixed with RB4 |
+| LA19 with OBX-11 `A` or OBR-25 `C` | Test | True, and fixed with LA19 |
+| A resumed import takes a claim's next line for its first | Reading | It translates the rows that it skips. The same mistake in a replay was bug LC1. |
 
 ## Files as people save them
 

@@ -44,7 +44,7 @@ public final class Translation {
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
   private @Nullable String subjectId;
-  private @Nullable String tieKey;
+  private @Nullable RecordVersion version;
   private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
   private List<String> failedTypes = List.of();
@@ -108,13 +108,12 @@ public final class Translation {
     subjectId = patientId;
   }
 
-  /** Only their arrival orders the records that have one {@code tieKey}. */
-  public void setTieKey(@Nullable String tieKey) {
-    this.tieKey = tieKey;
+  public void setVersion(RecordVersion version) {
+    this.version = version;
   }
 
-  public @Nullable String getTieKey() {
-    return tieKey;
+  public @Nullable RecordVersion getVersion() {
+    return version;
   }
 
   /** Names a patient whom a record with errors may concern. */

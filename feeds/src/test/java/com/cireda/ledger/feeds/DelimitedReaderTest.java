@@ -359,4 +359,15 @@ class DelimitedReaderTest {
     assertThat(expected.getFirst()).hasSize(2);
     assertThat(records).map(record -> record.translate().getObservations()).isEqualTo(expected);
   }
+
+  @Test
+  void previewsThePatientsBelowASecondHeader() throws IOException {
+    String text =
+        CLEAN
+            + "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD\np-1,Jo,Doe,1950-01-02,2\n";
+    List<FeedRecord> records = new ArrayList<>();
+    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, false)
+        .readPatients(new BufferedReader(new StringReader(text)), records::add);
+    assertThat(records).map(FeedRecord::line).containsExactly(5L);
+  }
 }

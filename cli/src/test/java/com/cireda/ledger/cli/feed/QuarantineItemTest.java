@@ -246,6 +246,21 @@ class QuarantineItemTest {
     assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"A,F", "F,C"})
+  void anAmendedResultOrACorrectedReportNamesTheEarlierPatientToo(
+      String resultStatus, String reportStatus) throws IOException {
+    String original = createMessage("ORU^R01", 1, "PID|1||@a" + RESULT).replace("APP|", "APP|EAST");
+    feed.importText("a.hl7", original).requireSuccess();
+    feed.importText(
+        "b.hl7",
+        original
+            .replace("@a", "@b")
+            .replace("||F", "||" + resultStatus)
+            .replaceAll("20260305\\b", "unknown" + "|".repeat(18) + reportStatus));
+    assertThat(readItemField("patientIds")).containsExactly("@b", "@a");
+  }
+
   @Test
   void aCorrectionInAClaimsSourceNamesTheEarlierPatientToo() throws IOException {
     feed.createSource("claims");

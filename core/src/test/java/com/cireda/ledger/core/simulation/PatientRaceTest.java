@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Visit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
@@ -46,6 +47,28 @@ class PatientRaceTest {
         });
     sendFact(contended, "a", List.of(new PatientCheck(0, MARY, () -> "row")));
     assertThat(writeCount).isBetween(2, 10);
+  }
+
+  @Test
+  void aQuarantinedCorrectionNamesThePatientOfARecordThatItsSnapshotLacks() {
+    var item =
+        QuarantineItem.newBuilder().setQuarantineId("q").setContent("row").addPatientIds("b");
+    item.addCorrectsBuilder().setRecordId("r0");
+    var batch =
+        new IngestionService.Batch(
+            "ehr", List.of(), OptionalLong.empty(), List.of(item.build()), List.of());
+    long systemTime =
+        connectWithRival(
+                () -> {
+                  if (writeCount == 0) {
+                    sendFact(ledger.ledger, "a", List.of());
+                  }
+                })
+            .getIngestion()
+            .ingestBatch(source, "ehr", _ -> batch);
+    assertThat(ledger.readSnapshot().catalog().getQuarantine().listOpen("ehr", "", systemTime, 10))
+        .flatMap(QuarantineItem::getPatientIdsList)
+        .containsExactly("b", "a");
   }
 
   @Test

@@ -74,7 +74,9 @@ public final class DelimitedReader implements FeedReader {
   @Override
   public void readPatients(BufferedReader text, Consumer<FeedRecord> consumer) throws IOException {
     Preamble preamble = readPreamble(text);
-    if (preamble.table().translator().hasOnlyPatients()) {
+    // Any later header may start a table of patients.
+    if (mapping.layouts().stream()
+        .anyMatch(layout -> layout.facts() == null || layout.facts().isEmpty())) {
       readRows(
           text,
           preamble,

@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.RecordVersion;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.csv.Mapping.RowAction;
 import java.util.ArrayList;
@@ -122,7 +123,10 @@ final class RowTranslator {
   private void translateFacts(
       List<String> row, String patientKey, RowContext context, Translation translation) {
     String recordKey = readRecordId(row);
-    translation.setTieKey(order.findTieKey(row, patientKey, recordKey, lineId.readValue(row)));
+    String tieKey = order.findTieKey(row, patientKey, recordKey, lineId.readValue(row));
+    if (tieKey != null) {
+      translation.setVersion(new RecordVersion(tieKey, "", false, false));
+    }
     addCorrectedRecords(row, recordKey, translation);
     boolean isRepeat = context.version != null;
     RowOrder.Version version =

@@ -6,6 +6,7 @@ import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.InvalidRecordException;
+import com.cireda.ledger.feeds.RecordVersion;
 import com.cireda.ledger.feeds.Translation;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -19,6 +20,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -28,6 +30,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.hl7.fhir.r4.model.IdType;
 import org.jspecify.annotations.Nullable;
 
 /** Splits bundles and NDJSON into resources. HAPI reads a bundle whole, so Jackson streams it. */
@@ -129,8 +132,18 @@ public final class FhirReader implements FeedReader {
     return FeedRecord.of(
         line,
         bundle.toString(),
-        translation ->
-            translator.translateDeletion(entry, addNamespace(translation, server, "strict")));
+        translation -> {
+          addNamespace(translation, server, "strict");
+          setVersion(
+              translation,
+              String.valueOf(
+                  new IdType(entry.path("request").path("url").asText())
+                      .toUnqualifiedVersionless()
+                      .getValue()),
+              entry.path("response").has("lastModified"),
+              false);
+          translator.translateDeletion(entry, translation);
+        });
   }
 
   /** A server ignores the id of a posted resource, but one that is its entry's UUID is unique. */
@@ -148,6 +161,8 @@ public final class FhirReader implements FeedReader {
     var outline = ResourceTranslator.Outline.of(resource);
     String json = resource.toString();
     String recordId = outline.type() + "/" + resource.path("id").asText();
+    boolean hasTime = resource.path("meta").has("lastUpdated") || resource.has("issued");
+    boolean hasCounter = Ints.tryParse(resource.path("meta").path("versionId").asText()) != null;
     boolean isPatient = outline.type().equals("Patient");
     return new FeedRecord(
         line,
@@ -157,6 +172,7 @@ public final class FhirReader implements FeedReader {
           addNamespace(translation, server, "implied");
           if (!isPosted) {
             translation.addCorrectedRecord(recordId, translation.getNamespace());
+            setVersion(translation, recordId, hasTime, hasCounter);
           }
           try {
             translator.translateResource(outline, json, isPosted, translation);
@@ -168,6 +184,14 @@ public final class FhirReader implements FeedReader {
           }
         },
         isPatient);
+  }
+
+  private static void setVersion(
+      Translation translation, String recordId, boolean hasTime, boolean hasCounter) {
+    Observation.Namespace namespace = translation.getNamespace();
+    translation.setVersion(
+        new RecordVersion(
+            recordId, namespace == null ? "" : namespace.name(), hasTime, hasCounter));
   }
 
   private static String formatPost(String resource) {

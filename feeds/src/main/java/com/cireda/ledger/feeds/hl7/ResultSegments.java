@@ -108,7 +108,7 @@ final class ResultSegments {
       context.translation.addUnsupported("OBX with status " + status);
       return;
     }
-    if (status.equals("C") && context.hasSegment("OBR")) {
+    if (context.hasSegment("OBR") && getRole(status).equals("correction")) {
       context.translation.addCorrectedRecord(recordId, getOrderNumber().namespace());
     }
     long revision = getRevision(status);
@@ -169,12 +169,7 @@ final class ResultSegments {
     Hl7Segment order = context.getSegment("OBR");
     String status = result.getCode(11);
     if (context.hasSegment("OBR")) {
-      String role =
-          switch (status) {
-            case "I", "P", "R", "S" -> "provisional";
-            case "C", "A", "D", "W", "X" -> "correction";
-            default -> order.getCode(25).equals("C") ? "correction" : "original";
-          };
+      String role = getRole(status);
       Multiset<String> counts = getTimes(result);
       int occurrence =
           occurrenceCounts.merge(
@@ -349,5 +344,13 @@ final class ResultSegments {
     return IntStream.range(0, segment.countRepetitions(field))
         .mapToObj(repetition ->
             segment.getText(field, repetition, 1) + " " + segment.getText(field, repetition, 2));
+  }
+
+  private String getRole(String status) {
+    return switch (status) {
+      case "I", "P", "R", "S" -> "provisional";
+      case "C", "A", "D", "W", "X" -> "correction";
+      default -> context.getSegment("OBR").getCode(25).equals("C") ? "correction" : "original";
+    };
   }
 }

@@ -43,7 +43,7 @@ public final class Importer {
   private final DependencyClient dependencies;
   private final UnterminatedFiles unterminatedFiles;
   private final RepeatCounter repeats;
-  private final Rebills rebills;
+  private final ArrivalOrder arrivalOrder;
 
   /** What an interrupted run saved. */
   private final Checkpoint.Progress resumed;
@@ -88,7 +88,8 @@ public final class Importer {
                 new Checkpoint.Progress(
                     0, 0, null, importId, Instant.EPOCH, session.countQuarantined(), Map.of()));
     repeats = new RepeatCounter(resumed.repeatCounts());
-    rebills = new Rebills(session.feed(), dependencies);
+    arrivalOrder =
+        new ArrivalOrder(session, resumed.openItemCount() + resumed.quarantinedCount() > 0);
     loader =
         new Loader(
             session, options, importId, resumed.requestKey(), counts, repeats, this::finishItem);
@@ -156,7 +157,7 @@ public final class Importer {
     }
     unterminatedFiles.finishImport().forEach(loader::addItem);
     loader.flush();
-    rebills.flushRows();
+    arrivalOrder.flushRows();
     checkpoint.delete();
     return failedFileCount;
   }
@@ -256,7 +257,7 @@ public final class Importer {
       }
       loader.addItem(item);
     } else {
-      rebills.addSavedItem(item);
+      arrivalOrder.addSavedItem(item);
     }
     if (failed && ++fileErrorCount >= ERROR_COUNT_MAX && fileErrorCount > fileRecordCount / 2) {
       throw new UncheckedIOException(
@@ -289,7 +290,7 @@ public final class Importer {
 
   private void finishItem(LoadItem item) {
     repeats.addSavedItem(item);
-    rebills.addSavedItem(item);
+    arrivalOrder.addSavedItem(item);
     if (item.hasErrors() && counts.getQuarantinedCount() <= PRINTED_QUARANTINE_COUNT_MAX) {
       messages.println(
           item.file()

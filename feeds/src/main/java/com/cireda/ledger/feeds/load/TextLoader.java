@@ -131,6 +131,11 @@ public final class TextLoader {
     if (!errors.isEmpty()) {
       return errors;
     }
+    var arrivalOrder = new ArrivalOrder(session, true);
+    if (items.stream().anyMatch(read -> arrivalOrder.isOutdated(item, read))) {
+      return List.of(
+          "another version was loaded after this one arrived, and neither meta.lastUpdated nor versionId orders them; import the current version if it differs, then resolve the item");
+    }
     items.replaceAll(read -> markReplayed(read, item.quarantineId()));
     List<QuarantineItem> quarantined = commitItems(items, new LoadCounts());
     if (quarantined.isEmpty()) {

@@ -1,0 +1,165 @@
+package com.cireda.ledger.feeds.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.QuarantineItem;
+import com.cireda.ledger.feeds.RecordVersion;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
+import java.io.File;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps in the cluster the order in which imports delivered the rows of a record that has a
+ * quarantined one. It tells a rebill from a resend of its bill, and shows what a replay would
+ * override.
+ */
+final class ArrivalOrder {
+  private static final int BUFFER_SIZE_BYTES = 32 << 20;
+  private static final int ROW_OVERHEAD_BYTES = 1024;
+  private static final int HISTORY_LENGTH_MAX = 100;
+
+  /** {@code id} is the digest of the row's content, with a suffix that distinguishes equal rows. */
+  record Arrival(String id, RecordVersion version, boolean loaded) {}
+
+  /** {@code fileIds} has the files that had the record's last row, whose repeat changes nothing. */
+  record History(List<Arrival> arrivals, List<String> fileIds) {
+    static final History EMPTY = new History(List.of(), List.of());
+  }
+
+  /** {@code failedItem} is null for a row that was loaded. */
+  private record Row(Arrival arrival, String digest, String file, @Nullable LoadItem failedItem) {}
+
+  private final SourceSession session;
+  private final DependencyClient dependencies;
+  private final Map<String, List<Row>> rowsByTarget = new LinkedHashMap<>();
+  private final Multiset<String> occurrences = HashMultiset.create();
+  private boolean hasOpenItems;
+  private long sizeBytes;
+
+  ArrivalOrder(SourceSession session, boolean hasOpenItems) {
+    this.session = session;
+    this.hasOpenItems = hasOpenItems;
+    dependencies = new DependencyClient(session);
+  }
+
+  /** Call in input order. */
+  void addSavedItem(LoadItem item) {
+    hasOpenItems |= item.hasErrors();
+    RecordVersion version = item.translation().getVersion();
+    if (version == null || !isTracked(item, version)) {
+      return;
+    }
+    String digest = LoadItem.computeDigest(item.record().content().get());
+    var arrival =
+        new Arrival(
+            digest + "-" + occurrences.add(item.file() + digest, 1), version, !item.hasErrors());
+    rowsByTarget
+        .computeIfAbsent(computeTargetId(version), _ -> new ArrayList<>(1))
+        .add(new Row(arrival, digest, item.file(), item.hasErrors() ? item : null));
+    sizeBytes += ROW_OVERHEAD_BYTES + (item.hasErrors() ? item.record().sizeBytes() : 0);
+    if (sizeBytes >= BUFFER_SIZE_BYTES) {
+      flushRows();
+    }
+  }
+
+  /** The ledger itself compares a replayed delimited row with the loaded rows of its tie. */
+  private boolean isTracked(LoadItem item, RecordVersion version) {
+    if (item.format() == Format.FHIR) {
+      return hasOpenItems || version.dependsOnArrival(version);
+    }
+    return item.hasErrors()
+        || item.translation().getObservations().stream().allMatch(fact -> fact.status() != null)
+        || (hasOpenItems && rowsByTarget.containsKey(computeTargetId(version)));
+  }
+
+  /** Saves the items before the histories, so an interrupted call can be repeated. */
+  void flushRows() {
+    Map<String, History> histories = readHistories(rowsByTarget.keySet());
+    List<DependencyClient.Dependency> changes = new ArrayList<>();
+    rowsByTarget.forEach((id, rows) -> {
+      if (histories.containsKey(id) || rows.stream().anyMatch(row -> row.failedItem() != null)) {
+        History history = extendHistory(histories.getOrDefault(id, History.EMPTY), rows);
+        changes.add(
+            new DependencyClient.Dependency(
+                id, id, "read", new String(Json.encode(history), UTF_8)));
+      }
+    });
+    dependencies.saveDependencies(changes);
+    rowsByTarget.clear();
+    occurrences.clear();
+    sizeBytes = 0;
+  }
+
+  /** Whether {@code replayed} would override a row that was loaded after {@code item} arrived. */
+  boolean isOutdated(QuarantineItem item, LoadItem replayed) {
+    RecordVersion version = replayed.translation().getVersion();
+    if (version == null || replayed.format() != Format.FHIR) {
+      return false;
+    }
+    String id = computeTargetId(version);
+    String digest = LoadItem.computeDigest(String.valueOf(item.content()));
+    return readHistories(List.of(id)).getOrDefault(id, History.EMPTY).arrivals().reversed().stream()
+        .takeWhile(arrival -> !arrival.id().startsWith(digest))
+        .anyMatch(later -> later.loaded() && later.version().dependsOnArrival(version));
+  }
+
+  private Map<String, History> readHistories(Collection<String> targetIds) {
+    Map<String, History> histories = new HashMap<>();
+    dependencies.visitOutdated(
+        Iterables.transform(targetIds, id -> new DependencyClient.Target(id, "unread")),
+        (id, content) -> histories.put(id, Json.decode(content.getBytes(UTF_8), History.class)));
+    return histories;
+  }
+
+  /** Quarantines the last of {@code rows} again if it equals an item that is not the latest. */
+  private History extendHistory(History history, List<Row> rows) {
+    SequencedMap<String, Arrival> arrivals = new LinkedHashMap<>();
+    history.arrivals().forEach(arrival -> arrivals.put(arrival.id(), arrival));
+    rows.forEach(row -> arrivals.put(row.arrival().id(), row.arrival()));
+    Row last = rows.getLast();
+    var fileIds = new LinkedHashSet<>(history.fileIds());
+    String fileId = computeFileId(new File(last.file()));
+    if (fileIds.add(fileId) && !arrivals.lastEntry().getKey().startsWith(last.digest())) {
+      String id = last.digest() + "-file-" + fileId;
+      RecordVersion version = last.arrival().version();
+      arrivals.put(id, new Arrival(id, version, last.arrival().loaded()));
+      LoadItem failed = last.failedItem();
+      // The item of a patient's own record already has an id for each input.
+      if (failed != null
+          && version.dependsOnArrival(version)
+          && !failed.record().describesPatient()) {
+        session
+            .feed()
+            .sendBatch(
+                new ObservationBatch(
+                    List.of(), null, List.of(failed.withAssignedId(id).toQuarantineItem()), null));
+      }
+    }
+    return new History(selectLatest(arrivals.values()), selectLatest(fileIds));
+  }
+
+  private static String computeTargetId(RecordVersion version) {
+    return "arrivals-" + LoadItem.computeDigest(version.key());
+  }
+
+  /** A file that was written again is another input. */
+  private static String computeFileId(File file) {
+    return LoadItem.computeDigest(file.getName() + " " + file.length() + " " + file.lastModified());
+  }
+
+  private static <T> List<T> selectLatest(Collection<T> values) {
+    return values.stream().skip(Math.max(0, values.size() - HISTORY_LENGTH_MAX)).toList();
+  }
+}
