@@ -8,6 +8,7 @@ import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +42,13 @@ public final class Reconciliation {
 
     /** Returns whether a steward recorded this death, for the member or one merged into it. */
     boolean hasStewardDeath(long deceasedAt);
+
+    /**
+     * Returns the earliest death that a steward gave a merged member, and has not removed since.
+     */
+    default OptionalLong findMergedStewardDeath() {
+      return OptionalLong.empty();
+    }
   }
 
   private final PatientStatement statement;
@@ -246,6 +254,7 @@ public final class Reconciliation {
       member.clearDeceasedAt();
     } else if (isOwnDeath()) {
       member.clearDeceasedAt();
+      history.findMergedStewardDeath().ifPresent(member::setDeceasedAt);
       DeathReports.applyEarliest(
           member,
           otherPatients.get().filter(other -> !DeathReports.mayBeOverruled(other, history)));

@@ -9,13 +9,18 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.patient.PatientOutcome;
+import com.cireda.ledger.core.patient.PatientStatement;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** People are merged and split repeatedly, into their former members and into new ones. */
 class RepeatedSplitTest {
@@ -145,6 +150,50 @@ class RepeatedSplitTest {
     listIdentifiers("b").forEach(id -> ledger.splitMember("a", List.of(id), "b"));
 
     assertThat(ledger.readDemographics("b")).isEqualTo(addDeath(MARY, 5));
+  }
+
+  @Test
+  void reversalKeepsTheDeathThatAStewardGaveAMergedMember() {
+    List.of("a", "b").forEach(id -> ledger.putMember(id, MARY));
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 5));
+    ledger.editMember("b", addDeath(MARY, 9));
+    ledger.mergeMember("b", "a");
+
+    assertThat(ledger.sendUpdate("ehr", "a", MARY)).isEqualTo(PatientOutcome.Status.DEATH_DISPUTED);
+    assertThat(ledger.readDemographics("a")).isEqualTo(addDeath(MARY, 9));
+
+    ledger.restoreMember("b");
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void splitSeparatesNumbersThatOneStatementListed(boolean isLinkedFirst) {
+    ledger.putMember("a", MARY);
+    if (!isLinkedFirst) {
+      resolveNumbers("a", "b");
+    }
+    ledger.putMember("b", MARY);
+    ledger.mergeMember("b", "a");
+    resolveNumbers("a", "b");
+    assertThat(resolveNumbers("b")).isEqualTo(isLinkedFirst ? "b" : "a");
+
+    ledger.restoreMember("b");
+
+    assertThat(resolveNumbers("b")).isEqualTo("b");
+  }
+
+  /** Returns the patient id of a statement in which each number has its own authority. */
+  private String resolveNumbers(String... numbers) {
+    var statement =
+        new PatientStatement(
+            Stream.of(numbers).map(id -> new PatientStatement.Id(id, "site-" + id)).toList(),
+            PatientStatement.Purpose.UPDATE,
+            MARY,
+            PatientStatement.VitalStatus.UNCHANGED,
+            OptionalLong.empty(),
+            List.of());
+    return ledger.sendStatement(null, "lab", statement).value().getFirst().patientId();
   }
 
   private void enrollChain() {

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -183,10 +184,15 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
         patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), written.getDemographics());
     if (writtenAt >= snapshot.catalog().getEnvironments().findEngineStartTime(3)) {
       List<SourcePatient> linked = patients.listStored(written.getIdentifiersList(), writtenAt);
-      return linked.stream().anyMatch(statesDeath.and(DeathReports::isStanding))
-          && (previous == null
-              || previous.getIdentifiersCount() < written.getIdentifiersCount()
-              || linked.stream().anyMatch(patient -> patient.getChangedAt() == writtenAt));
+      List<SourcePatient> changed =
+          linked.stream().filter(patient -> patient.getChangedAt() == writtenAt).toList();
+      boolean isEnrolment =
+          previous == null || previous.getIdentifiersCount() < written.getIdentifiersCount();
+      boolean isReversal =
+          changed.stream().anyMatch(patient -> !patient.getCurrent().hasDeceasedAt());
+      return isReversal
+          || ((isEnrolment || !changed.isEmpty())
+              && linked.stream().anyMatch(statesDeath.and(DeathReports::isStanding)));
     }
     // Earlier releases kept no versions of a patient.
     return patients.listStored(written.getIdentifiersList(), snapshot.asOf()).stream()
@@ -200,6 +206,20 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   public boolean hasStewardDeath(long deceasedAt) {
     return streamMergeTree()
         .anyMatch(history -> history.findStewardDeath().equals(OptionalLong.of(deceasedAt)));
+  }
+
+  @Override
+  public OptionalLong findMergedStewardDeath() {
+    var deceasedIds = new HashSet<>(Set.of(memberId));
+    LongStream.Builder deaths = LongStream.builder();
+    for (MemberHistory merged : streamMergeTree().skip(1).toList()) {
+      if (deceasedIds.contains(snapshot.getMember(merged.memberId).getMergedInto())
+          && merged.isParentDeceasedThroughout()) {
+        deceasedIds.add(merged.memberId);
+        merged.findStewardDeath().ifPresent(deaths);
+      }
+    }
+    return deaths.build().min();
   }
 
   @Override

@@ -181,13 +181,37 @@ final class PatientPlan {
       return qualifiedId;
     }
     if (qualified.hasIdentifier()) {
-      return qualified.getAliasOf().isEmpty() ? qualifiedId : qualified.getAliasOf();
+      String aliasedId = qualified.getAliasOf();
+      return aliasedId.isEmpty()
+          ? qualifiedId
+          : isSeparated(id, aliasedId, stated) ? id.value() : aliasedId;
     }
     String owner = getPatient(id.value()).getAuthority();
     // The same number and the same person mean another spelling of the same authority.
     return owner.isEmpty() || owner.equals(id.authority()) || isConfirmed(id.value(), stated)
         ? id.value()
         : qualifiedId;
+  }
+
+  /** Returns whether {@code id}, an alias of {@code aliasedId}, has its own member by now. */
+  private boolean isSeparated(PatientStatement.Id id, String aliasedId, Demographics stated) {
+    Member member = findLinkedMember(id.value());
+    Member aliased = findLinkedMember(aliasedId);
+    String owner = getPatient(id.value()).getAuthority();
+    if (member == null
+        || aliased == null
+        || member.equals(aliased)
+        || !(owner.isEmpty() || owner.equals(id.authority()))) {
+      return false;
+    }
+    boolean isConfirmed = isConfirmed(id.value(), stated);
+    if (isConfirmed != isConfirmed(aliasedId, stated)) {
+      return isConfirmed;
+    }
+    List<Identifier> both = List.of(toIdentifier(id.value()), toIdentifier(aliasedId));
+    return Stream.of(member, aliased)
+        .flatMap(holder -> new MemberHistory(snapshot, holder.getMemberId()).streamVersions())
+        .anyMatch(version -> version.member().getIdentifiersList().containsAll(both));
   }
 
   private boolean hasSameBirthDate(String patientId, Demographics stated) {
@@ -374,7 +398,8 @@ final class PatientPlan {
       if (id.value().equals(patientId) && known.getAuthority().isEmpty()) {
         known.setAuthority(id.authority());
       } else if (!getPatient(id.value()).getAuthority().equals(id.authority())
-          && !getPatient(id.formatQualified()).hasIdentifier()) {
+          && !getPatient(id.formatQualified()).hasIdentifier()
+          && !isLinkedTogether(id.value(), patientId)) {
         putPatient(
             SourcePatient.newBuilder()
                 .setIdentifier(toIdentifier(id.formatQualified()))
@@ -390,6 +415,14 @@ final class PatientPlan {
                 id,
                 (stored, stated) -> isOutdated ? stored : stated));
     putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
+  }
+
+  /** Such a number keeps its own facts, which a split can then move. */
+  private boolean isLinkedTogether(String number, String patientId) {
+    Member member = findLinkedMember(number);
+    return member != null
+        && member.equals(findLinkedMember(patientId))
+        && getPatient(number).getAuthority().isEmpty();
   }
 
   private Stream<SourcePatient> streamOtherPatients(@Nullable Member member, Identifier own) {
