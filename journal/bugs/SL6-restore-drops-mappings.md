@@ -6,6 +6,6 @@
 
 **Cause.** `--definition` carried over only that file's settings.
 
-**Fix.** The restore copies the `mappings/` beside it, and keeps any file that the new directory already has.
+**Fix.** The restore copies the `mappings/` beside it and the records in `imports/` of each file's mapping version, and keeps any file that the new directory already has.
 
 **Test.** `RestoreTest.mappingsBesideTheDefinitionAreKept`.

@@ -5,8 +5,11 @@ import static com.cireda.ledger.cli.cluster.ClusterDefinition.TLS_FILES;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.io.file.DurableFiles;
 import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.server.backup.Restore;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.replica.DataDirectory;
+import com.cireda.ledger.server.replica.StoreDirectory;
 import com.cireda.ledger.server.runtime.NodeStatus;
 import java.io.IOException;
 import java.net.URI;
@@ -66,6 +69,37 @@ record ClusterDirectory(Path root) {
     return root.resolve(nodeId).resolve(ClusterDefinition.DATA_DIRECTORY);
   }
 
+  /** Exists from before a restore writes its first file until after its last. */
+  Path getRestoreMarker() {
+    return root.resolve(DataDirectory.RESTORE_MARKER_FILE);
+  }
+
+  void requireNoIncompleteRestore() throws IOException {
+    if (DurableFiles.exists(getRestoreMarker())) {
+      throw new IOException(root + " holds an incomplete restore; repeat 'cireda cluster restore'");
+    }
+  }
+
+  /** Deletes what a killed restore has written, unless one of its nodes has run since. */
+  void discardIncompleteRestore() throws IOException {
+    if (!DurableFiles.exists(getRestoreMarker()) || !hasDefinition()) {
+      return;
+    }
+    var files = new ArrayList<Path>();
+    for (NodeAddress node : readDefinition().initialNodes()) {
+      if (DurableFiles.exists(getDataDirectory(node.id()).resolve("stores"))) {
+        return;
+      }
+      files.addAll(Restore.listWrittenPaths(getDataDirectory(node.id())));
+      files.add(root.resolve(node.id()).resolve(TLS_FILES.certFile()));
+      files.add(getConfigFile(node.id()));
+    }
+    files.add(getDefinitionFile());
+    for (Path file : files) {
+      StoreDirectory.deleteRecursively(file);
+    }
+  }
+
   boolean hasDefinition() {
     return Files.exists(getDefinitionFile());
   }
@@ -103,6 +137,7 @@ record ClusterDirectory(Path root) {
   /** Creates the cluster of {@code nodes}, or applies {@code overrides} to the existing one. */
   ClusterDefinition defineCluster(List<NodeAddress> nodes, Map<String, String> overrides)
       throws IOException, GeneralSecurityException {
+    requireNoIncompleteRestore();
     if (!hasDefinition()) {
       return createCluster(ClusterDefinition.create(nodes, overrides));
     }

@@ -42,6 +42,7 @@ record LocalCluster(
       UnaryOperator<LocalSettings> updateSettings,
       Map<String, String> overrides)
       throws IOException, GeneralSecurityException {
+    directory.requireNoIncompleteRestore();
     LocalSettings settings;
     if (directory.hasDefinition()) {
       LocalCluster existing = open(directory.root());

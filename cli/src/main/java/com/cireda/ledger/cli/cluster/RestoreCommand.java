@@ -76,14 +76,24 @@ final class RestoreCommand implements Callable<Integer> {
     BackupManifest manifest = BackupFiles.verifyBackup(backup);
     boolean isNewDirectory = !DurableFiles.exists(path);
     ClusterDirectory directory = ClusterDirectory.create(path);
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      directory.discardIncompleteRestore();
+      restoreOrDelete(directory, manifest, isNewDirectory);
+    }
+    return 0;
+  }
+
+  private void restoreOrDelete(
+      ClusterDirectory directory, BackupManifest manifest, boolean isNewDirectory)
+      throws IOException, GeneralSecurityException {
     if (directory.hasDefinition()) {
       throw new IOException(path + " already holds a cluster; restore into a new directory");
     }
     List<Path> earlierFiles = DurableFiles.listFiles(path);
     try {
       restoreCluster(directory, manifest);
-      return 0;
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
+      directory.discardIncompleteRestore();
       for (Path file : isNewDirectory ? List.of(path) : DurableFiles.listFiles(path)) {
         if (!earlierFiles.contains(file)) {
           StoreDirectory.deleteRecursively(file);
@@ -98,6 +108,7 @@ final class RestoreCommand implements Callable<Integer> {
     var settings = new LocalSettings(nodeCount, basePort, 0, 0, 0, List.of(), List.of());
     List<NodeAddress> nodes = hosts.isEmpty() ? settings.getNodes() : HostList.parseNodes(hosts);
     ClusterDefinition definition = createDefinition(nodes, manifest);
+    PrivateFiles.writeText(directory.getRestoreMarker(), "");
     directory.createCluster(definition);
     PrintWriter output = command.commandLine().getOut();
     for (NodeAddress node : nodes) {
@@ -108,14 +119,16 @@ final class RestoreCommand implements Callable<Integer> {
       output.printf("%s  %s  restored%n", node.id(), node.toUrl());
     }
     if (oldDefinitionFile != null) {
-      copyMappings(
-          oldDefinitionFile.resolveSibling("mappings"), directory.root().resolve("mappings"));
+      // Without its mapping, a source's next import would use the built-in one.
+      copyFiles(oldDefinitionFile.resolveSibling("mappings"), "", directory);
+      copyFiles(oldDefinitionFile.resolveSibling("imports"), ".mapping", directory);
     }
-    // Written last, so that 'cluster start' refuses a directory with only some nodes restored.
     if (hosts.isEmpty()) {
       LocalCluster.writeSettings(directory, settings);
     }
     directory.writeConnectionFile(definition.adminToken(), nodes, Map.of());
+    Files.delete(directory.getRestoreMarker());
+    DurableFiles.syncPath(directory.root());
     output.println(
         hosts.isEmpty()
             ? "Start it with: cireda cluster start --dir " + path
@@ -128,10 +141,12 @@ final class RestoreCommand implements Callable<Integer> {
         "Each source's watermark is held: have it resend what it sent after the backup, then resolve its item (see cireda quarantine).");
   }
 
-  /** Without its mapping, a source's next import would use the built-in one. */
-  private static void copyMappings(Path source, Path target) throws IOException {
+  private static void copyFiles(Path source, String nameSuffix, ClusterDirectory directory)
+      throws IOException {
+    Path target = directory.root().resolve(source.getFileName());
     for (Path file : DurableFiles.listFiles(source)) {
-      if (!DurableFiles.exists(target.resolve(file.getFileName()))) {
+      if (file.toString().endsWith(nameSuffix)
+          && !DurableFiles.exists(target.resolve(file.getFileName()))) {
         Files.copy(file, Files.createDirectories(target).resolve(file.getFileName()));
       }
     }

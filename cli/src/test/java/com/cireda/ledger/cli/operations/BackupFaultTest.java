@@ -4,6 +4,7 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -105,6 +106,28 @@ class BackupFaultTest {
           status ->
               status.path("waitingFor").toString().contains("every copy of the log was lost"));
     }
+  }
+
+  @Test
+  void killedRestoreCanBeRepeated() throws Exception {
+    Path target = directory.resolve("restored");
+    List<String> arguments =
+        List.of(
+            "cluster",
+            "restore",
+            "--backup=" + backups.resolve("daily"),
+            "--dir=" + target,
+            "--nodes=24");
+    Process process = JavaProcesses.createBuilder(List.of("-Xmx384m"), arguments).start();
+    EmbeddedCluster.POLLING.waitUntil("n1 has data", () -> Files.exists(target.resolve("n1/data")));
+    assertThat(process.destroyForcibly().waitFor())
+        .as("the killed restore's exit status")
+        .isNotZero();
+
+    runCommand(arguments.toArray()).requireSuccess();
+
+    assertThat(target.resolve("n1/data/restored/backup.json")).exists();
+    assertThat(runCommand(arguments.toArray()).errorOutput()).contains("already holds a cluster");
   }
 
   private static void startNode(EmbeddedCluster cluster) throws IOException {

@@ -70,6 +70,9 @@ class RestoreTest {
     backupTime = backup[1];
     Files.writeString(
         Files.createDirectory(directory.resolve("original/mappings")).resolve("lab.yaml"), "# lab");
+    Path imports = Files.createDirectory(directory.resolve("original/imports"));
+    Files.writeString(imports.resolve("a.mapping"), "2 digest");
+    Files.writeString(imports.resolve("a.checkpoint"), "");
     restored = new EmbeddedCluster(directory.resolve("restored"));
     restored.configureCluster(
         1,
@@ -105,6 +108,8 @@ class RestoreTest {
   @Test
   void mappingsBesideTheDefinitionAreKept() {
     assertThat(restored.getDirectory().resolve("mappings/lab.yaml")).hasContent("# lab");
+    assertThat(restored.getDirectory().resolve("imports/a.mapping")).hasContent("2 digest");
+    assertThat(restored.getDirectory().resolve("imports/a.checkpoint")).doesNotExist();
   }
 
   @Test

@@ -14,6 +14,7 @@ import com.cireda.ledger.store.StoreException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 
@@ -37,6 +38,14 @@ public final class Restore {
       manifest.write(RestoredData.getPendingDirectory(config.dataDir()));
       data.finishRestore();
     }
+  }
+
+  /** Lists what {@link #restoreNode} creates in {@code dataDirectory}, besides its lock. */
+  public static List<Path> listWrittenPaths(Path dataDirectory) {
+    return List.of(
+        RestoredData.getPendingDirectory(dataDirectory),
+        dataDirectory.resolve(DataDirectory.LIBRARY_DIRECTORY),
+        dataDirectory.resolve(DataDirectory.RESTORE_MARKER_FILE));
   }
 
   private static void checkConfig(BackupManifest manifest, NodeConfig config) throws IOException {

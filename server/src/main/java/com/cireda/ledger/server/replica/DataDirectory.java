@@ -13,7 +13,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 /** The layout of a node's data directory, and the lock that gives it to one process. */
 public final class DataDirectory implements AutoCloseable {
 
-  private static final String RESTORE_MARKER_FILE = "restore-incomplete";
+  public static final String LIBRARY_DIRECTORY = "lib";
+  public static final String RESTORE_MARKER_FILE = "restore-incomplete";
 
   private final Path root;
   private final DirectoryLock lock;
@@ -51,7 +52,7 @@ public final class DataDirectory implements AutoCloseable {
         (long) config.memoryBudgetMiB() << 20,
         config.partitionCount(),
         new IdleExecutor("store-idle-"),
-        root.resolve("lib"));
+        root.resolve(LIBRARY_DIRECTORY));
   }
 
   /** Refuses a directory that has content. */
