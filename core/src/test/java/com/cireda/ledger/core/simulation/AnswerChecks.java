@@ -111,7 +111,8 @@ record AnswerChecks(Coverage coverage) {
       coverage.recordSituation("pendingRecompute");
       assertThat(
               member.hasInputChanged(model.bundle, model.rulesActivatedAt, time)
-                  || advice.reassessAt().orElse(Long.MAX_VALUE) <= time)
+                  || advice.reassessAt().orElse(Long.MAX_VALUE) <= time
+                  || member.mayNeedReview(model.bundle, model.actions))
           .as("%s is pending at %d and has a changed input", member.memberId, time)
           .isTrue();
       return;

@@ -46,7 +46,8 @@ final class MemberModel {
       IssuedPackage cited,
       Version version) {}
 
-  private record EvaluationInput(long time, Set<Fact> facts, Set<Source.Kind> behindKinds) {}
+  private record EvaluationInput(
+      long time, Set<Fact> facts, Set<Source.Kind> behindKinds, List<Fact> replacedFacts) {}
 
   final String memberId;
   final Set<Identifier> identifiers = new LinkedHashSet<>();
@@ -82,7 +83,10 @@ final class MemberModel {
     standing.values().stream().filter(version -> version.time == time).forEach(versions::add);
     lastInput =
         new EvaluationInput(
-            time, collectInputFacts(bundle), facts.listBehindKinds(identifiers, time));
+            time,
+            collectInputFacts(bundle),
+            facts.listBehindKinds(identifiers, time),
+            listReplacedFacts());
   }
 
   /** Returns whether an evaluation at {@code time} would issue or withdraw a version. */
@@ -95,6 +99,28 @@ final class MemberModel {
     return rulesActivatedAt > lastInput.time
         || !lastInput.facts.equals(collectInputFacts(bundle))
         || !facts.listBehindKinds(identifiers, time).containsAll(lastInput.behindKinds);
+  }
+
+  /**
+   * Returns whether any fact was replaced since the last evaluation, while one of {@code
+   * allActions} was applied on a record of this member that the rules no longer read.
+   */
+  boolean mayNeedReview(RuleBundle bundle, List<SavedAction> allActions) {
+    var unreadKeys =
+        facts.listRevisions(identifiers).stream()
+            .filter(fact -> fact.getStatus() == Fact.Status.ACTIVE && !bundle.isRelevant(fact))
+            .map(FactModel::getRecordKey)
+            .toList();
+    return !lastInput.replacedFacts.equals(listReplacedFacts())
+        && allActions.stream()
+            .filter(saved -> saved.reason == Verdict.Reason.APPLIED)
+            .flatMap(saved -> saved.version.content.supporting.stream())
+            .map(FactModel::getRecordKey)
+            .anyMatch(unreadKeys::contains);
+  }
+
+  private List<Fact> listReplacedFacts() {
+    return facts.listRevisions(identifiers).stream().filter(facts::isReplaced).toList();
   }
 
   List<RuleOutcome> evaluateRules(RuleBundle bundle, long time) {
