@@ -9,4 +9,4 @@
 **Fix.** The catalog indexes each merge under both ids, at two small rows a merge. The chain now takes 0.2 s. Ids that were linked before the
 upgrade have no index, and are still tried in pairs among themselves.
 
-**Test.** `SizeLimitsTest#mergedIdsFollowAChainInBothDirectionsButNoLink` checks the answer. No test bounds the work.
+**Test.** `SizeLimitsTest#mergedIdsFollowAChainInBothDirectionsButNoLink` checks the answer. `MergedIdsTest` bounds the catalog reads.

@@ -8,4 +8,4 @@
 
 **Fix:** It does, and is shown to them when it is resent.
 
-**Test:** `sequence-faults.test.ts`, "makes the tablet say which decision is in review and which is lost".
+**Test:** `sequence-faults.test.ts`, "makes the tablet say which decision is in review and which is lost", and `tablet.test.ts`, "a rewind marks a hidden action as unread by the clinician who recorded it".

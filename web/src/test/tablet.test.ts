@@ -8,6 +8,7 @@ import type { Schemas } from "../main/shared/schemas";
 import { explainAging, readClock } from "../main/tablet/clock";
 import {
   appendEntry,
+  hideEntry,
   listPending,
   type Outbox,
   recordResults,
@@ -46,6 +47,16 @@ test("a rewind resends retained actions and fills the gap of expired ones", () =
       [3, "third"],
     ],
   );
+});
+
+test("a rewind marks a hidden action as unread by the clinician who recorded it", () => {
+  const outbox: Outbox = { lastSequence: 0, entries: [] };
+  appendNote(outbox, "first");
+  applyAction(outbox, 1, "2027-01-01T00:00:00Z");
+  outbox.entries = outbox.entries.map((entry) => hideEntry(hideEntry(entry, "author"), "other"));
+
+  rewindOutbox(outbox, 0);
+  assert.equal(listPending(outbox)[0]?.unreadBy, "author");
 });
 
 test("a reused sequence drops a placeholder, and renumbers from a decision on", () => {

@@ -40,6 +40,10 @@ final class SimulatedNode {
     return catalog;
   }
 
+  long getCatalogReadCount() {
+    return catalogStore.getReadCount();
+  }
+
   SimulatedReplica getReplica(int partition) {
     return replicas.get(partition);
   }
