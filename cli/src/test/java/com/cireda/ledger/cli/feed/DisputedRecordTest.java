@@ -89,6 +89,47 @@ class DisputedRecordTest {
   }
 
   @Test
+  void aHigherRevisionClosesTheDisputeAfterARetraction() throws IOException {
+    for (String row :
+        List.of("active,@a,1,1", "active,@b,1,1", "retracted,@a,1,2", "active,@b,1,3")) {
+      feed.importText("rows.csv", "status," + HEADER + row + ",lab,L,K,2026\n");
+    }
+
+    assertThat(feed.readFacts("@b")).hasSize(1);
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void oneRevisionForTwoLinkedPatientsIsFlaggedAfterTheirUnlink() throws IOException {
+    importRecords(feed, "04 ADT^A24 a PID 3=%b");
+    feed.importText("rows.csv", HEADER + "@a,1,1,lab,L,K,2026\n@b,1,1,lab,L,K,2026\n");
+    importRecords(feed, "05 ADT^A37 a PID 3=%b");
+
+    assertBothFlagged();
+  }
+
+  @Test
+  void aClaimWithADeniedLineIsDisputed() throws IOException {
+    feed.createSource("claims");
+    String claim =
+        "ExplanationOfBenefit %s 'meta':{'lastUpdated':'2026-03-0%dT00:00:00Z'},'item':[{'productOrService':{'text':'paid'}},{'productOrService':{'text':'denied'},'adjudication':[{'category':{'coding':[{'code':'rejectreason'}]}}]}]";
+    importRecords(feed, claim.formatted("a", 2), claim.formatted("b", 3));
+
+    assertBothFlagged();
+  }
+
+  @Test
+  void aClaimThatReturnsAfterItsRetractionIsDisputedAgain() throws IOException {
+    feed.createSource("claims");
+    for (String row :
+        List.of("active,@a,1,1", "active,@b,1,2", "retracted,@a,1,3", "active,@a,1,4")) {
+      feed.importText("claims.csv", "status," + HEADER + row + ",claim,CPT,T2042,2026-03-01\n");
+    }
+
+    assertBothFlagged();
+  }
+
+  @Test
   void postedClaimsWithOneIdAreUnrelated() throws IOException {
     feed.createSource("claims");
     importRecords(

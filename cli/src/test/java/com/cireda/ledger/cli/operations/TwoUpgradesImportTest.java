@@ -13,7 +13,6 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -47,18 +46,11 @@ class TwoUpgradesImportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsGiveTheirFactsFromFilesAndFrames(boolean usesFrames) throws IOException {
-    assertThat(importCases(usesFrames, "(?!open:).*")).isEmpty();
+    assertThat(importCases(usesFrames)).isEmpty();
   }
 
-  @Test
-  @KnownIssue("OB15")
-  void aStoredClaimMovesWithoutARepeat() throws IOException {
-    assertThat(importCases(false, "open: a stored claim.*")).isEmpty();
-  }
-
-  /** Returns the facts of the selected cases that do not have the expected ones. */
-  private Map<String, String> importCases(boolean usesFrames, String titlePattern)
-      throws IOException {
+  /** Returns the facts of the cases that do not have the expected ones. */
+  private Map<String, String> importCases(boolean usesFrames) throws IOException {
     try (var cluster = new EmbeddedCluster(parent.resolve("cluster"))) {
       FIXTURE.extractData(Fixture.Part.LOG, Fixture.configureNode(cluster, "configure"));
       cluster.startNodes(Fixture.NODE_ID);
@@ -66,7 +58,7 @@ class TwoUpgradesImportTest {
 
       var differences = new TreeMap<String, String>();
       for (String sourceId : SOURCE_IDS) {
-        RecordHistories histories = createHistories(cluster, sourceId, 3, titlePattern);
+        RecordHistories histories = createHistories(cluster, sourceId, 3);
         String token =
             histories.admin().putSource(sourceId, new Source(sourceId, null, "all", TIME_ZONE));
         var loader =
@@ -108,7 +100,7 @@ class TwoUpgradesImportTest {
         try {
           cluster.waitForStatus(Fixture.NODE_ID, status -> status.path("ready").asBoolean());
           for (String sourceId : SOURCE_IDS) {
-            RecordHistories histories = createHistories(cluster, sourceId, release, ".*");
+            RecordHistories histories = createHistories(cluster, sourceId, release);
             for (List<String> step : histories.listSteps()) {
               assertThat(
                       ImportUpgradeTest.startRelease(command, prepareImport(histories, step))
@@ -135,8 +127,7 @@ class TwoUpgradesImportTest {
   }
 
   private static RecordHistories createHistories(
-      EmbeddedCluster cluster, String sourceId, int release, String titlePattern)
-      throws IOException {
+      EmbeddedCluster cluster, String sourceId, int release) throws IOException {
     var admin =
         new AdminClient(
             cluster.getTransport(), ClusterFile.read(cluster.getDirectory()).adminToken());
@@ -147,7 +138,6 @@ class TwoUpgradesImportTest {
         admin,
         sourceId,
         RecordHistoryCase.readCases("upgrade-histories.txt").stream()
-            .filter(history -> history.title().matches(titlePattern))
             .filter(
                 history -> history.title().contains("claims source") == sourceId.equals("claims"))
             .map(history ->

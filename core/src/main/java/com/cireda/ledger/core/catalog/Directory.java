@@ -101,6 +101,11 @@ public final class Directory {
     return sourcePatients;
   }
 
+  /** Lists the source's linked patients after {@code afterId}, in key order. */
+  public List<String> listLinkedPatientIds(String sourceId, String afterId, int limit) {
+    return links.listPatientIds(sourceId, afterId, limit);
+  }
+
   /** Speeds up routing on a node that has just started. Any thread may call it. */
   public void loadLinkIndex() {
     links.loadIndex();

@@ -41,6 +41,20 @@ final class Links {
     return stored.get(Keys.encode(sourceId, patientId), asOf);
   }
 
+  List<String> listPatientIds(String sourceId, String afterId, int limit) {
+    return stored
+        .reader()
+        .scan(
+            Table.LINKS,
+            Keys.getSuccessor(Keys.encode(sourceId, afterId)),
+            Keys.getPrefixEnd(Keys.encode(sourceId)),
+            limit,
+            false)
+        .stream()
+        .map(row -> Keys.decodeId(row.key()).substring(sourceId.length() + 1))
+        .toList();
+  }
+
   /** Speeds up the lookups for {@code facts} that follow. */
   void prefetchLinks(List<Fact> facts) {
     index.prefetchLinks(facts);

@@ -19,15 +19,14 @@ final class DisputeModel {
   private final Map<Item, Boolean> isOpenByItem = new LinkedHashMap<>();
   private final Map<List<String>, List<Fact>> rowsByRecord = new HashMap<>();
 
-  /** The highest revision is disputed if it is active for two members. */
+  /** The highest revision is disputed if it is active for two members, also if they are merged. */
   void addRow(Fact row, Predicate<List<Identifier>> isOneMember) {
-    long highestRevision = getRows(row).stream().mapToLong(Fact::getRevision).max().orElse(-1);
+
     isOpenByItem.replaceAll((item, isOpen) ->
         isOpen
             && !(item.sourceId.equals(row.getSourceId())
                 && item.recordId.equals(row.getRecordId())
                 && row.getStatus() == Fact.Status.ACTIVE
-                && item.revision == highestRevision
                 && item.revision < row.getRevision()));
     List<Fact> earlier = getRows(row);
     if (row.getStatus() == Fact.Status.ACTIVE
@@ -107,7 +106,7 @@ final class DisputeModel {
   }
 
   private void openItem(Fact row, Fact other) {
-    isOpenByItem.putIfAbsent(
+    isOpenByItem.put(
         new Item(
             row.getSourceId(),
             row.getRecordId(),

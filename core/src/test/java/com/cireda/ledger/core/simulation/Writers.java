@@ -240,7 +240,11 @@ final class Writers {
                 time,
                 ids ->
                     model.members.values().stream()
-                        .anyMatch(member -> member.identifiers.containsAll(ids))));
+                        .anyMatch(member ->
+                            member.identifiers.containsAll(ids)
+                                && model.members.values().stream()
+                                    .noneMatch(
+                                        other -> other.mergedInto.equals(member.memberId)))));
   }
 
   private void enrollMember(String memberId, List<Identifier> identifiers) {

@@ -1,9 +1,11 @@
 package com.cireda.ledger.core.service.identity;
 
 import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
 import com.google.common.collect.FluentIterable;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,8 +14,31 @@ import java.util.LinkedHashSet;
 import java.util.List;
 
 /** Follows a source's merges among the patient ids of one member. */
-final class MergedIds {
+public final class MergedIds {
   private MergedIds() {}
+
+  /**
+   * Returns the ids that the source of {@code row} had merged with its patient by {@code
+   * eventSecond}.
+   */
+  public static List<String> listIds(Snapshot snapshot, Fact row, long eventSecond) {
+    String holder = snapshot.getHolder(row.getSourceId(), row.getPatientId());
+    Member member = Keys.isMember(holder) ? snapshot.findMember(holder) : null;
+    return member == null
+            || member.getIdentifiersList().stream()
+                    .filter(id -> id.getSourceId().equals(row.getSourceId()))
+                    .count()
+                < 2
+        ? List.of()
+        : listIds(
+            snapshot,
+            member,
+            Identifier.newBuilder()
+                .setSourceId(row.getSourceId())
+                .setPatientId(row.getPatientId())
+                .build(),
+            eventSecond);
+  }
 
   /** Returns the other ids, nearest first and then in the order of the member's identifiers. */
   static List<String> listIds(

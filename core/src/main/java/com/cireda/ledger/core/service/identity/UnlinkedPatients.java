@@ -21,7 +21,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Finds a source's unlinked patients among the charts that are keyed by an identifier. */
-final class UnlinkedPatients {
+public final class UnlinkedPatients {
   private static final int SCAN_ROW_COUNT = 64;
   private static final int CHARTS_PER_READ = 32;
 
@@ -87,7 +87,7 @@ final class UnlinkedPatients {
   }
 
   /** Returns the next patient ids after {@code afterId} in key order, without a gap. */
-  private static List<String> scanPatientIds(Snapshot snapshot, String sourceId, String afterId) {
+  public static List<String> scanPatientIds(Snapshot snapshot, String sourceId, String afterId) {
     List<Integer> partitions =
         IntStream.range(0, snapshot.catalog().getPartitionCount()).boxed().toList();
     byte[] from = Keys.getSuccessor(Keys.encode(sourceId, afterId));

@@ -21,6 +21,7 @@ import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
+import com.cireda.ledger.core.service.records.EarlierClaims;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
@@ -111,6 +112,9 @@ public final class IngestionService {
         throw e;
       }
       plan = new Plan(principal, latest, decoder);
+    }
+    if (source.getKind() == Source.Kind.CLAIMS) {
+      EarlierClaims.completeIndex(new Transactions(cluster, null), sourceId, plan.batch.facts());
     }
     boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
     long systemTime =

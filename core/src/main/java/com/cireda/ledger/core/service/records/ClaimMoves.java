@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
@@ -8,6 +9,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -24,14 +26,28 @@ final class ClaimMoves {
   private ClaimMoves() {}
 
   /** Returns the withdrawals that follow from {@code rows}. */
-  static List<Fact> listWithdrawals(List<Fact> rows, RecordEntries entries, Proposal proposal) {
+  static List<Fact> listWithdrawals(
+      List<Fact> rows, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
     List<Fact> tracked = rows.stream().filter(row -> !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
+    if (releases.hasUpgraded()) {
+      entries.loadEntries(
+          tracked.stream().map(row -> EarlierClaims.formatEntryId(row.getRecordId())).toList());
+    }
     var withdrawals = new ArrayList<Fact>();
     for (int index = 0; index < keys.size(); index++) {
       RecordHolders known = entries.getEntry(keys.get(index));
-      RecordHolders updated = trackRow(known, tracked.get(index), entries, withdrawals, proposal);
+      Fact row = tracked.get(index);
+      boolean isFirst =
+          known.equals(RecordHolders.getDefaultInstance()) && RecordContents.isActive(row);
+      RecordHolders updated =
+          trackRow(
+              isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, entries, proposal) : known,
+              row,
+              entries,
+              withdrawals,
+              proposal);
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
@@ -49,7 +65,7 @@ final class ClaimMoves {
       RecordEntries entries,
       List<Fact> withdrawals,
       Proposal proposal) {
-    if (known.getHoldersCount() > 0 && known.getInstancesCount() == 0) {
+    if (isPatientScoped(known)) {
       return known;
     }
     if (!RecordContents.isActive(row)) {
@@ -98,6 +114,52 @@ final class ClaimMoves {
     return addInstance(RecordDirectory.addHolder(known, claim, withdrawals), instance);
   }
 
+  /**
+   * Returns the entry of another patient's claim that an earlier release stored under the id of
+   * {@code row}.
+   */
+  private static RecordHolders trackEarlierClaim(
+      Fact row, RecordEntries entries, Proposal proposal) {
+    List<Fact> revisions = EarlierClaims.readOtherClaim(row, entries);
+    RecordHolders entry = RecordHolders.getDefaultInstance();
+    // The stored claim's server is unknown, and two servers may use one id.
+    if (!row.getFiling().getNamespace().isEmpty()
+        && row.getFiling().getOrder().getCounter() <= 1
+        && revisions.stream()
+            .map(RecordContents::hashEssentials)
+            .noneMatch(RecordContents.hashEssentials(row)::equals)) {
+      return entry;
+    }
+    for (Fact stored :
+        revisions.stream().sorted(Comparator.comparingLong(Fact::getRevision)).toList()) {
+      entry =
+          trackRow(
+              entry,
+              stored.toBuilder()
+                  .setGroupPrefix(stored.getPrefix() ? "" : row.getGroupPrefix())
+                  .setFiling(Filing.newBuilder().setTieTo(row.getFiling().getTieTo()))
+                  .build(),
+              entries,
+              new ArrayList<>(),
+              proposal);
+    }
+    return entry;
+  }
+
+  /** Whether a third patient has used the id of the claim of {@code row}. */
+  static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
+    entries.loadEntries(List.of(formatKey(row)));
+    return isPatientScoped(entries.getEntry(formatKey(row)));
+  }
+
+  private static boolean isPatientScoped(RecordHolders entry) {
+    return entry.getHoldersCount() > 0 && entry.getInstancesCount() == 0;
+  }
+
+  static boolean mayBeCorrection(Fact row) {
+    return getRole(row) != Role.ORIGINAL && !hasTemporaryId(row);
+  }
+
   /** Disputes the claims of two patients that may be revisions of one. */
   private static RecordHolders trackSeparateClaim(
       RecordHolders known, Fact row, RecordInstance instance, Proposal proposal) {
@@ -121,7 +183,7 @@ final class ClaimMoves {
       String claimId = isGroup ? row.getGroupPrefix() : row.getRecordId();
       RecordConflicts.proposeItem(
           RecordConflicts.createItem(
-                  formatItemId(row, isGroup ? 0 : instance.getContentDigest()),
+                  formatItemId(known, row, isGroup ? 0 : instance.getContentDigest()),
                   row,
                   List.of(row.toBuilder().setPatientId(others.getFirst().getPatientId()).build()),
                   "record '" + claimId + "' " + RecordConflicts.TWO_PATIENTS_CAUSE)
@@ -136,8 +198,10 @@ final class ClaimMoves {
 
   /** A claim that one of its two patients no longer has needs no dispute. */
   private static RecordHolders trackRetraction(RecordHolders known, Fact row, Proposal proposal) {
-    if (known.getInstancesList().stream()
-        .noneMatch(own -> own.getPatientId().equals(row.getPatientId()))) {
+    // The denial of one line leaves the rest of its claim.
+    if (!row.getGroupPrefix().isEmpty()
+        || known.getInstancesList().stream()
+            .noneMatch(own -> own.getPatientId().equals(row.getPatientId()))) {
       return known;
     }
     RecordHolders updated =
@@ -157,7 +221,7 @@ final class ClaimMoves {
           .map(RecordInstance::getContentDigest)
           .distinct()
           .forEach(digest ->
-              RecordConflicts.proposeResolution(formatItemId(row, digest), row, proposal));
+              RecordConflicts.proposeResolution(formatItemId(known, row, digest), row, proposal));
     }
     return updated;
   }
@@ -173,8 +237,15 @@ final class ClaimMoves {
                         && other.getSentAt() >= retraction.getSentAt()));
   }
 
-  private static String formatItemId(Fact row, int contentDigest) {
-    return "claim-" + Keys.computeDigest(formatKey(row) + '\0' + contentDigest);
+  /** A dispute that follows a retraction is another item than the one that it closed. */
+  private static String formatItemId(RecordHolders known, Fact row, int contentDigest) {
+    long retractionCount =
+        known.getInstancesList().stream()
+            .map(RecordInstance::getLabel)
+            .filter(RETRACTION_LABEL::equals)
+            .count();
+    return "claim-"
+        + Keys.computeDigest(formatKey(row) + '\0' + contentDigest + '\0' + retractionCount);
   }
 
   private static RecordHolders addInstance(RecordHolders known, RecordInstance instance) {

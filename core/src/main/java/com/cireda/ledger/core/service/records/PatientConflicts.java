@@ -5,8 +5,10 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,14 +31,34 @@ record PatientConflicts(
       entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
     } else if (row.getRevision() > highestRevision && RecordContents.isActive(row)) {
       // A retraction also withdraws the record from the right patient, so it leaves the item open.
-      resolveSharedRevision(row, latest);
+      List<Fact> revisions = finder.listActive(row.getRecordId());
+      entries.countComparedRevisions(revisions.size());
+      revisions.stream()
+          .filter(earlier -> earlier.getRevision() < row.getRevision())
+          .map(earlier ->
+              RecordHolders.Holder.newBuilder()
+                  .setPatientId(earlier.getPatientId())
+                  .setHighestRevision(earlier.getRevision())
+                  .build())
+          .distinct()
+          .collect(
+              Collectors.groupingBy(
+                  RecordHolders.Holder::getHighestRevision, TreeMap::new, Collectors.toList()))
+          .values()
+          .forEach(holders -> resolveSharedRevision(row, holders));
     } else if (row.getRevision() == highestRevision && RecordContents.isActive(row)) {
       latest.forEach(other -> checkSharedRevision(row, other));
     }
   }
 
   private void checkSharedRevision(Fact row, RecordHolders.Holder other) {
-    List<Fact> affected = hasSameMember(row, other) ? List.of() : listVariants(row, other);
+    // A merge that the source did not report may be undone, and a split compares no records.
+    boolean isSamePerson =
+        hasSameMember(row, other)
+            && (other.getPatientId().equals(row.getPatientId())
+                || !isMerged(row)
+                || MergedIds.listIds(snapshot, row, Long.MAX_VALUE).contains(other.getPatientId()));
+    List<Fact> affected = isSamePerson ? List.of() : listVariants(row, other);
     if (!affected.isEmpty()) {
       RecordConflicts.proposeItem(
           RecordConflicts.createItem(

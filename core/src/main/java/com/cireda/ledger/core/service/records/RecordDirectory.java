@@ -95,6 +95,7 @@ public final class RecordDirectory {
       TimeZoneChanges zoneChanges,
       Proposal proposal) {
     List<Fact> facts = releases.adoptRecordIds(releases.convertEarlierRevisions(rows), entries);
+    facts = new MergedPatients(snapshot, entries).followMerges(facts);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
     facts = releases.withdrawUnqualified(facts, entries);
     facts = releases.expandListRetractions(zoneChanges.alignRows(facts), entries);
@@ -117,7 +118,12 @@ public final class RecordDirectory {
     facts = RevisionTies.breakClaimTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);
-    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, proposal);
+    facts =
+        Stream.concat(
+                facts.stream(),
+                new MergedPatients(snapshot, entries).listClaimWithdrawals(facts).stream())
+            .toList();
+    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, releases, proposal);
     entries.proposeChanges();
     return releases.replaceVariants(
         facts,

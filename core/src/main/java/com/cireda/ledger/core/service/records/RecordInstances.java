@@ -26,7 +26,7 @@ import java.util.stream.Stream;
  */
 final class RecordInstances {
   /** No source can send a control character, so no record has such an id. */
-  private static final String SECOND_ID_PREFIX = "\u0002";
+  static final String SECOND_ID_PREFIX = "\u0002";
 
   /** The types whose start, unlike that of a problem, is the same in every resend. */
   private static final Set<Fact.Type> MOVABLE_TYPES =

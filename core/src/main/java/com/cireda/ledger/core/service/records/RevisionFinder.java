@@ -18,6 +18,8 @@ final class RevisionFinder {
   private final Supplier<Map<String, List<Fact>>> batchByRecordId;
   private final Map<Key, List<Fact>> found = new HashMap<>();
 
+  private final Map<String, List<Fact>> activeByRecordId = new HashMap<>();
+
   RevisionFinder(RecordEntries entries, List<Fact> batch) {
     this.entries = entries;
     batchByRecordId =
@@ -32,12 +34,20 @@ final class RevisionFinder {
     return found.computeIfAbsent(
         new Key(recordId, revision),
         _ ->
+            listActive(recordId).stream()
+                .filter(fact -> fact.getRevision() == revision)
+                .map(fact -> fact.toBuilder().clearSystemTime().build())
+                .toList());
+  }
+
+  List<Fact> listActive(String recordId) {
+    return activeByRecordId.computeIfAbsent(
+        recordId,
+        _ ->
             Stream.concat(
                     batchByRecordId.get().getOrDefault(recordId, List.of()).stream(),
                     entries.readRevisions(List.of(recordId)).stream())
-                .filter(fact ->
-                    fact.getRevision() == revision && fact.getStatus() == Fact.Status.ACTIVE)
-                .map(fact -> fact.toBuilder().clearSystemTime().build())
+                .filter(RecordContents::isActive)
                 .toList());
   }
 }
