@@ -2,6 +2,8 @@ package com.cireda.ledger.core.terminology;
 
 import com.cireda.ledger.core.model.DrugTable;
 import com.cireda.ledger.core.model.DrugTable.Composition;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
@@ -151,36 +153,77 @@ public final class Terminology {
     for (int index = 0; index < keys.length; index++) {
       merged.put(keys[index], earlier.keepIngredients(keys[index], getComposition(index)));
     }
-    mergePackages(earlier, merged);
+    streamImpliedPackages()
+        .forEach(key -> {
+          long productKey = DrugKeys.getProductKey(key);
+          Composition product = findByKey(productKey);
+          if (product != null) {
+            merged.put(
+                key, earlier.keepIngredients(key, earlier.keepIngredients(productKey, product)));
+          }
+        });
+    // A table from before 0.3.0 lists no packages, but started from the bundled one.
+    Terminology listing = earlier.packageKeyDeltas.isEmpty() ? decode(readBundledTable()) : earlier;
+    Set<Long> ambiguousKeys = findAmbiguousProducts(earlier);
+    listing
+        .streamImpliedPackages()
+        .filter(key -> ambiguousKeys.contains(DrugKeys.getProductKey(key)))
+        .forEach(key ->
+            merged.computeIfAbsent(key, _ -> earlier.findByKey(DrugKeys.getProductKey(key))));
+    merged.keySet().removeAll(ambiguousKeys);
     // Only a package that differs from its product needs a key.
     merged
         .entrySet()
         .removeIf(
             entry -> entry.getValue().equals(merged.get(DrugKeys.getProductKey(entry.getKey()))));
-    return encodeTable(release, merged);
+    return encodeTable(
+        release,
+        merged,
+        Streams.concat(
+                LongStream.of(keys),
+                LongStream.of(earlier.keys),
+                streamImpliedPackages(),
+                listing.streamImpliedPackages())
+            .filter(
+                key -> !merged.containsKey(key) && merged.containsKey(DrugKeys.getProductKey(key)))
+            .sorted()
+            .distinct()
+            .boxed()
+            .toList());
   }
 
   /**
-   * A known product code keeps its meaning for the retired packages, so each package of this
-   * release needs its own key.
+   * Finds the products whose code has named different drugs. An unlisted package of one may be
+   * either drug, so such a product has no key, and each of its known packages has its own.
    */
-  private void mergePackages(Terminology earlier, SortedMap<Long, Composition> merged) {
-    long packageKey = 0;
-    for (long delta : packageKeyDeltas) {
-      packageKey += delta;
-      long productKey = DrugKeys.getProductKey(packageKey);
+  private Set<Long> findAmbiguousProducts(Terminology earlier) {
+    var productKeys = new HashSet<Long>();
+    LongStream.of(earlier.keys)
+        .map(DrugKeys::getProductKey)
+        .filter(key -> key != DrugKeys.NONE && earlier.findByKey(key) == null)
+        .forEach(productKeys::add);
+    for (int index = 0; index < keys.length; index++) {
+      long productKey =
+          DrugKeys.getProductKey(keys[index]) == DrugKeys.NONE
+              ? keys[index]
+              : DrugKeys.getProductKey(keys[index]);
       Composition before = earlier.findByKey(productKey);
-      Composition after = findByKey(productKey);
-      if (after == null) {
-        continue;
+      if (!DrugKeys.isRxcui(productKey)
+          && before != null
+          && !before.equals(earlier.keepIngredients(productKey, getComposition(index)))) {
+        productKeys.add(productKey);
       }
-      if (before != null) {
-        merged.put(productKey, before);
-      }
-      merged.put(
-          packageKey,
-          earlier.keepIngredients(packageKey, earlier.keepIngredients(productKey, after)));
     }
+    return productKeys;
+  }
+
+  /** Streams the keys of the packages that their product's key stands for. */
+  private LongStream streamImpliedPackages() {
+    long[] packageKeys = Longs.toArray(packageKeyDeltas);
+    for (int index = 1; index < packageKeys.length; index++) {
+      packageKeys[index] += packageKeys[index - 1];
+    }
+    return LongStream.of(packageKeys);
   }
 
   /** A partial release lacks relations, and must not take an ingredient out of a product. */

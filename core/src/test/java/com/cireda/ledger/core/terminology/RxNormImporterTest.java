@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.DrugTable.Composition;
-import com.cireda.ledger.testing.KnownIssue;
 import com.google.protobuf.ByteString;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.io.StringReader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -145,7 +145,6 @@ class RxNormImporterTest {
   }
 
   @Test
-  @KnownIssue("OA1")
   void unlistedPackageOfAReusedProductCodeIsNotTheEarlierDrug() throws IOException {
     Terminology earlier = Terminology.decode(importFiles());
     files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|01111222299|||\n");
@@ -153,8 +152,28 @@ class RxNormImporterTest {
     Terminology merged =
         Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
 
-    assertThat(merged.findComposition(new Code(Code.NDC, "01111222298")))
-        .isNotEqualTo(earlier.findComposition(new Code(Code.NDC, "01111222201")));
+    Terminology repeated =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(merged));
+    for (Terminology table : List.of(merged, repeated)) {
+      assertThat(table.findComposition(new Code(Code.NDC, "01111222298"))).isNull();
+    }
+  }
+
+  @Test
+  void bundledPackageKeepsItsIngredientsInATableOfAnEarlierRelease() throws IOException {
+    var retired = new Code(Code.NDC, "00093104801");
+    var expected = Terminology.decode(Terminology.readBundledTable()).findComposition(retired);
+    Terminology earlier =
+        Terminology.decode(
+            Terminology.encodeTable(
+                "", new TreeMap<>(Map.of(DrugKeys.encodeNdc("000931048"), expected))));
+    files.put("RXNSAT.RRF", "12||||CUI||||NDC|RXNORM|00093104877|||\n");
+
+    Terminology merged =
+        Terminology.decode(Terminology.decode(importFiles()).encodeMergedWith(earlier));
+
+    assertThat(merged.findComposition(retired)).isEqualTo(expected);
+    assertThat(merged.findComposition(new Code(Code.NDC, "00093104876"))).isNull();
   }
 
   @Test
