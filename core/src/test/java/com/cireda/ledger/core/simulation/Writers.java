@@ -17,6 +17,8 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.terminology.SmallDrugTable;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -234,17 +236,26 @@ final class Writers {
             watermark.orElse(0) > getNow() + TimeUnit.MINUTES.toMicros(5)
                 ? Set.of(Code.FUTURE_WATERMARK)
                 : Set.of(),
-        (model, time) ->
-            model.facts.ingestBatch(
-                batch,
-                time,
-                ids ->
-                    model.members.values().stream()
-                        .anyMatch(member ->
-                            member.identifiers.containsAll(ids)
-                                && model.members.values().stream()
-                                    .noneMatch(
-                                        other -> other.mergedInto.equals(member.memberId)))));
+        (model, time) -> model.facts.ingestBatch(batch, time, ids -> isOnePerson(model, ids)));
+  }
+
+  /**
+   * The patients of merged members are one person only through merges that their source reported.
+   */
+  private static boolean isOnePerson(ReferenceModel model, List<Identifier> ids) {
+    MemberModel member = model.findHolder(ids.getFirst());
+    if (member == null || !member.identifiers.containsAll(ids)) {
+      return false;
+    }
+    Traverser<Identifier> merges =
+        Traverser.forGraph(id ->
+            member.identifiers.stream()
+                .filter(other ->
+                    !other.equals(id) && model.patients.mergedPairs.contains(Set.of(id, other)))
+                .toList());
+    return model.members.values().stream()
+            .noneMatch(other -> other.mergedInto.equals(member.memberId))
+        || Iterables.contains(merges.breadthFirst(ids.getFirst()), ids.getLast());
   }
 
   private void enrollMember(String memberId, List<Identifier> identifiers) {

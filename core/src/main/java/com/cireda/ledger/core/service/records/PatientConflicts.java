@@ -29,7 +29,7 @@ record PatientConflicts(
             .toList();
     if (row.getStatus() == Fact.Status.REASSIGNED) {
       entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
-    } else if (row.getRevision() > highestRevision && RecordContents.isActive(row)) {
+    } else if (RecordContents.isActive(row)) {
       // A retraction also withdraws the record from the right patient, so it leaves the item open.
       List<Fact> revisions = finder.listActive(row.getRecordId());
       entries.countComparedRevisions(revisions.size());
@@ -46,8 +46,9 @@ record PatientConflicts(
                   RecordHolders.Holder::getHighestRevision, TreeMap::new, Collectors.toList()))
           .values()
           .forEach(holders -> resolveSharedRevision(row, holders));
-    } else if (row.getRevision() == highestRevision && RecordContents.isActive(row)) {
-      latest.forEach(other -> checkSharedRevision(row, other));
+      if (row.getRevision() == highestRevision) {
+        latest.forEach(other -> checkSharedRevision(row, other));
+      }
     }
   }
 
