@@ -9,4 +9,4 @@
 | D12, D13, D14, D17, D18 | The shorter page now has the other's condition. |
 | D19, K73 | The README gives the measured ranges, and says that they are no bounds. |
 | N17 | A card's `detail` already had the version and the watermarks. `api.md` now says so. |
-| D11 | Not checked yet. |
+| D11 | `semantics.md` was right, as `Hl7ImportTest` shows. `openapi.yaml` now names the repeated report too. |

@@ -8,4 +8,4 @@
 
 **Fix:** It copies them.
 
-**Test:** `RestoredClientTest.aReturningClinicianGetsTheirActionsAndTheNoticesThatTheyMissed`.
+**Test:** `NoticeInboxTest`; the whole handover is in `RestoredClientTest.aReturningClinicianGetsTheirActionsAndTheNoticesThatTheyMissed`.

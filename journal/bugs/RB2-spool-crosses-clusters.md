@@ -6,6 +6,6 @@
 
 **Cause:** The fix of TA1 took any `--ca-file` for the identity of a cluster.
 
-**Fix:** Only a file with exactly one authority, which a cluster generated, counts.
+**Fix:** The cluster's fingerprint identifies it, as in [TA1](TA1-spool-never-drained.md).
 
 **Test:** `SourceOptionsTest`.

@@ -1677,7 +1677,8 @@ components:
             With status active, and not below revision. For a source that cannot tell a new report from a resend: the observation
             is also stored under this revision if the record has a retraction below it, an active revision below that retraction,
             and no copy of this report (patientId, validFrom, value and comparator) below that retraction. If only the active
-            revision is missing, the ledger opens a quarantine item. Ignored for claims sources.
+            revision is missing, or the report is repeated while the record is withdrawn, the ledger opens a quarantine item.
+            Ignored for claims sources.
         type: {$ref: "#/components/schemas/FactType"}
         system: {type: string, minLength: 1, maxLength: 256}
         code: {type: string, minLength: 1, maxLength: 256}

@@ -68,6 +68,7 @@ class QuarantineBatchTest {
                 .toList(),
             null);
     client.sendBatch(batch);
+    assertThat(feed.readQuarantine()).hasSize(2);
     client.sendBatch(batch);
     assertThat(feed.readQuarantine()).hasSize(2);
   }

@@ -60,6 +60,12 @@ class TimeLimitsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"2016-12-31T23:59:60Z", "0000-12-31T00:00:00Z", "10000-01-01T00:00:00Z"})
+  void leapSecondOrYearOutOfRangeIsRefused(String time) {
+    node.send("GET", "/v1/sources?asOf=" + time, ADMIN, null).assertProblem(400, "invalidRequest");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"validAt=TIME", "asOf=TIME&asOf=TIME"})
   void timeThatARouteWouldIgnoreIsRefused(String query) {
     node.send("GET", "/v1/sources?" + query.replace("TIME", node.getSystemTime()), ADMIN, null)
