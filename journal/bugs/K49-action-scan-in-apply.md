@@ -19,6 +19,11 @@ The retractions took 0.05 to 0.23 s, except in the two runs that shared their co
 profiled; the probable cause is that a recomputation holds its partition at background priority. The remaining 0.7 s is probably the up to
 8 MiB of actions that a merge passes on. Events that earlier releases stored have no copies, and are still read whole.
 
-An index of all actions by version was rejected, because every sync would write it.
+Other members' syncs already passed a queued retraction, but an identity change counted as concerning everyone. They now pass that too, which changes no row.
+
+**Still open.** The scan grows with the member's actions, up to 1 GiB. Reads of that partition wait for it, and so do its syncs that need a worker, because a member
+is not cached or out of date. An index of all actions by version was rejected, because every sync would write it. A count per version would not do:
+the selection keeps one action per version and device, and a member can have any number of both.
 
 **Test.** `LargeRowTest#findingAMembersActionsReadsLittleMoreThanItSelects`. The two `retraction…` cases there check that the shortcuts lose no action.
+`SliceQueueTest` covers the passing. Expected to fail: `LargeRowTest#scanDoesNotGrowWithTheActionsThatItOnlyCounts`.

@@ -2,8 +2,11 @@ package com.cireda.ledger.core.apply;
 
 import com.cireda.ledger.core.model.DeviceSync;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberSync;
+import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.Recomputation;
+import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.partition.SyncSlice;
 import com.cireda.ledger.core.storage.ByteSpan;
@@ -93,6 +96,11 @@ public final class SliceOutline {
         case Slice.DEVICE_SYNC_FIELD_NUMBER -> addId(fields, DeviceSync.DEVICE_ID_FIELD_NUMBER);
         case Slice.RECOMPUTATIONS_FIELD_NUMBER ->
             addId(fields, Recomputation.MEMBER_ID_FIELD_NUMBER);
+        case Slice.MEMBER_UPDATES_FIELD_NUMBER ->
+            addId(
+                WireReader.findBytes(fields.getBytes(), MemberUpdate.MEMBER_FIELD_NUMBER),
+                Member.MEMBER_ID_FIELD_NUMBER);
+        case Slice.SEPARATIONS_FIELD_NUMBER -> addId(fields, Separation.MEMBER_ID_FIELD_NUMBER);
         case Slice.DEVICE_ID_FIELD_NUMBER,
             Slice.RECORDS_FIELD_NUMBER,
             Slice.AUDIT_FIELD_NUMBER,
@@ -103,7 +111,11 @@ public final class SliceOutline {
   }
 
   private void addId(WireReader field, int idFieldNumber) {
+    addId(field.getBytes(), idFieldNumber);
+  }
+
+  private void addId(ByteSpan message, int idFieldNumber) {
     idHashes = Ints.ensureCapacity(idHashes, idCount + 1, idCount);
-    idHashes[idCount++] = WireReader.findBytes(field.getBytes(), idFieldNumber).hashCode();
+    idHashes[idCount++] = WireReader.findBytes(message, idFieldNumber).hashCode();
   }
 }

@@ -38,6 +38,7 @@ import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.core.view.QueueItem;
 import com.cireda.ledger.core.view.Recall;
 import com.cireda.ledger.core.view.SyncReply;
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
@@ -52,6 +53,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -234,6 +236,32 @@ class LargeRowTest {
     for (int sequence = 1; sequence <= 32; sequence++) {
       syncDevice(List.of(createLargeAction(sequence, packages.getFirst())), List.of());
     }
+
+    assertThat(countBytesScannedByAMerge()).isLessThan(16 << 20);
+  }
+
+  /** Reads of the partition, and its syncs that need a worker, wait for this scan. */
+  @Test
+  @KnownIssue("K49")
+  void scanDoesNotGrowWithTheActionsThatItOnlyCounts() {
+    syncSmallActions(0, 50_000);
+    long earlierBytes = countBytesScannedByAMerge();
+    syncSmallActions(50_000, 100_000);
+
+    assertThat(countBytesScannedByAMerge()).isLessThan(earlierBytes * 3 / 2);
+  }
+
+  private void syncSmallActions(long afterSequence, long lastSequence) {
+    for (long first = afterSequence + 1; first <= lastSequence; first += 1000) {
+      syncDevice(
+          LongStream.range(first, first + 1000)
+              .mapToObj(sequence -> createAction(sequence, packages.getFirst()).build())
+              .toList(),
+          List.of());
+    }
+  }
+
+  private long countBytesScannedByAMerge() {
     var source =
         MemberUpdate.Import.newBuilder()
             .setHolder("m0")
@@ -260,7 +288,7 @@ class LargeRowTest {
               }));
       maxScannedBytes = Math.max(maxScannedBytes, scannedBytes.get());
     }
-    assertThat(maxScannedBytes).isLessThan(16 << 20);
+    return maxScannedBytes;
   }
 
   @Test

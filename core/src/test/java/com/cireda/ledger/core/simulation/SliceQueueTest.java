@@ -1,0 +1,64 @@
+package com.cireda.ledger.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.apply.ReplicaHost;
+import com.cireda.ledger.core.apply.SliceOutline;
+import com.cireda.ledger.core.apply.SliceQueue;
+import com.cireda.ledger.core.apply.SliceTask;
+import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.partition.ChartCache;
+import com.cireda.ledger.core.partition.Partition;
+import com.cireda.ledger.core.rules.RuleBundles;
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SliceQueueTest {
+  private final List<Object> answeredTasks = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"other, 1", "updated, 0", "separated, 0"})
+  void onlySyncsOfItsMembersWaitForAnIdentityChange(String memberId, int expectedCount) {
+    var store = new InMemoryStore();
+    var partition = new Partition(0, 1 << 20, new ChartCache(1 << 20), store);
+    var catalog = new Catalog(new InMemoryStore(), new Position(0, 0), 1, RuleBundles::compile);
+    var queue = new SliceQueue(partition, catalog, createHostWithoutWorkers());
+    var change = Slice.newBuilder();
+    change.addMemberUpdatesBuilder().getMemberBuilder().setMemberId("updated");
+    change.addSeparationsBuilder().setMemberId("separated");
+    var sync = Slice.newBuilder().setDeviceId("tablet");
+    sync.addMemberSyncsBuilder().setMemberId(memberId);
+
+    // Caches the member's head.
+    var _ = partition.applySlice(catalog, 1, sync.build(), List.of(), store);
+    store.commit();
+
+    queue.addSlice(createTask(2, change));
+    queue.addSlice(createTask(3, sync));
+
+    assertThat(answeredTasks).hasSize(expectedCount);
+  }
+
+  private static SliceTask createTask(long index, Slice.Builder slice) {
+    var outline = new SliceOutline(slice.build().toByteString().asReadOnlyByteBuffer());
+    return new SliceTask(new Position(index, index), outline, 0, 0, "n1");
+  }
+
+  private ReplicaHost createHostWithoutWorkers() {
+    return Reflection.newProxy(
+        ReplicaHost.class,
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "beginTransaction" ->
+                  Reflection.newProxy(ReplicaHost.Transaction.class, (_, _, _) -> null);
+              case "publishSyncRows" -> answeredTasks.add(arguments[0]);
+              case "reportFailure" -> throw new AssertionError(arguments[0]);
+              default -> null;
+            });
+  }
+}
