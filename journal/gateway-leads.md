@@ -18,6 +18,6 @@ Models listed these without reproducing them.
 | The limit of 12 MiB leaves a tablet without advice | Never silently: the web tablet warns, and the Java tablet's report has the time. It could last through a visit: [G21](bugs/G21-large-packages-displace-others.md). |
 | A page of reviews reads charts without a bound | 200 reviews of different versions on a chart of 240,000 facts took 13 to 16 s, and were complete. One chart is in memory at a time. Unchanged, because a limit on bytes read would change a past page as the chart grows. |
 | A CDS call records the whole caseload | Confirmed by the code: [G23](bugs/G23-cds-call-records-caseload.md). |
-| A request gets 409, and its delayed attempt with the same `Idempotency-Key` applies later | Possible by the code, if the conflict ends in between: only an applied attempt consumes the key. A fix must log each refusal. Not reproduced here, and not changed. |
+| A request gets 409, and its delayed attempt with the same `Idempotency-Key` applies later | Confirmed: [G24](bugs/G24-refused-write-applies-later.md). |
 
 `ReaderFuzzTest` passed with 150,000 bodies for each of three readers (seed 7), and later with 100,000 (seed 11). With the compact reader of 0.2.0 it fails within its default 5,000.
