@@ -25,9 +25,9 @@ was compared with this release alone. None of 832 as-of answers changed.
 | An item, mostly for versions with one OBR-22 or ORC-9, whose MSH-7 no earlier release stored, or for a record that 0.1.0 had quarantined | The patient is flagged. |
 | An order whose original went to 0.1.0, which reads none, kept the start of its change, or its stop hid a new order | Addressed with OB7 and OB9; a test covers the start. |
 | A resource that was created again before 0.1.0 imported its deletion | Now flagged (OB10). |
-| A hold of 0.1.0; a list shortly after a shifted deletion | Open: OB16, O2 |
-| An undated denial that an earlier release read as a fill, repeated after the paid claim, retracts it | Open: R21. Undated versions are ordered by arrival. Repeat the old files before importing new ones. |
-| A patient's new name, or the reversal of a death, after 0.1.0 | Not investigated here. |
+| A hold of 0.1.0; a list shortly after a shifted deletion | OB16, O2 |
+| An undated denial that an earlier release read as a fill, repeated after the paid claim, retracts it | R21 |
+| A patient's new name, or the reversal of a death, after 0.1.0 | The name could be dropped silently: OB11. The reversal is quarantined (O7). |
 
 ## The sample files
 

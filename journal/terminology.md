@@ -12,7 +12,7 @@ NSAIDs, 6 raised their alert, and the rest read as "no medication".
 | Expand every class into the bundle | Not built. The prescribable codes of ten classes alone are 139,051, more than a 1 MiB bundle holds. It also cannot tell an unrelated drug from an unknown one. |
 | A table in the jar, with only its digest in the log | Not built. Every later release would have to ship every earlier table to replay a log. |
 | Guess from a fact's display text | Not built. "Metformin held" and "no penicillin allergy" would match. Such records are shown instead. |
-| **A logged table from every code to its ingredients** | Chosen. 1.93 MB, 1.01 MB with gzip; derived in 6 s. |
+| **A logged table from every code to its ingredients** | Chosen. 1.93 MB, 1.01 MB with gzip, and 1.53 MB with its list of packages; derived in 6 s. |
 
 Keying NDCs by product (9 digits) turns 682,034 packages into 319,626 keys, and resolves package sizes that the data lacks.
 3,233 of 310,103 products have packages with different ingredients; those, and products with mixed dose forms, keep one key per package.

@@ -9,4 +9,7 @@
 **Fix.** The arrival of a statement that is over a minute ahead is stored. A change dated between that arrival and its time is
 quarantined, whenever it arrives.
 
+**Why it stays flagged:** If both messages have the same fast clock, the reversal is the older one, delivered late. If only the death's time was
+wrong, it is the newer. The messages and their arrivals are the same in both.
+
 **Test.** `StatementOrderTest#reversalThatASlightlyFutureDeathOutranksNeedsASteward`.

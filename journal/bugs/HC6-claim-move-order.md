@@ -8,5 +8,7 @@
 
 **Fix:** The revisions of two patients are compared whenever one arrives.
 
+**Why it stays flagged:** As for [RA1](RA1-claim-id-of-another-patient.md), the rows do not say whether they are one claim or two.
+
 **Test:** `DisputedRecordTest.equalServicesOfTwoPatientsStayAndAreFlagged`.
 The tester's script still fails: it asks for `cannotAssess`, and no rule of its member depends on the disputed claim.

@@ -12,5 +12,7 @@ stopped without a date and then ordered again left `inr-overdue` clear.
 engine 3 a rule that looks back takes it as possibly current from its start to its arrival, and is `cannotAssess` only if that
 matters. A negated order that was never taken, such as one with `doNotPerform`, is treated alike.
 
+**Why it stays flagged:** A stopped order without a date is the same resource whether it ended on its first day or yesterday.
+
 **Test:** `RecordHistoriesTest`, "a request without repeats ends after its supply" and the two marked stops;
 `UncertainFactsTest.aCourseWithAnUndatedStopMayHaveLastedUntilItsArrival`.

@@ -13,5 +13,7 @@ rule can read it: the alert shows together with `cannotAssess`. A later list wit
 sender of partial lists gets one item per omission. A diagnosis that an earlier release stored takes part once it has been listed
 again. Procedures are not compared.
 
+**Why it stays flagged:** A snapshot that deletes an allergy and an addition that leaves it are the same message.
+
 **Test:** `RecordHistoriesTest`, the two repeated lists and the three omissions;
 `UncertainFactsTest.aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt`.

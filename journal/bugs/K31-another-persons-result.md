@@ -12,5 +12,8 @@ first authority's message without demographics cannot be told from a right one, 
 them. The conflict first shows when a second authority states the member's birth date, so `AuthorityCheck` quarantines that
 record, which flags the member until a steward confirms or splits.
 
+**Why it stays flagged:** A second spelling of the first authority, and a second authority whose number the first uses for someone else, send the same
+messages if the first stated no demographics. A wholly different name may likewise be a rename or another person.
+
 **Test:** `RecordFilingTest.aResultWithAWhollyDifferentNameIsQuarantined` and the test on records without a namespace;
 `DisputedRecordTest.aSecondAuthorityThatConfirmsAnUnverifiedNumberNeedsASteward`.

@@ -10,7 +10,8 @@
 record on its first scale fails once 0.2.0 has added a revision. An identity event repeats one of 0.1.0 if it has its kind and
 differs by whole half hours, up to 14. A new unlink within that shift after a link of 0.1.0 can still seem older.
 
-**Test:** `ImportUpgradeTest`, on data that the unchanged releases wrote: the cases east and west of UTC, and the merge.
+ADT lists were at first compared without the shift: a list did not restore an item that 0.1.0 had deleted shortly before, a repeated
+list undid such a deletion, and "no known allergy" hit the wrong items. They now use the same scale. The shift also uses the zone that the
+source had under 0.1.0; no test covers that.
 
-**Open:** an ADT list does not restore an item that 0.1.0 deleted, if it follows by less than the shift of that deletion's revision. Restatements
-are compared without the shift. The next later list restores it. Expected to fail: `TwoUpgradesImportTest.aListFollowsADeletionWithAShiftedRevision`.
+**Test:** `ImportUpgradeTest` and `TwoUpgradesImportTest`, on data that the unchanged releases wrote: the cases east and west, and the merge.

@@ -6,11 +6,10 @@
 
 **Cause.** A product whose remaining packages agree replaced all earlier package keys.
 
-**Fix.** A package that differs keeps its key. That first fix missed a product code that is reused whole, and a package that is
-corrected to match its product. An imported table now also lists the packages that its product keys stand for. If a product code names
-another drug, those packages get their own keys and the product keeps its earlier meaning. The stored tables do not say which
-packages they had, so a package of such a code that is newer than the release reads as the earlier drug until the next import.
+**Fix.** A package that differs keeps its key. That first fix missed a product code that is reused whole, and the second left its newer packages
+reading as the earlier drug. Every table now lists the packages that its product keys stand for. A product code that has changed loses its key, each known package gets its own,
+and any other is unknown. A table from before 0.3.0 takes the list of the bundled one, which grew from 1.0 to 1.5 MB; its other bytes are unchanged.
+A retired package of such a code that only an import under 0.2.0 had listed is unknown too.
 
-**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`, `#retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`
-and `#packageThatIsCorrectedToMatchItsProductChanges`.
-Expected to fail: `RxNormImporterTest#unlistedPackageOfAReusedProductCodeIsNotTheEarlierDrug`.
+**Test.** `RxNormImporterTest#retiredPackageKeepsItsOwnIngredients`, `#retiredPackageKeepsItsIngredientsAfterItsProductCodeIsReused`,
+`#packageThatIsCorrectedToMatchItsProductChanges`, `#unlistedPackageOfAReusedProductCodeIsNotTheEarlierDrug` and `#bundledPackageKeepsItsIngredientsInATableOfAnEarlierRelease`.

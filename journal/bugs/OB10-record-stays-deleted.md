@@ -6,8 +6,7 @@
 
 **Cause:** The stored deletion has no order, and 0.1.0 gave it the highest revision.
 
-**Fix:** A version that was current after the deletion arrived follows it. Another that may follow a deletion of 0.1.0 is
-quarantined. The correction stays quarantined, because the
-deletion's MSH-7 was not stored.
+**Fix:** A version that was current, or a correction that was sent, after the deletion arrived follows it. One from before that arrival is
+quarantined: the deletion's own time was not stored, and may be on either side of it.
 
-**Test:** `TwoUpgradesImportTest`, "a resource is created again after a deletion without a time".
+**Test:** `TwoUpgradesImportTest`, the resource that is created again and the correction after a deletion.

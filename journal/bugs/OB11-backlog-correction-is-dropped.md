@@ -6,7 +6,11 @@
 
 **Cause.** The fix of O7 takes a first statement from before the upgrade for a repeat.
 
-**Fix.** If it is later than the source's last watermark under 0.1.0, or without one than the member's last change, it is
-quarantined, and `--confirm-patient` applies it. 0.1.0 kept nothing that would tell it from a repeat.
+**Fix.** It is quarantined unless the member was renamed after its time, and `--confirm-patient` applies it. The first fix did so only after the source's last
+watermark or the member's last change. That still dropped an update dated before the enrolment, although 0.1.0 applied no update and may have enrolled
+from an older record. The cost is an item for each source whose repeated update has another name than the roster.
 
-**Test.** `ReconciliationTest#nameThatMayHaveWaitedDuringTheUpgradeNeedsASteward`.
+**Why it stays flagged:** 0.1.0 did not store the time of the record that gave the name, so the update may be older or newer. Repeating
+the source's files from the first determines it.
+
+**Test.** `ReconciliationTest#nameThatMayHaveWaitedDuringTheUpgradeNeedsASteward`; `TwoUpgradesImportTest`, the new name.

@@ -6,9 +6,8 @@
 
 **Cause:** Earlier releases kept no directory of claims.
 
-**Fix:** **Open** until the original is imported again, which moves it. A claim is stored only in its patient's chart, so finding
-it by id means reading every chart. Flagging each adjustment without an original was rejected: the item could not name the first
-patient, and files of final claims consist of such rows.
+**Fix:** Before the first row that may correct a claim of an upgraded source, the gateway reads that source's charts once and indexes their
+claim ids (`EarlierClaims`). The index is written through the log with a cursor, so an interrupted request resumes. Meanwhile other such
+batches of the source get 503. The stored claim's FHIR server is unknown, so a named server's first version is compared with it only if their content is equal.
 
-**Test:** `TwoUpgradesImportTest`, "a stored claim moves once it is repeated". Expected to fail:
-`aStoredClaimMovesWithoutARepeat`.
+**Test:** `TwoUpgradesImportTest`, the three cases of a stored claim.

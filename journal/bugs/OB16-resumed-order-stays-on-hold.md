@@ -6,8 +6,8 @@
 
 **Cause:** 0.1.0 stored a hold exactly like a stop, and a resumption equals a repeat of the first version.
 
-**Fix:** **Open.** The stored data and the input are identical to those of O5, where the repeat must change nothing. An item for
-both would flag every stopped undated order in the repeated import that the upgrade asks for. A version with `meta.lastUpdated`
-resumes the order.
+**Fix:** The stored data and the input are those of O5, where the repeat must change nothing, so the active version opens an item. The repeat of the hold or stop
+tells which it was and closes that item, so a complete repeated import leaves none. After a repeated hold the order resumes. `ImportUpgradeTest`
+now expects the item while only the active version has been repeated.
 
-**Test:** Expected to fail: `TwoUpgradesImportTest.anUndatedRequestAfterAHoldIsFlagged`.
+**Test:** `TwoUpgradesImportTest`, the three undated requests.

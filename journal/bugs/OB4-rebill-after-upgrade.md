@@ -9,4 +9,7 @@
 **Fix:** In an upgraded source, an undated tied row is compared with the chart. A stored rejection cannot be told from a
 cancellation, so the paid claim is quarantined.
 
+**Why it stays flagged:** 0.2.0 wrote the same retractions, with the same revision, for `outcome: error` and `status: cancelled`. An undated paid claim
+follows the first and precedes the second.
+
 **Test:** `TwoUpgradesImportTest`, the undated rebill and the paid claim.

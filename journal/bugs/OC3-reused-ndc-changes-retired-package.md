@@ -6,8 +6,8 @@
 
 **Cause.** A product code kept its earlier meaning only if it had lost an ingredient, whatever the route.
 
-**Fix.** A known product code always keeps its meaning, and an import changes only the packages that it lists. The cost is that a
+**Fix.** A known package keeps its meaning, and an import changes only the packages that it lists. The cost is that a
 correction of a product no longer reaches its retired packages, which the stored tables cannot tell from a reuse; `--replace` applies it.
-[OA1](OA1-retired-ndc.md)'s remainder now also covers these changes.
+Other packages of such a code are unknown ([OA1](OA1-retired-ndc.md)).
 
 **Test.** `RxNormImporterTest#retiredPackageGainsNoRouteOrIngredientOfItsReusedProductCode`.

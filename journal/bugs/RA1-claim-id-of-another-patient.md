@@ -13,4 +13,7 @@ that arrives after its adjustment has moved a claim flags both patients; the wit
 resources never move. A third patient with the id ends the comparison. A correction without such a mark now needs a retraction and
 a steward.
 
+**Why it stays flagged:** A source that numbers claims per patient sends the same rows for two patients' equal services as another source sends for
+one corrected claim. Nothing else in the input tells which it is.
+
 **Test:** `DisputedRecordTest`: equal services, equal resources, posted claims and the two tests of adjustments.
