@@ -6,6 +6,6 @@
 
 **Cause:** K21's fix closed the item on any higher revision.
 
-**Fix:** Only an active one closes it.
+**Fix:** Only an active one closes it, also if a retraction came between them.
 
-**Test:** `DisputedRecordTest.aRetractionDoesNotDecideOneRevisionForTwoPatients`.
+**Test:** `DisputedRecordTest.aRetractionDoesNotDecideOneRevisionForTwoPatients`, `QuarantineItemTest.aCorrectionAfterARetractionDecidesOneRevisionForTwoPatients`.

@@ -262,6 +262,17 @@ class QuarantineItemTest {
   }
 
   @Test
+  void aCorrectionAfterARetractionDecidesOneRevisionForTwoPatients() throws IOException {
+    String header = "revision,status," + HEADER;
+    String row = ",r,lab,LOINC,33914-3,2026-03-05,24\n";
+    feed.importText("a.csv", header + "1,,@a" + row + "1,,@b" + row);
+    feed.importText("b.csv", header + "2,retracted,@b" + row);
+    assertThat(feed.readQuarantine()).hasSize(1);
+    feed.importText("c.csv", header + "3,,@a" + row).requireSuccess();
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
   void aCorrectionInAClaimsSourceNamesTheEarlierPatientToo() throws IOException {
     feed.createSource("claims");
     String header = "revision," + HEADER;

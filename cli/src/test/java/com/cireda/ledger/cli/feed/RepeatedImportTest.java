@@ -126,6 +126,22 @@ class RepeatedImportTest {
   }
 
   @Test
+  void aResentBatchWithATieRepeatsItsQuarantineCauses() {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("lab"));
+    Observation result =
+        Observation.builder(feed.sourceId, "1", 1)
+            .type("lab")
+            .code("L", "1")
+            .validFrom("1900-01-01")
+            .tie(new Observation.Tie(1, 100, "arrival"))
+            .build();
+    ObservationBatch batch = ObservationBatch.of(List.of(result), null);
+    FeedClient.Receipt first = client.commitBatch(batch, feed.sourceId);
+    assertThat(first.quarantineCauses()).hasSize(1);
+    assertThat(client.commitBatch(batch, feed.sourceId)).isEqualTo(first);
+  }
+
+  @Test
   void aReplayFlagsARebillThatEqualsItsBill() throws IOException {
     Path mapping = feed.writeFile("mapping.yaml", MAPPING);
     String bill = "@,1,03/05/2026,B1,860975,90\n";

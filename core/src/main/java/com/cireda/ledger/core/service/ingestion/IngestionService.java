@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.HolderFacts;
+import com.cireda.ledger.core.model.PatientReply;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourceProgress;
@@ -116,14 +117,17 @@ public final class IngestionService {
     if (source.getKind() == Source.Kind.CLAIMS) {
       EarlierClaims.completeIndex(new Transactions(cluster, null), sourceId, plan.batch.facts());
     }
-    boolean hasTie = plan.batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
-    long systemTime =
-        (hasTie
-                ? new Transactions(cluster, requestId.get())
-                : Transactions.ofRepeatable(cluster, requestId.get()))
-            .commitPlan(principal, plan::createAuditedProposal)
-            .systemTime();
-    return new Receipt(systemTime, plan.quarantinedRows);
+    Transactions request =
+        plan.hasTie()
+            ? new Transactions(cluster, requestId.get())
+            : Transactions.ofRepeatable(cluster, requestId.get());
+    long systemTime = request.commitPlan(principal, plan::createAuditedProposal).systemTime();
+    return new Receipt(
+        systemTime,
+        request
+            .findPatientReply()
+            .map(PatientReply::getQuarantinedList)
+            .orElse(plan.quarantinedRows));
   }
 
   public Page<ArchivedMessage> listArchived(
@@ -227,9 +231,23 @@ public final class IngestionService {
       tracksRecords = !batch.facts().isEmpty() && source.getKind() != Source.Kind.CLAIMS;
     }
 
+    boolean hasTie() {
+      return batch.facts().stream().anyMatch(fact -> fact.getFiling().getTieTo() != 0);
+    }
+
     Proposal createAuditedProposal(Snapshot snapshot) {
       Proposal proposal = createProposal(snapshot);
       quarantinedRows = listQuarantinedRows(snapshot, proposal);
+      if (hasTie()) {
+        // A resend is not planned again, so it needs the stored receipt.
+        quarantinedRows.forEach(item ->
+            proposal
+                .editCatalog()
+                .getPatientReplyBuilder()
+                .addQuarantinedBuilder()
+                .setQuarantineId(item.getQuarantineId())
+                .setCause(item.getCause()));
+      }
       return batch.resolvedIds().isEmpty()
           ? proposal
           : Transactions.addAudit(
