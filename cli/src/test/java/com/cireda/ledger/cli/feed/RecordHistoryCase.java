@@ -16,6 +16,9 @@ import java.util.stream.Stream;
 /** A case of record-histories.txt, which describes the notation. */
 public record RecordHistoryCase(
     String title, boolean isOrderFree, String expected, List<String> records) {
+  /** That of YYYYMMDDHHMMSS+ZZZZ. */
+  private static final int FULL_TIME_LENGTH = 19;
+
   private static final String DRUG = "'medicationCodeableConcept':{'text':'drug'}";
   private static final Map<String, String> DEFAULT_ELEMENTS =
       Map.of(
@@ -99,9 +102,13 @@ public record RecordHistoryCase(
 
   private static String formatMessage(String[] parts, String caseId) {
     return formatSegments(
-        "MSH 1=^~\\& 6=202603%s 8=%s 9=1 10=P / PID 3=%s / %s"
+        "MSH 1=^~\\& 6=%s 8=%s 9=1 10=P / PID 3=%s / %s"
             .formatted(
-                parts[0].length() == 2 ? parts[0] + "1000" : parts[0],
+                switch (parts[0].length()) {
+                  case 2 -> "202603" + parts[0] + "1000";
+                  case FULL_TIME_LENGTH -> parts[0];
+                  default -> "202603" + parts[0];
+                },
                 parts[1],
                 caseId + parts[2],
                 parts[3]));

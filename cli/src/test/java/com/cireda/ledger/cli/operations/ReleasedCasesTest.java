@@ -4,14 +4,17 @@ import static com.cireda.ledger.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -83,6 +86,22 @@ class ReleasedCasesTest {
               .isEqualTo(answer.expected());
         }
       }
+      if (caseName.contains("snomed-drug-reads-as-no-medication")) {
+        assertEvaluatedAgain(cluster, clusterFile);
+      }
     }
+  }
+
+  /** Both releases left this member without an alert or a flag. */
+  private static void assertEvaluatedAgain(EmbeddedCluster cluster, ClusterFile clusterFile)
+      throws IOException {
+    var admin = new AdminClient(cluster.getTransport(), clusterFile.adminToken());
+    JsonNode advice =
+        new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+            .waitForValue(
+                "the member is evaluated again",
+                () -> admin.get("/v1/members/m1/recommendations"),
+                answer -> !answer.toString().contains("pendingRecompute"));
+    assertThat(advice.findValuesAsText("ruleId")).contains("drug-allergy");
   }
 }

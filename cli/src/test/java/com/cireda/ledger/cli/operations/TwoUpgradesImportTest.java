@@ -145,7 +145,13 @@ class TwoUpgradesImportTest {
                         history.title(),
                         false,
                         history.expected(),
-                        history.records().stream().map(line -> line.replace("NOW", now)).toList())
+                        history.records().stream()
+                            .map(line ->
+                                line.replace(
+                                        "HL7_NOW",
+                                        now.replaceAll("\\D", "").substring(0, 14) + "+0000")
+                                    .replace("NOW", now))
+                            .toList())
                     .selectPhase(release))
             .toList());
   }

@@ -32,10 +32,10 @@ public final class Reconciliation {
     boolean hasUnattributedPeriod(long systemTime);
 
     /**
-     * Returns whether a time under release 0.1.0 follows the source's last watermark there, or else
-     * the member's last change.
+     * Returns whether a time under release 0.1.0, which applied no update, may follow the member's
+     * name. The name of an enrolment may come from a record of any age.
      */
-    boolean mayBeUndelivered(String sourceId, long statedAt);
+    boolean mayFollowName(long statedAt);
 
     /** Returns whether a death was ever removed from the member, or from one merged into it. */
     boolean hasRemovedDeath();
@@ -123,7 +123,7 @@ public final class Reconciliation {
             && known.getCurrent().getName().isEmpty()
             && Set.of(Agreement.PARTIAL, Agreement.DIFFERENT)
                 .contains(DemographicField.NAME.compareValues(stated, member))
-            && history.mayBeUndelivered(known.getIdentifier().getSourceId(), statedAt)
+            && history.mayFollowName(statedAt)
         ? Optional.of("release 0.1.0 may have received a later name")
         : Optional.empty();
   }

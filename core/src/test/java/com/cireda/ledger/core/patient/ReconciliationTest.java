@@ -55,7 +55,7 @@ class ReconciliationTest {
           }
 
           @Override
-          public boolean mayBeUndelivered(String sourceId, long statedAt) {
+          public boolean mayFollowName(long statedAt) {
             return statedAt > STORED_AT && statedAt < UPGRADED_AT;
           }
 

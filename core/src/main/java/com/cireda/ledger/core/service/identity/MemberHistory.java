@@ -6,7 +6,6 @@ import com.cireda.ledger.core.catalog.SourcePatients;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
-import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.Reconciliation;
@@ -237,15 +236,13 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
   }
 
   @Override
-  public boolean mayBeUndelivered(String sourceId, long statedAt) {
+  public boolean mayFollowName(long statedAt) {
     if (!hasUnattributedPeriod(statedAt)) {
       return false;
     }
-    Source source =
-        snapshot.rewindTo(getUnattributedEnd()).getEnvironment().sources().get(sourceId);
-    return (source != null && source.hasWatermark())
-        ? statedAt > source.getWatermark()
-        : streamUnattributed(statedAt).findAny().isEmpty();
+    String name = snapshot.getMember(memberId).getDemographics().getName();
+    long writtenAt = findStartTime(member -> member.getDemographics().getName().equals(name));
+    return writtenAt < statedAt || getDirectory().getMember(memberId, writtenAt - 1) == null;
   }
 
   private long getUnattributedEnd() {

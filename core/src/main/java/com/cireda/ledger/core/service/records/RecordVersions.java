@@ -405,6 +405,19 @@ final class RecordVersions {
   private Relation compareSendings(Fact row, LatestVersion current, Relation revisionRelation) {
     long sentAt = row.getFiling().getOrder().getSentAt();
     long otherSentAt = current.getOrder().getSentAt();
+    if (!current.hasOrder()) {
+      // An earlier release stored no sending time, but the arrival is its upper bound.
+      otherSentAt =
+          listRevisions().stream()
+              .filter(stored ->
+                  stored.getRevision() == highestRevision && releases.isFromEarlierRelease(stored))
+              .mapToLong(Fact::getSystemTime)
+              .max()
+              .stream()
+              .filter(arrivedAt -> arrivedAt < sentAt)
+              .findAny()
+              .orElse(0);
+    }
     Relation sending =
         sentAt == 0 || otherSentAt == 0 ? Relation.SAME : compareNumbers(sentAt, otherSentAt);
     if (sending == revisionRelation
