@@ -28,6 +28,10 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | RB4's item stays open after a later correction | Test | True, and fixed with RB4 |
 | LA19 with OBX-11 `A` or OBR-25 `C` | Test | True, and fixed with LA19 |
 | A resumed import takes a claim's next line for its first | Reading | It translates the rows that it skips. The same mistake in a replay was bug LC1. |
+| Concurrent backups on one node share a directory | Three at once, on three nodes | They run one after another, and each restores. |
+| A removed node in `initialVoters` hinders a node with an empty disk | Three voters, one replaced | The restarted node's list no longer has it, and the node rebuilds. |
+| A revoked admin vouches for a waiting voter | One voter dead, one killed and restarted | It gets 503, and the voter waits until `adminToken` vouches. |
+| A Medication corrected in a later import; an en dash in a code | Tests | Bugs X1 and `R-lead-en-dash-in-code` |
 
 ## Files as people save them
 
