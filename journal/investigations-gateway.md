@@ -20,10 +20,10 @@ K74, K76, K78 to K87 and K100 concern runs at a larger scale, or other parts, an
 
 ## Reproductions after the fixes
 
-G1 to G19, C11, C14, C15, E20, H5, I5, GA1, GA3, GA5 and GA6 pass. So do G13 with `--literal`, G12 on three nodes, G17 with 450 requests, C11 with `--no-sync`,
+G1 to G19, C11, C14, C15, E20, H5, I5, K52, L14, GA1, GA3, GA5 and GA6 pass. So do G13 with `--literal`, G12 on three nodes, G17 with 450 requests, C11 with `--no-sync`,
 and a copy of G9 with control characters, 300 members and smaller batches. A copy of GA4 that expects 401 and a `confirmedAt` passes.
 
-I11 with 100 splits passed once. In the run before it, which shared its cores with 6,000 tablets, no node exited, but the restarted one was not ready within 180 s: [the replay was quadratic](bugs/I11-replayed-splits.md).
+I11 with 100 splits passed three times. In an earlier run, which shared its cores with 6,000 tablets, no node exited, but the restarted one was not ready within 180 s: [the replay was quadratic](bugs/I11-replayed-splits.md).
 
 Directories that unchanged 0.2.0 left failing serve again, without a further exit:
 

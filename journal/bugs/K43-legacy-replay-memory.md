@@ -9,6 +9,16 @@
 **Fix.** None. Such loads run one at a time (I5, C14), and an import carries only the moved facts (I11). Only entries that 0.1.0 had not flushed
 are affected. A million weights were measured: 74 MB serialized, 229 MB as parsed facts with interned texts, and 417 MB as a timeline.
 
+Release 0.1.0 was copied while it enrolled a member with a million unlinked weights, and each build replayed that directory on one node; one run each.
+
+| Build | Completes with | Exits with |
+|---|---|---|
+| 0.1.0 | 1,024 MiB | 768 MiB |
+| This build | 1,024 MiB, in 18 s | 768 MiB |
+| A prototype that resolves the imported records in windows, and shares their facts with the receiving timeline | 768 MiB, in 56 s | 640 MiB |
+
+So in this case the upgrade needs about the heap that 0.1.0 needed for the same entry. The prototype only moved the threshold, and was dropped.
+
 | Option | Verdict |
 |---|---|
 | Apply the chart limits | The replay would contradict answers that 0.1.0 gave, and replicas that had flushed the entry. |

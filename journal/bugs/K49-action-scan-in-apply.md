@@ -20,6 +20,7 @@ profiled; the probable cause is that a recomputation holds its partition at back
 8 MiB of actions that a merge passes on. Events that earlier releases stored have no copies, and are still read whole.
 
 Other members' syncs already passed a queued retraction, but an identity change counted as concerning everyone. They now pass that too, which changes no row.
+On three nodes with one partition, the slowest other sync during the merge of 100,000 actions with notes fell from 1,806 to 101 ms; one run each.
 
 **Still open.** The scan grows with the member's actions, up to 1 GiB. Reads of that partition wait for it, and so do its syncs that need a worker, because a member
 is not cached or out of date. An index of all actions by version was rejected, because every sync would write it. A count per version would not do:

@@ -18,6 +18,7 @@ rule version was tried only with non-expiring evidence, on which an overdue test
 
 Retracting or correcting a cited fact that was not loaded raised no review, because its record seemed to begin with the change. Its history is now
 rebuilt from the citation and the later revisions. An inherited action cites only a record's id, so there a redelivery raises a review too.
+On a node upgraded from 0.1.0 with 120,000 weights, the retraction raised its review.
 
 **Test.** `OversizeChartUpgradeTest`, `EvaluationScenarioTest#newRuleVersionKeepsARecommendationThatItWouldHaveIssued` and
 `ReleasedChartTest#millionReadings`.
