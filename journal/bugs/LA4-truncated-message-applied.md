@@ -15,6 +15,6 @@ The remainder has no fix:
 3. Both imports have the same bytes, name, options and cluster state, and neither states a length or a watermark.
 4. So every importer treats them alike, and is wrong for A or for B. The same holds for `ORC|CA|712` and `ORC|CA|7125`.
 
-B's import states no watermark, so nothing vouches for its data. Undoing the record instead of flagging it was rejected, because the ledger cannot take back a cancellation or a merge in the source's name.
+Undoing the record instead of flagging it was rejected, because the ledger cannot take back a cancellation or a merge in the source's name.
 
 **Test:** `UnterminatedFileTest`, and that of L2. The part without a fix is `UnterminatedFileTest.aTruncatedValueIsNeverLoaded`, expected to fail.

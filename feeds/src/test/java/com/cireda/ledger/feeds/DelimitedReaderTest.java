@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -369,5 +370,13 @@ class DelimitedReaderTest {
     new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, false)
         .readPatients(new BufferedReader(new StringReader(text)), records::add);
     assertThat(records).map(FeedRecord::line).containsExactly(5L);
+  }
+
+  /** The same bytes are one valid row whose display has two lines. */
+  @Test
+  @KnownIssue("LA12")
+  void reportsAFragmentOfARowBetweenStrayQuotes() throws IOException {
+    assertThat(translateText(CLEAN.replace("Potassium", "\"Potassium\np-3,r-3,1/2\"")).errors())
+        .isNotEmpty();
   }
 }

@@ -3,7 +3,12 @@ package com.cireda.ledger.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.ObservationBatch;
+import com.cireda.ledger.client.api.QuarantineItem;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -85,6 +90,20 @@ class ReplayOrderTest {
     importInvalid(ORDER.formatted("active"));
     importInvalid(ORDER.formatted("on-hold"));
     assertThat(feed.readQuarantine()).hasSize(3);
+  }
+
+  @Test
+  @KnownIssue("LC7")
+  void anItemOfAnEarlierReleaseDoesNotEndTheOrderThatFollowedIt() throws IOException {
+    var item =
+        new QuarantineItem(
+            "earlier", "a.ndjson", 1, "unreadable", "fhir", ORDER.formatted("stopped"));
+    new FeedClient(feed.transport, feed.sourceId, feed.createSource("clinic"))
+        .sendBatch(new ObservationBatch(List.of(), null, List.of(item), null));
+    importValid(ORDER.formatted("active"));
+    var expected = feed.readFacts("@");
+    replayItem(ORDER.formatted("stopped"));
+    assertThat(feed.readFacts("@")).isEqualTo(expected);
   }
 
   private void importValid(String resource) throws IOException {
