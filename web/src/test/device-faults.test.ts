@@ -120,23 +120,32 @@ test("full storage refuses a decision visibly, and keeps its form", async (conte
   assert.deepEqual(await cluster.listNotes("full"), ["on a full disk"]);
 });
 
-test("the app fails over from each killed node behind the load balancer", async (context) => {
-  const tablet = await openTablet(context, "balanced");
-  const { nodes } = cluster.readClusterFile();
-  for (const { id, pid } of nodes) {
-    process.kill(pid, "SIGKILL");
-    await clickButton(tablet, "Work offline");
-    await recordDecision(tablet, id);
-    await waitForText(tablet, "1 decision to send");
-    await clickButton(tablet, "Go online");
-    await waitForText(tablet, "Nothing to send");
-    await cluster.runCommand("start", "--timeout=180");
-  }
-  assert.deepEqual(
-    await cluster.listNotes("balanced"),
-    nodes.map(({ id }) => id),
-  );
-});
+for (const signal of ["SIGKILL", "SIGSTOP"]) {
+  test(`the app fails over behind the load balancer from each node after ${signal}`, async (context) => {
+    const name = `balanced-${signal}`;
+    const tablet = await openTablet(context, name);
+    const { nodes } = cluster.readClusterFile();
+    for (const { id, pid } of nodes) {
+      process.kill(pid, signal);
+      try {
+        await clickButton(tablet, "Work offline");
+        await recordDecision(tablet, id);
+        await waitForText(tablet, "1 decision to send");
+        await clickButton(tablet, "Go online");
+        await waitForText(tablet, "Nothing to send");
+      } finally {
+        if (signal === "SIGSTOP") {
+          process.kill(pid, "SIGCONT");
+        }
+      }
+      await cluster.runCommand("start", "--timeout=180");
+    }
+    assert.deepEqual(
+      await cluster.listNotes(name),
+      nodes.map(({ id }) => id),
+    );
+  });
+}
 
 test("decisions wait until the browser trusts a restored cluster's authority", async (context) => {
   const nodeUrl = `https://127.0.0.1:${cluster.basePort}`;

@@ -11,6 +11,7 @@ import com.cireda.ledger.client.api.SyncReply;
 import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 
@@ -35,6 +36,10 @@ record Device(String deviceId, String token) {
 
   Request createDownload() {
     return createPost("sync", Map.of());
+  }
+
+  Request createDownload(Instant noticesAfter) {
+    return createPost("sync", Map.of("noticesAfter", noticesAfter));
   }
 
   MemberPackage downloadPackage(RecordingClient client) {

@@ -28,6 +28,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults on a cluster of its own, whose directory is kept after a failure. */
 @Tag("slow")
@@ -81,8 +83,10 @@ class LongFaultTest {
     cluster.deleteOnClose();
   }
 
-  @Test
-  void tabletsThatAreAheadOfARestoredBackupResendEachActionOnce() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tabletsThatAreAheadOfARestoredBackupResendEachActionOnce(boolean keepsTokens)
+      throws Exception {
     List<RestoredTablet> tablets = new ArrayList<>();
     List<String> backupOutput = new ArrayList<>();
     Map<String, JsonNode> answersByPath = new HashMap<>();
@@ -110,7 +114,13 @@ class LongFaultTest {
       }
       restoreTime = Outcome.parseTime(client.read(lab.getPath()).requireBody(), "asOf");
     }
-    restoreBackup(backupOutput.getFirst());
+    restoreBackup(backupOutput.getFirst(), keepsTokens);
+    if (!keepsTokens) {
+      try (var runner = new WorkloadRunner(readClusterFile(), SEED)) {
+        RecordingClient client = runner.createRound("registration").client();
+        tablets.forEach(tablet -> tablet.replaceToken(client));
+      }
+    }
 
     runTablets(tablets, () -> faults.injectRandomFaults(FAULTS, DURATION.dividedBy(2)));
 
@@ -150,7 +160,8 @@ class LongFaultTest {
   }
 
   /** Replaces the cluster by one that has the content of {@code backupDirectory}. */
-  private void restoreBackup(String backupDirectory) throws IOException, InterruptedException {
+  private void restoreBackup(String backupDirectory, boolean keepsTokens)
+      throws IOException, InterruptedException {
     try (var _ = processes;
         TemporaryCluster original = cluster) {
       original.stopNodes();
@@ -160,7 +171,7 @@ class LongFaultTest {
               "restore",
               "--backup=" + backupDirectory,
               "--definition=" + original.getDirectory().resolve("definition.json"),
-              "--keep-tokens",
+              "--keep-tokens=" + keepsTokens,
               "--dir=" + cluster.getDirectory(),
               "--nodes=" + NODE_COUNT,
               "--base-port=" + processes.reserveBasePort())

@@ -29,7 +29,7 @@ final class RestoredTablet {
   private static final Polling POLLING = new Polling(Duration.ofMillis(100), Duration.ofMinutes(3));
 
   private final String memberId;
-  private final Device device;
+  private Device device;
   private final Random random;
   private final TabletStorage storage = new MemoryTabletStorage();
 
@@ -96,6 +96,12 @@ final class RestoredTablet {
       }
     }
     return lostCount;
+  }
+
+  /** Asserts that the restored cluster refuses the device's token, and registers it again. */
+  void replaceToken(RecordingClient client) {
+    assertThat(client.send(device.createDownload()).status()).isEqualTo(401);
+    device = Device.register(client, device.deviceId());
   }
 
   String getMemberId() {

@@ -6,6 +6,7 @@ import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.transport.Request;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -49,18 +50,47 @@ record ReviewWorkload(Feed lab) implements Workload {
             cause + " " + devices.get(appliedIndex).deviceId());
 
     resolveFirstItem(round, path, items);
+    resolveDuringSplit(round);
+  }
+
+  /** In either order, the split stays in the queue and the device is told of it. */
+  private void resolveDuringSplit(Round round) {
+    RecordingClient client = round.client();
+    String memberId = round.enrollMemberWithAlert("raced", lab);
+    Device device = Device.registerWithAccess(client, memberId, memberId);
+    client.send(device.createUpload(1, device.downloadPackage(client))).requireBody();
+    client.send(createChange(client, memberId, "retraction")).requireBody();
+    Instant evaluatedAt = device.downloadPackage(client).systemTime();
+    String path = "/v1/reviews?memberId=" + memberId;
+    JsonNode item = client.readList(path, "items").getFirst();
+
+    List<Outcome> outcomes =
+        client.sendConcurrently(
+            List.of(
+                createChange(client, memberId, "split"), createResolution(client, item, "called")));
+
+    outcomes.getFirst().requireBody();
+    assertThat(outcomes.getLast().status()).isIn(200, 409);
+    assertThat(client.send(device.createDownload(evaluatedAt)).requireBody().path("notices"))
+        .extracting(notice -> notice.path("cause").asText())
+        .contains("split");
+    round.checkNowAndFinally(() ->
+        assertThat(Round.listValues(client.readList(path, "items"), "cause"))
+            .as("open reviews after a resolution that raced with a split")
+            .containsExactly("split"));
+  }
+
+  private static Request createResolution(RecordingClient client, JsonNode item, String note) {
+    return client.createAdminPost(
+        "/v1/reviews/" + item.path("reviewId").asText() + "/resolution", Map.of("note", note));
   }
 
   private static void resolveFirstItem(Round round, String path, List<JsonNode> items) {
     RecordingClient client = round.client();
-    String resolutionPath =
-        "/v1/reviews/" + items.getFirst().path("reviewId").asText() + "/resolution";
     List<String> notes = List.of("called the nurse", "called the prescriber");
     List<Outcome> outcomes =
         client.sendConcurrently(
-            notes.stream()
-                .map(note -> client.createAdminPost(resolutionPath, Map.of("note", note)))
-                .toList());
+            notes.stream().map(note -> createResolution(client, items.getFirst(), note)).toList());
     assertThat(outcomes).extracting(Outcome::status).containsExactlyInAnyOrder(200, 409);
     int winnerIndex = outcomes.getFirst().status() == 200 ? 0 : 1;
 
