@@ -19,7 +19,6 @@ import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.transport.ApiException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
@@ -366,7 +365,7 @@ final class FixtureWorkload {
         "/v1/members/sealed/facts?history=true&" + asOf, null, null, 200, "/facts/21/recordId");
   }
 
-  /** Past 1 MiB of actions, a merge and a review only count the earlier ones. */
+  /** Past 1 MiB of actions, a merge and a review abridge the notes of the earlier ones. */
   private void undermineManyActions() {
     enrollMembers(List.of("decided", "inheriting"));
     client.sendFacts("clinic", facts.createMetforminOrder("decided"));
@@ -389,13 +388,8 @@ final class FixtureWorkload {
     client.sendFacts("lab", Observation.ofRetraction("decided", "egfr-decided", 2));
     waitUntilEvaluated("inheriting");
     String path = "/v1/reviews?limit=1000&asOf=" + client.readSystemTime();
-    JsonNode items = admin.get(path).required("items");
-    int countingIndex =
-        IntStream.range(0, items.size())
-            .filter(index -> items.get(index).has("omittedCount"))
-            .findFirst()
-            .orElseThrow();
-    client.recordAnswer(path, null, null, 200, "/items/" + countingIndex + "/omittedCount");
+    int lastIndex = admin.get(path).required("items").size() - 1;
+    client.recordAnswer(path, null, null, 200, "/items/" + lastIndex);
   }
 
   private void changeCredentials() {
