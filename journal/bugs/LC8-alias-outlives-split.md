@@ -7,8 +7,7 @@ number were stored under the first, without a flag.
 
 **Cause.** The second number became an alias of the first although it was linked itself, and the alias outranked its link.
 
-**Fix.** A number that is linked to the same member gets no alias. An existing alias yields once the number has another member, if
-the demographics confirm only that one, or else if the two numbers once shared a member. Results already stored under the first
-number are not moved.
+**Fix.** A number's own link outranks its alias, as [IC1](IC1-linked-number-follows-alias.md) describes. Results already stored under the
+first number are not moved.
 
 **Test.** `RepeatedSplitTest#splitSeparatesNumbersThatOneStatementListed`.

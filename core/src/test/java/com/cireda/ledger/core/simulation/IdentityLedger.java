@@ -142,7 +142,7 @@ final class IdentityLedger {
     return splitMember(readHolder(memberId), listIdentifiers(memberId), memberId);
   }
 
-  private String commitChange(IdentityChange.Builder change, String fromId, String intoId) {
+  String commitChange(IdentityChange.Builder change, String fromId, String intoId) {
     change.setChangeId("change" + changeCount++).setFromMemberId(fromId).setIntoMemberId(intoId);
     ledger.getIdentity().commitChange(ROOT, change.build());
     return change.getChangeId();

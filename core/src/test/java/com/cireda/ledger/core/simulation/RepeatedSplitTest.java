@@ -9,6 +9,7 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.patient.PatientOutcome;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.google.common.collect.Lists;
@@ -176,11 +177,37 @@ class RepeatedSplitTest {
     ledger.putMember("b", MARY);
     ledger.mergeMember("b", "a");
     resolveNumbers("a", "b");
-    assertThat(resolveNumbers("b")).isEqualTo(isLinkedFirst ? "b" : "a");
+    assertThat(resolveNumbers("b")).isEqualTo("b");
 
     ledger.restoreMember("b");
 
     assertThat(resolveNumbers("b")).isEqualTo("b");
+  }
+
+  @Test
+  void linkedNumberOutranksItsAliasOfAnUnlinkedOne() {
+    resolveNumbers("a", "b");
+    ledger.putMember("b", MARY);
+
+    assertThat(resolveNumbers("b")).isEqualTo("b");
+  }
+
+  @Test
+  void deathInASplitRequestIsAStewards() {
+    enrollChain();
+    ledger.commitChange(
+        IdentityChange.newBuilder()
+            .setKind(IdentityChange.Kind.SPLIT)
+            .addAllIdentifiers(listIdentifiers("c"))
+            .setDemographics(addDeath(MARY, 5)),
+        "a",
+        "new");
+    ledger.mergeMember("new", "b");
+
+    ledger.splitMember("b", listIdentifiers("c"), "new");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("new")).isEqualTo(addDeath(MARY, 5));
   }
 
   /** Returns the patient id of a statement in which each number has its own authority. */

@@ -188,7 +188,8 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
       boolean isEnrolment =
           previous == null || previous.getIdentifiersCount() < written.getIdentifiersCount();
       boolean isReversal =
-          changed.stream().anyMatch(patient -> !patient.getCurrent().hasDeceasedAt());
+          !isEnrolment
+              && changed.stream().anyMatch(patient -> !patient.getCurrent().hasDeceasedAt());
       return isReversal
           || ((isEnrolment || !changed.isEmpty())
               && linked.stream().anyMatch(statesDeath.and(DeathReports::isStanding)));

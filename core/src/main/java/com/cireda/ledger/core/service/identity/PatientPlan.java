@@ -184,7 +184,7 @@ final class PatientPlan {
       String aliasedId = qualified.getAliasOf();
       return aliasedId.isEmpty()
           ? qualifiedId
-          : isSeparated(id, aliasedId, stated) ? id.value() : aliasedId;
+          : hasOwnLink(id, aliasedId, stated) ? id.value() : aliasedId;
     }
     String owner = getPatient(id.value()).getAuthority();
     // The same number and the same person mean another spelling of the same authority.
@@ -193,20 +193,18 @@ final class PatientPlan {
         : qualifiedId;
   }
 
-  /** Returns whether {@code id}, an alias of {@code aliasedId}, has its own member by now. */
-  private boolean isSeparated(PatientStatement.Id id, String aliasedId, Demographics stated) {
+  /** Returns whether {@code id}, an alias of {@code aliasedId}, is the linked id of that number. */
+  private boolean hasOwnLink(PatientStatement.Id id, String aliasedId, Demographics stated) {
     Member member = findLinkedMember(id.value());
-    Member aliased = findLinkedMember(aliasedId);
-    String owner = getPatient(id.value()).getAuthority();
-    if (member == null
-        || aliased == null
-        || member.equals(aliased)
-        || !(owner.isEmpty() || owner.equals(id.authority()))) {
+    if (member == null) {
       return false;
     }
-    boolean isConfirmed = isConfirmed(id.value(), stated);
-    if (isConfirmed != isConfirmed(aliasedId, stated)) {
-      return isConfirmed;
+    if (isConfirmed(id.value(), stated)) {
+      return true;
+    }
+    Member aliased = findLinkedMember(aliasedId);
+    if (aliased == null || isConfirmed(aliasedId, stated)) {
+      return false;
     }
     List<Identifier> both = List.of(toIdentifier(id.value()), toIdentifier(aliasedId));
     return Stream.of(member, aliased)
@@ -398,8 +396,7 @@ final class PatientPlan {
       if (id.value().equals(patientId) && known.getAuthority().isEmpty()) {
         known.setAuthority(id.authority());
       } else if (!getPatient(id.value()).getAuthority().equals(id.authority())
-          && !getPatient(id.formatQualified()).hasIdentifier()
-          && !isLinkedTogether(id.value(), patientId)) {
+          && !getPatient(id.formatQualified()).hasIdentifier()) {
         putPatient(
             SourcePatient.newBuilder()
                 .setIdentifier(toIdentifier(id.formatQualified()))
@@ -415,14 +412,6 @@ final class PatientPlan {
                 id,
                 (stored, stated) -> isOutdated ? stored : stated));
     putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
-  }
-
-  /** Such a number keeps its own facts, which a split can then move. */
-  private boolean isLinkedTogether(String number, String patientId) {
-    Member member = findLinkedMember(number);
-    return member != null
-        && member.equals(findLinkedMember(patientId))
-        && getPatient(number).getAuthority().isEmpty();
   }
 
   private Stream<SourcePatient> streamOtherPatients(@Nullable Member member, Identifier own) {
