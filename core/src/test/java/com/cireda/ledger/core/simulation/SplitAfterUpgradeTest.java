@@ -1,0 +1,142 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
+import static com.cireda.ledger.core.simulation.IdentityLedger.createUpdate;
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.service.identity.PatientService;
+import com.cireda.ledger.testing.KnownIssue;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Member b is merged into a under engine version 2 (0.2.0), and split back after the upgrade. */
+class SplitAfterUpgradeTest {
+  private static final String SOURCE_ID = "ehr";
+
+  private final ScenarioLedger scenario;
+  private final Ledger ledger;
+  private final Cluster gateway;
+  private final Principal sourcePrincipal;
+
+  SplitAfterUpgradeTest() throws IOException {
+    scenario = new ScenarioLedger(2, BundleUpgradeTest.readRules("0.2.0"));
+    gateway = scenario.cluster.connectGateway(_ -> {});
+    ledger = new Ledger(gateway);
+    var source = Source.newBuilder().setSourceId(SOURCE_ID).setKind(Source.Kind.CLINIC).build();
+    sourcePrincipal = ledger.getAccess().putSource(ROOT, source).principal();
+  }
+
+  @BeforeEach
+  void mergeMembers() {
+    ledger.getSetup().enrollMembers(ROOT, List.of(createMember("a"), createMember("b")));
+    sendName("a", MARY.getName());
+    sendName("b", MARY.getName());
+    var merge =
+        IdentityChange.newBuilder().setChangeId("merge").setFromMemberId("b").setIntoMemberId("a");
+    ledger.getIdentity().commitChange(ROOT, merge.build());
+  }
+
+  @Test
+  void splitMovesOneUnrecordedCorrection() {
+    renamePatient("b", "Mary Clark");
+
+    splitAfterUpgrade();
+
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Jones", "Mary Clark");
+  }
+
+  @Test
+  @KnownIssue("IC4")
+  void splitRevertsBothUnrecordedCorrectionsOfTheMovedPatient() {
+    renamePatient("b", "Mary Clark");
+    renamePatient("b", "Mary Davis");
+
+    splitAfterUpgrade();
+
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Jones", "Mary Davis");
+  }
+
+  @Test
+  @KnownIssue("IC4")
+  void splitMovesAnUnrecordedCorrectionThatTheKeptPatientOverwrote() {
+    renamePatient("b", "Mary Clark");
+    renamePatient("a", "Mary Davis");
+
+    splitAfterUpgrade();
+
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Davis", "Mary Clark");
+  }
+
+  /** Stores the {@code SourcePatient} as 0.2.0 did, without {@code corrections}. */
+  private void sendName(String patientId, String name) {
+    ledger
+        .getRequestServices(null)
+        .patients()
+        .registerPatients(
+            sourcePrincipal,
+            SOURCE_ID,
+            List.of(createUpdate(patientId, MARY.toBuilder().setName(name).build())),
+            new PatientService.Options(false, false));
+    var patient =
+        readSnapshot().catalog().getDirectory().getSourcePatients().get(SOURCE_ID, patientId);
+    var proposal = new Proposal();
+    proposal
+        .editCatalog()
+        .addSourcePatients(
+            patient.toBuilder().clearCorrections().clearFieldUpdatedAt().clearOrder());
+    gateway.submitProposal(proposal);
+  }
+
+  private void renamePatient(String patientId, String name) {
+    sendName(patientId, name);
+    // KnownIssue would accept an AssertionError as the expected failure.
+    checkState(readName("a").equals(name), "name '%s' was not applied to member 'a'", name);
+  }
+
+  private void splitAfterUpgrade() {
+    BundleUpgradeTest.upgradeCluster(scenario);
+    var split =
+        IdentityChange.newBuilder()
+            .setChangeId("split")
+            .setKind(IdentityChange.Kind.SPLIT)
+            .setFromMemberId("a")
+            .setIntoMemberId("b")
+            .addIdentifiers(createIdentifier("b"));
+    ledger.getIdentity().commitChange(ROOT, split.build());
+  }
+
+  private static Member createMember(String memberId) {
+    return Member.newBuilder()
+        .setMemberId(memberId)
+        .setDemographics(MARY)
+        .addIdentifiers(createIdentifier(memberId))
+        .build();
+  }
+
+  private static Identifier createIdentifier(String patientId) {
+    return Identifier.newBuilder().setSourceId(SOURCE_ID).setPatientId(patientId).build();
+  }
+
+  private Snapshot readSnapshot() {
+    return new Transactions(gateway, null).beginRead(ROOT, OptionalLong.empty());
+  }
+
+  private String readName(String memberId) {
+    return readSnapshot().getMember(memberId).getDemographics().getName();
+  }
+}
