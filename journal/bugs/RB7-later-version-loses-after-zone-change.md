@@ -16,4 +16,7 @@ An earlier local time with a later instant is quarantined unless it repeats a st
 clock was set back. The costs are about 50 more bytes per dated row in a request and, once a source's zone has changed, a chart read per patient and batch.
 Of the zones that a source had under an earlier release, only the first and that release's last are found.
 
+A trial on three nodes then showed that an adjustment for another patient no longer matched its claim, whose date had another instant.
+Claims are now compared in each of the source's zones.
+
 **Test:** `TimeZoneChangeTest`. It replaces two tests that expected an item where the correction now applies.

@@ -196,6 +196,17 @@ class TimeZoneChangeTest {
   }
 
   @Test
+  void anAdjustmentMovesItsClaimToAnotherPatient() throws IOException {
+    setTimeZone("claims", FIRST_ZONE);
+    importClaims(false, "@a,1,2026-03-01 09:00,O,first");
+    setTimeZone("claims", "America/New_York");
+    importClaims(false, "@b,1,2026-03-01 09:30,A,first");
+
+    assertThat(feed.readFacts("@a")).isEmpty();
+    assertThat(feed.readFacts("@b")).hasSize(1);
+  }
+
+  @Test
   void anAdjustmentFromAClockThatWasSetBackIsFlagged() throws IOException {
     setTimeZone("claims", FIRST_ZONE);
     importClaims(true, "@,1,2026-03-01 09:00,O,first");

@@ -27,7 +27,11 @@ final class ClaimMoves {
 
   /** Returns the withdrawals that follow from {@code rows}. */
   static List<Fact> listWithdrawals(
-      List<Fact> rows, RecordEntries entries, EarlierReleases releases, Proposal proposal) {
+      List<Fact> rows,
+      RecordEntries entries,
+      EarlierReleases releases,
+      SourceZones zones,
+      Proposal proposal) {
     List<Fact> tracked = rows.stream().filter(row -> !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
@@ -41,13 +45,10 @@ final class ClaimMoves {
       Fact row = tracked.get(index);
       boolean isFirst =
           known.equals(RecordHolders.getDefaultInstance()) && RecordContents.isActive(row);
+      RecordHolders before =
+          isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, entries, proposal) : known;
       RecordHolders updated =
-          trackRow(
-              isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, entries, proposal) : known,
-              row,
-              entries,
-              withdrawals,
-              proposal);
+          trackRow(before, restoreStart(row, before, zones), entries, withdrawals, proposal);
       if (!updated.equals(known)) {
         entries.putEntry(keys.get(index), updated);
       }
@@ -77,7 +78,7 @@ final class ClaimMoves {
             .setRole(getRole(row))
             .setSentAt(row.getRevision())
             .setPatientId(row.getPatientId())
-            .setContentDigest(RecordContents.hashEssentials(row).asInt() ^ row.getDaysSupply())
+            .setContentDigest(computeDigest(row))
             .build();
     Fact claim =
         row.getGroupPrefix().isEmpty()
@@ -150,6 +151,25 @@ final class ClaimMoves {
   static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
     entries.loadEntries(List.of(formatKey(row)));
     return isPatientScoped(entries.getEntry(formatKey(row)));
+  }
+
+  /**
+   * Returns {@code row} with its start in the earlier time zone, if any, in which it equals a known
+   * claim.
+   */
+  private static Fact restoreStart(Fact row, RecordHolders known, SourceZones zones) {
+    return zones.getEarlierZones().stream()
+        .map(zone ->
+            row.toBuilder().setValidFrom(zones.convertTime(row.getValidFrom(), zone)).build())
+        .filter(converted ->
+            known.getInstancesList().stream()
+                .anyMatch(other -> other.getContentDigest() == computeDigest(converted)))
+        .findFirst()
+        .orElse(row);
+  }
+
+  private static int computeDigest(Fact row) {
+    return RecordContents.hashEssentials(row).asInt() ^ row.getDaysSupply();
   }
 
   private static boolean isPatientScoped(RecordHolders entry) {

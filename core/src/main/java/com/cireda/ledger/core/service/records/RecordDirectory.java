@@ -123,7 +123,7 @@ public final class RecordDirectory {
                 facts.stream(),
                 new MergedPatients(snapshot, entries).listClaimWithdrawals(facts).stream())
             .toList();
-    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, releases, proposal);
+    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, releases, zones, proposal);
     entries.proposeChanges();
     return releases.replaceVariants(
         facts,

@@ -337,11 +337,10 @@ final class RecordVersions {
         && row.getFiling().getTieTo() != 0
         && highestRevision >= row.getFiling().getTieTo()
         && listRevisions().stream()
-            .limit(1)
-            .anyMatch(first ->
-                !isActive(first)
-                    && first.getRevision() == highestRevision
-                    && releases.isFromEarlierRelease(first));
+            .anyMatch(stored ->
+                !isActive(stored)
+                    && stored.getRevision() == highestRevision
+                    && releases.isFromEarlierRelease(stored));
   }
 
   /** Whether {@code row} was the source's current version after the record's retraction arrived. */

@@ -60,7 +60,7 @@ final class TimeZoneChanges {
     List<Fact> identified = rows.stream().map(this::adoptRecordId).toList();
     List<Fact> timed = identified.stream().filter(row -> row.getFiling().hasClock()).toList();
     entries.loadEntries(timed.stream().map(this::formatEntryId).toList());
-    entries.loadEntries(timed.stream().map(this::getHoldersId).toList());
+    entries.loadEntries(timed.stream().flatMap(this::streamHoldersIds).toList());
     entries.selectRecords(
         identified.stream().flatMap(row -> Stream.of(row.getRecordId(), getBaseId(row))).toList(),
         timed.stream()
@@ -189,7 +189,8 @@ final class TimeZoneChanges {
   private Stream<Fact> readRelated(Fact row) {
     return Stream.concat(
             Stream.of(row.getPatientId()),
-            entries.getStoredEntry(getHoldersId(row)).getHoldersList().stream()
+            streamHoldersIds(row)
+                .flatMap(id -> entries.getStoredEntry(id).getHoldersList().stream())
                 .map(RecordHolders.Holder::getPatientId))
         .distinct()
         .map(patientId ->
@@ -338,6 +339,12 @@ final class TimeZoneChanges {
   /** Returns the id of the entry that lists the patients of the row's record. */
   private String getHoldersId(Fact row) {
     return isClaimsSource ? ClaimMoves.formatKey(row) : getBaseId(row);
+  }
+
+  private Stream<String> streamHoldersIds(Fact row) {
+    return isClaimsSource
+        ? Stream.of(getHoldersId(row), EarlierClaims.formatEntryId(row.getRecordId()))
+        : Stream.of(getHoldersId(row));
   }
 
   private static String getPrefix(Fact row) {
