@@ -6,6 +6,6 @@
 
 **Cause:** A second listener of a source had its own spool, and the default directory was named after the first URL.
 
-**Fix:** The listeners of a source share one spool, under a file lock. By default, links lead the cluster's fingerprint (`GET /v1/fingerprint`) and each URL that was used with it to that spool. The CA file was tried as the identity, but a bundle serves several clusters; a token changes with a revocation, and a restored copy can share it. It costs two directory listings per message, and a listener that is paused during a commit delays the others.
+**Fix:** The listeners of a source share one spool, under a file lock. By default it is named after the cluster's fingerprint (`GET /v1/fingerprint`). The CA file was tried as the identity, but a bundle serves several clusters; a token changes with a revocation, and a restored copy can share it. It costs two directory listings per message, and a listener that is paused during a commit delays the others.
 
 **Test:** `MllpDeliveryTest.aWatermarkFollowsTheUnsavedMessagesOfAnotherListener`, `SourceOptionsTest`.

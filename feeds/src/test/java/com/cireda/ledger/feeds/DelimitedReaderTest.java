@@ -379,4 +379,23 @@ class DelimitedReaderTest {
     assertThat(translateText(CLEAN.replace("Potassium", "\"Potassium\np-3,r-3,1/2\"")).errors())
         .isNotEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HDR,ACMEPBM,20270105,0600,2",
+        "Fill report,Run date:,2027-01-05,Page:,1,",
+        "RX100,Daily fills,2027-01-05,,,"
+      })
+  void ignoresAControlRecordAboveAShortHeader(String title) throws IOException {
+    String text = title + "\npatientId,recordId,type,system,code,validFrom\np,1,lab,L,K,2026\n";
+    assertThat(translateText(text).getEffective()).hasSize(1);
+  }
+
+  /** The same bytes are an invalid row of the patient HDR. */
+  @Test
+  @KnownIssue("LD3")
+  void ignoresAControlRecordThatFillsEveryColumn() throws IOException {
+    ignoresAControlRecordAboveAShortHeader("HDR,ACMEPBM,20270105,0600,2,P");
+  }
 }

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -101,35 +100,17 @@ final class SourceOptions {
             urls.getFirst().getHost() + "-" + urls.getFirst().getPort());
   }
 
-  /**
-   * By default, the cluster's fingerprint and each of its URLs lead to one spool. So it is found
-   * after a change of the URL, and after a restore, which changes the fingerprint.
-   */
-  Path resolveSpoolDirectory(SourceSession session) throws IOException {
+  /** By default it depends only on the cluster, because a URL may lead to another one later. */
+  Path resolveSpoolDirectory(SourceSession session) {
     Path spools = getStateDirectory().resolve("mllp");
     if (stateDirectory == null && directory == null) {
       String fingerprint =
           session.sourceApi().get("/v1/fingerprint").required("fingerprint").asText();
-      Path clusterLink =
+      spools =
           getStateDirectory()
               .resolveSibling("mllp-" + URLEncoder.encode(fingerprint, StandardCharsets.UTF_8));
-      Files.createDirectories(getStateDirectory());
-      createLinkIfAbsent(
-          clusterLink,
-          Files.isSymbolicLink(spools) ? Files.readSymbolicLink(spools) : spools.toAbsolutePath());
-      Path sharedSpools = Files.createDirectories(Files.readSymbolicLink(clusterLink));
-      createLinkIfAbsent(spools, sharedSpools);
-      spools = sharedSpools;
     }
     return spools.resolve(URLEncoder.encode(sourceId, StandardCharsets.UTF_8));
-  }
-
-  private static void createLinkIfAbsent(Path link, Path target) throws IOException {
-    try {
-      Files.createSymbolicLink(link, target);
-    } catch (FileAlreadyExistsException _) {
-      // An earlier listener has chosen the spool.
-    }
   }
 
   int runWithExistingSource(Task task) throws IOException {

@@ -106,6 +106,32 @@ class ReplayOrderTest {
     assertThat(feed.readFacts("@")).isEqualTo(expected);
   }
 
+  @Test
+  void anItemDoesNotOverrideALaterOneThatWasReplayedFirst() throws IOException {
+    importInvalid(ORDER.formatted("stopped"));
+    feed.importText(
+        "later.ndjson",
+        ORDER.formatted("active").replace("Patient/", "https://ehr.example/Patient/"));
+    assertThat(
+            feed.runCommand("quarantine replay", "--enroll", "--fhir-base=https://ehr.example")
+                .output())
+        .contains("  loaded");
+    var expected = feed.readFacts("@");
+    assertThat(replayItem(ORDER.formatted("stopped")).output()).contains("another version");
+    assertThat(feed.readFacts("@")).isEqualTo(expected);
+  }
+
+  @Test
+  @KnownIssue("LD2")
+  void aLineWithASyntaxErrorDoesNotEndTheOrderThatFollowedIt() throws IOException {
+    feed.importText(
+        "a.ndjson", ALIVE + ORDER.formatted("stopped").replace("\"order\",", "\"order\""));
+    importValid(ORDER.formatted("active"));
+    var expected = feed.readFacts("@");
+    replayItem(ORDER.formatted("stopped"));
+    assertThat(feed.readFacts("@")).isEqualTo(expected);
+  }
+
   private void importValid(String resource) throws IOException {
     feed.importText(++fileCount + ".ndjson", resource).requireSuccess();
   }

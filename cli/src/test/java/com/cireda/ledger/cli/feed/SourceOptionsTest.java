@@ -20,25 +20,21 @@ class SourceOptionsTest {
   @TempDir Path directory;
 
   @Test
-  void theDefaultSpoolFollowsTheClusterToAnotherUrlOrARestore() throws IOException {
+  void theDefaultSpoolFollowsTheClusterAndNotItsUrl() throws IOException {
     String home = System.setProperty("user.home", directory.toString());
     try (var first = new RestorableCluster(directory.resolve("first"));
         var other = new RestorableCluster(directory.resolve("other"))) {
       Path spool = resolveSpool("n1", first);
       assertThat(resolveSpool("n2", first)).isEqualTo(spool);
-      assertThat(resolveSpool("n3", other)).isNotEqualTo(spool);
-
-      first.createBackup();
-      first.restoreBackup();
-      assertThat(resolveSpool("n2", first)).isEqualTo(spool);
-      assertThat(resolveSpool("n4", first)).isEqualTo(spool);
+      assertThat(resolveSpool("n1", other)).isNotEqualTo(spool);
+      assertThat(resolveSpool("n1", other)).isEqualTo(resolveSpool("n3", other));
     } finally {
       System.setProperty("user.home", home);
     }
   }
 
   /** The URL only names the state directory, and is never called. */
-  private static Path resolveSpool(String host, RestorableCluster cluster) throws IOException {
+  private static Path resolveSpool(String host, RestorableCluster cluster) {
     String token = cluster.getAdmin().putSource("lab", Source.of("lab"));
     return CommandLine.populateCommand(
             new SourceOptions(), "--source=lab", "--url=https://" + host + ":1")

@@ -66,7 +66,7 @@ public final class RestorableCluster implements AutoCloseable {
                 null));
   }
 
-  public void createBackup() {
+  void createBackup() {
     backupPath =
         CommandResult.runCommand(
                 "cluster", "backup", "--dir", getDirectory(), "--node=n1", "b" + ++nameCount)
@@ -77,7 +77,7 @@ public final class RestorableCluster implements AutoCloseable {
   }
 
   /** Ends all tokens but the admin's. */
-  public void restoreBackup() throws IOException {
+  void restoreBackup() throws IOException {
     cluster.close();
     startCluster(
         "restore",

@@ -29,6 +29,7 @@ record RowDetector(
   private static final int IDENTIFIED_FILLED_COUNT_MIN = 3;
 
   private static final int FILLED_COUNT_MIN = 5;
+  private static final int TITLE_FILLED_COUNT_MAX = 3;
 
   /** Ignores quotes. */
   List<String> splitCells(String line) {
@@ -37,7 +38,13 @@ record RowDetector(
 
   /** Whether {@code cells}, from above the header, are a valid row or have the shape of one. */
   boolean mayBeRow(List<String> cells) {
-    return mayBeRow(cells, names);
+    // A control record or a padded title has few cells, or words in the patient's column.
+    String patientId = getPatientId(cells);
+    boolean mayBeTitle =
+        countFilledCells(cells) < Math.min(TITLE_FILLED_COUNT_MAX + 1, names.size())
+            || (!IDENTIFIER.matcher(patientId).matches()
+                && (cells.size() < names.size() || patientId.contains(" ")));
+    return mayBeTitle ? isValidRow(cells) : mayBeRow(cells, names);
   }
 
   /** Prose has a space after its separators, unlike {@code referenceRow} of most files. */
@@ -86,15 +93,21 @@ record RowDetector(
   }
 
   private boolean hasRowShape(List<String> cells) {
-    long filledCount = cells.stream().filter(cell -> !cell.isBlank()).count();
-    if (patientIndex >= 0
-        && patientIndex < cells.size()
-        && IDENTIFIER.matcher(cells.get(patientIndex).strip()).matches()) {
+    long filledCount = countFilledCells(cells);
+    if (IDENTIFIER.matcher(getPatientId(cells)).matches()) {
       return 2 * cells.size() > names.size() && filledCount >= IDENTIFIED_FILLED_COUNT_MIN;
     }
     return cells.size() >= names.size() - 1
         && filledCount >= Math.min(FILLED_COUNT_MIN, names.size() - 1)
         && cells.stream().anyMatch(cell -> NUMBER_START.matcher(cell).lookingAt());
+  }
+
+  private String getPatientId(List<String> cells) {
+    return patientIndex >= 0 && patientIndex < cells.size() ? cells.get(patientIndex).strip() : "";
+  }
+
+  private static long countFilledCells(List<String> cells) {
+    return cells.stream().filter(cell -> !cell.isBlank()).count();
   }
 
   private static boolean isSpaced(List<String> cells) {

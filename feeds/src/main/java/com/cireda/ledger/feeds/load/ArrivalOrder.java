@@ -91,9 +91,7 @@ final class ArrivalOrder {
     rowsByTarget.forEach((id, rows) -> {
       if (histories.containsKey(id) || rows.stream().anyMatch(row -> row.failedItem() != null)) {
         History history = extendHistory(histories.getOrDefault(id, History.EMPTY), rows);
-        changes.add(
-            new DependencyClient.Dependency(
-                id, id, "read", new String(Json.encode(history), UTF_8)));
+        changes.add(encodeHistory(id, history));
       }
     });
     dependencies.saveDependencies(changes);
@@ -113,6 +111,31 @@ final class ArrivalOrder {
     return readHistories(List.of(id)).getOrDefault(id, History.EMPTY).arrivals().reversed().stream()
         .takeWhile(arrival -> !arrival.id().startsWith(digest))
         .anyMatch(later -> later.loaded() && later.version().dependsOnArrival(version));
+  }
+
+  /** Marks the arrival of {@code item} as loaded, so that no earlier item overrides it. */
+  void recordReplay(QuarantineItem item, LoadItem replayed) {
+    RecordVersion version = replayed.translation().getVersion();
+    if (version == null || replayed.format() != Format.FHIR) {
+      return;
+    }
+    String digest = LoadItem.computeDigest(String.valueOf(item.content()));
+    readHistories(List.of(computeTargetId(version)))
+        .forEach((id, history) -> {
+          var arrivals = new ArrayList<>(history.arrivals());
+          int index =
+              Iterables.indexOf(
+                  arrivals, arrival -> !arrival.loaded() && arrival.id().startsWith(digest));
+          if (index >= 0) {
+            arrivals.set(index, new Arrival(arrivals.get(index).id(), version, true));
+            dependencies.saveDependencies(
+                List.of(encodeHistory(id, new History(arrivals, history.fileIds()))));
+          }
+        });
+  }
+
+  private static DependencyClient.Dependency encodeHistory(String id, History history) {
+    return new DependencyClient.Dependency(id, id, "read", new String(Json.encode(history), UTF_8));
   }
 
   private Map<String, History> readHistories(Collection<String> targetIds) {

@@ -139,6 +139,7 @@ public final class TextLoader {
     items.replaceAll(read -> markReplayed(read, item.quarantineId()));
     List<QuarantineItem> quarantined = commitItems(items, new LoadCounts());
     if (quarantined.isEmpty()) {
+      items.forEach(read -> arrivalOrder.recordReplay(item, read));
       session
           .feed()
           .sendBatch(new ObservationBatch(List.of(), null, null, List.of(item.quarantineId())));
