@@ -2,6 +2,7 @@ package com.cireda.ledger.core.simulation;
 
 import static com.cireda.ledger.core.simulation.IdentityLedger.MARY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.catalog.Schedule;
 import com.cireda.ledger.core.model.Fact;
@@ -119,10 +120,28 @@ class PatientRaceTest {
         .countMemberRows(snapshot.getMember("a"), snapshot.asOf());
   }
 
+  @Test
+  void mergesAndSplitsCountEachMovedVisitOnce() {
+    ledger.putMember("b", MARY);
+    ledger.putMember("c", MARY);
+    tryPutVisits(ledger.ledger, "first", 6000);
+    tryPutVisits(ledger.ledger, "c", "second", 6000);
+
+    ledger.mergeMember("a", "b");
+
+    assertThatThrownBy(() -> ledger.splitMember("b", IdentityLedger.listIdentifiers("a"), "c"))
+        .hasMessageContaining("visits");
+  }
+
   private static void tryPutVisits(Ledger gateway, String clinicianId, int visitCount) {
+    tryPutVisits(gateway, "a", clinicianId, visitCount);
+  }
+
+  private static void tryPutVisits(
+      Ledger gateway, String memberId, String clinicianId, int visitCount) {
     var visit =
         Visit.newBuilder()
-            .setMemberId("a")
+            .setMemberId(memberId)
             .setClinicianId(clinicianId)
             .setStart(IdentityLedger.NOW + IdentityLedger.HOUR);
     List<Visit> visits =

@@ -137,7 +137,9 @@ public record IdentityPlan(
     }
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
-    if (!split) {
+    if (split) {
+      VisitLimit.checkSplit(snapshot, into);
+    } else {
       VisitLimit.checkMerge(snapshot, from, into);
     }
     // Visits follow a merge, and the merged members that a split moves.

@@ -58,7 +58,17 @@ final class VisitLimit {
   }
 
   static void checkMerge(Snapshot snapshot, Member from, Member into) {
-    checkAddition(into.getMemberId(), countRows(snapshot, into), countRows(snapshot, from));
+    Member stored = snapshot.getMember(into.getMemberId());
+    checkAddition(into.getMemberId(), countRows(snapshot, stored), countRows(snapshot, from));
+  }
+
+  /** {@code into} has the merged members that the split moves to it. */
+  static void checkSplit(Snapshot snapshot, Member into) {
+    Member stored = snapshot.findMember(into.getMemberId());
+    if (stored != null && stored.getMergedInto().isEmpty()) {
+      int rowCount = countRows(snapshot, stored);
+      checkAddition(into.getMemberId(), rowCount, countRows(snapshot, into) - rowCount);
+    }
   }
 
   private static int countRows(Snapshot snapshot, Member member) {
