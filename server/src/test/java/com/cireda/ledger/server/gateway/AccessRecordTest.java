@@ -197,6 +197,28 @@ class AccessRecordTest {
   }
 
   @Test
+  void readOfAnArchivedMessageFollowsTheAuthorityOfItsNumber() {
+    var patient = new TestPatient(node, "shared-number");
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': 'second-authority', 'name': 'Ann Doe', 'birthDate': '1950', 'sex': 'female', 'identifiers': [{'sourceId': 'shared-number-lab', 'patientId': 'shared-number^B'}]}]}");
+    node.post(
+        "/v1/sources/shared-number-lab/observations",
+        patient.labToken,
+        "{'observations': [], 'archive': [{'messageId': 'm-000', 'patientIds': ['shared-number'], 'content': 'MSH|^~\\\\&|\\rPID|1||shared-number^^^B'}]}");
+
+    node.get("/v1/sources/shared-number-lab/archived-messages", ADMIN);
+
+    assertThat(List.of("shared-number", "second-authority"))
+        .filteredOn(memberId ->
+            node.get("/v1/audit?limit=10000&memberId=" + memberId, ADMIN)
+                .listTexts("/records", "operation")
+                .contains("listArchivedMessages"))
+        .containsExactly("second-authority");
+  }
+
+  @Test
   void readOfALaterPartWithoutPatientIdsIsInItsMembersTrail() {
     var patient = new TestPatient(node, "later-part");
     String batch = "{'observations': [], 'archive': [{'messageId': '%s', 'content': '%s'}]}";

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.service.ingestion;
 
 import com.cireda.ledger.core.model.ArchivedMessage;
 import com.cireda.ledger.core.model.QuarantineItem;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
@@ -11,7 +12,10 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,7 +27,7 @@ import java.util.stream.Stream;
 
 /**
  * Names the patients of archived messages for the audit trail. Release 0.2.0 stored no {@code
- * patientIds}, so its messages name them only in their content or their quarantine item.
+ * patientIds}, and those of an HL7 message may be numbers without their authority.
  */
 final class ArchivedPatients {
   private static final Pattern PART_ID = Pattern.compile("(.+)-\\d{3}");
@@ -34,7 +38,7 @@ final class ArchivedPatients {
 
   private final Snapshot snapshot;
   private final String sourceId;
-  private final Map<String, List<String>> patientIdsByItem = new HashMap<>();
+  private final Map<String, SetMultimap<String, String>> patientIdsByItem = new HashMap<>();
 
   ArchivedPatients(Snapshot snapshot, String sourceId) {
     this.snapshot = snapshot;
@@ -42,26 +46,26 @@ final class ArchivedPatients {
   }
 
   List<String> listPatientIds(ArchivedMessage message) {
-    if (message.getPatientIdsCount() > 0) {
-      return message.getPatientIdsList();
-    }
-    List<String> stated = parsePatientIds(message.getContent());
+    var patientIds = new ArrayList<>(message.getPatientIdsList());
+    SetMultimap<String, String> idsByNumber = parsePatientIds(message.getContent());
     Matcher part = PART_ID.matcher(message.getMessageId());
-    return stated.isEmpty() && part.matches()
-        ? patientIdsByItem.computeIfAbsent(
-            part.group(1), itemId -> readPatientIds(itemId, message.getSystemTime()))
-        : stated;
+    if (idsByNumber.isEmpty() && part.matches()) {
+      QuarantineItem item =
+          snapshot.catalog().getQuarantine().get(sourceId, part.group(1), snapshot.asOf());
+      if (item != null) {
+        patientIds.addAll(item.getPatientIdsList());
+      }
+      idsByNumber =
+          patientIdsByItem.computeIfAbsent(
+              part.group(1), itemId -> parseFirstPart(itemId, message.getSystemTime()));
+    }
+    patientIds.removeAll(idsByNumber.keySet());
+    patientIds.addAll(idsByNumber.values());
+    return patientIds;
   }
 
-  /**
-   * Reads the patients of the record {@code itemId}, a part of which was stored at {@code
-   * systemTime}.
-   */
-  private List<String> readPatientIds(String itemId, long systemTime) {
-    QuarantineItem item = snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
-    if (item != null && item.getPatientIdsCount() > 0) {
-      return item.getPatientIdsList();
-    }
+  /** A part of the record {@code itemId} was stored at {@code systemTime}. */
+  private SetMultimap<String, String> parseFirstPart(String itemId, long systemTime) {
     String firstId = itemId + "-000";
     var scan =
         new Read.Scan(
@@ -79,18 +83,21 @@ final class ArchivedPatients {
         return parsePatientIds(message.getContent());
       }
     }
-    return List.of();
+    return ImmutableSetMultimap.of();
   }
 
-  /** Returns the ids in PID-2, PID-3 and MRG-1, if {@code content} is an HL7 v2 message. */
-  private List<String> parsePatientIds(String content) {
+  /**
+   * Returns the patient ids by the numbers in PID-2, PID-3 and MRG-1, if {@code content} is an HL7
+   * v2 message.
+   */
+  private SetMultimap<String, String> parsePatientIds(String content) {
     Matcher header = HL7_HEADER.matcher(content);
     if (!header.lookingAt()) {
-      return List.of();
+      return ImmutableSetMultimap.of();
     }
     String separators = header.group(1);
     char fieldSeparator = separators.charAt(0);
-    var patientIds = new ArrayList<String>();
+    SetMultimap<String, String> patientIds = LinkedHashMultimap.create();
     for (String segment : Splitter.on(CharMatcher.anyOf("\r\n")).split(content)) {
       List<Integer> fieldIndexes =
           switch (getElement(segment, fieldSeparator, 0)) {
@@ -103,7 +110,9 @@ final class ArchivedPatients {
             .omitEmptyStrings()
             .split(getElement(segment, fieldSeparator, index))
             .forEach(number ->
-                patientIds.add(resolveNumber(number, separators.charAt(1), separators.charAt(4))));
+                patientIds.put(
+                    getElement(number, separators.charAt(1), 0),
+                    resolveNumber(number, separators.charAt(1), separators.charAt(4))));
       }
     }
     return patientIds;
@@ -122,7 +131,15 @@ final class ArchivedPatients {
             .orElse("");
     String qualifiedId =
         new PatientStatement.Id(value, authority.toUpperCase(Locale.ROOT)).formatQualified();
-    return Keys.isMember(snapshot.getHolder(sourceId, qualifiedId)) ? qualifiedId : value;
+    if (Keys.isMember(snapshot.getHolder(sourceId, qualifiedId))) {
+      return qualifiedId;
+    }
+    SourcePatient qualified =
+        snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, qualifiedId);
+    if (!qualified.hasIdentifier()) {
+      return value;
+    }
+    return qualified.getAliasOf().isEmpty() ? qualifiedId : qualified.getAliasOf();
   }
 
   /** Omits control characters, which no key may contain. */
