@@ -8,6 +8,6 @@
 
 **Fix:** The denial applies, and now opens an item. The input does not determine more. Earlier releases stored the same fill for a paid and a
 denied claim, so "denied; upgrade; paid, denial repeated" and "paid; upgrade; paid repeated, new denial" have the same stored data and the same input, and
-opposite right answers. A denial without a paid version since the upgrade is right in both, and opens none.
+opposite right answers. The paid version may also precede the upgrade ([LD6](LD6-denial-repeated-alone.md)).
 
 **Test:** `TwoUpgradesImportTest`, the two denials. The known-issue test expected the fill to stay, which is wrong for the second history.

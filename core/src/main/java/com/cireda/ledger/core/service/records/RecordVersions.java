@@ -173,7 +173,7 @@ final class RecordVersions {
       case NEWER -> {
         checkFutureChange(sent);
         checkRestart(sent);
-        checkRepeatedRefusal(sent, current);
+        checkRepeatedRefusal(sent);
         addLatest(row, Math.max(row.getRevision(), highestRevision + 1), filing.getOrder());
       }
       case SAME -> addSame(row, current);
@@ -225,15 +225,13 @@ final class RecordVersions {
   }
 
   /**
-   * Earlier releases stored an undated claim alike whether it was paid or denied. After a paid
-   * version that this release has read, a denial is therefore a new version or the repeat of the
-   * stored one.
+   * Earlier releases stored an undated claim alike whether it was paid or denied. A denial is
+   * therefore the latest version, or the repeat of one that a paid version followed.
    */
-  private void checkRepeatedRefusal(Fact sent, LatestVersion current) {
+  private void checkRepeatedRefusal(Fact sent) {
     if (!isActive(sent)
         && sent.getFiling().getTieTo() != 0
         && !sent.getGroupPrefix().isEmpty()
-        && current.hasOrder()
         && releases.hasUpgraded()
         && listRevisions().stream().allMatch(RecordContents::isActive)
         && listRevisions().stream().anyMatch(releases::isFromEarlierRelease)) {
