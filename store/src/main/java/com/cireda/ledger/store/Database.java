@@ -291,8 +291,8 @@ final class Database implements AutoCloseable {
     if (!isEdited) {
       openRecord.writeRecord();
     }
-    hasLostTableFiles = isEdited && tableRecord.hasFileOutside(listTableFiles());
-    recordTableFiles();
+    hasLostTableFiles = isEdited && tableRecord.contradictsFiles(listTableFiles());
+    recordTableFiles(/* isComplete= */ false);
   }
 
   private Set<String> listTableFiles() {
@@ -302,9 +302,9 @@ final class Database implements AutoCloseable {
   }
 
   /** Keeps a record that is the evidence of a loss. */
-  private void recordTableFiles() {
+  private void recordTableFiles(boolean isComplete) {
     if (!hasLostTableFiles) {
-      tableRecord.writeRecord(listTableFiles());
+      tableRecord.writeRecord(listTableFiles(), isComplete);
     }
   }
 
@@ -315,7 +315,7 @@ final class Database implements AutoCloseable {
         tableRecord.deleteRecord();
       }
       merge.call();
-      recordTableFiles();
+      recordTableFiles(/* isComplete= */ false);
       return null;
     });
   }
@@ -480,7 +480,7 @@ final class Database implements AutoCloseable {
     try {
       snapshots.forEach(database::releaseSnapshot);
       snapshots.clear();
-      recordTableFiles();
+      recordTableFiles(/* isComplete= */ true);
       database.close();
       compactOptions.close();
       writeOptions.close();

@@ -112,7 +112,10 @@ public final class Store implements KeyValueReader, AutoCloseable {
     return database.hasForeignWrite();
   }
 
-  /** Returns whether that program has deleted table files, or replaced them by a compaction. */
+  /**
+   * Returns whether that program has deleted or added table files, or replaced them by a
+   * compaction.
+   */
   public boolean hasLostTableFiles() {
     return database.hasLostTableFiles();
   }

@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -15,12 +16,15 @@ import java.util.regex.Pattern;
 record TableFileRecord(Path directory) {
   private static final Pattern NAME_PATTERN = Pattern.compile("/\\d+\\.sst");
 
+  /** Ends a record that a close wrote, after which no flush can have added a file. */
+  private static final String COMPLETE_MARK = "complete";
+
   /** Ignores a partly written name. */
-  boolean hasFileOutside(Set<String> liveNames) {
+  boolean contradictsFiles(Set<String> liveNames) {
     try {
-      return !Files.readAllLines(getFile(), StandardCharsets.ISO_8859_1).stream()
-          .filter(NAME_PATTERN.asMatchPredicate())
-          .allMatch(liveNames::contains);
+      List<String> lines = Files.readAllLines(getFile(), StandardCharsets.ISO_8859_1);
+      return !lines.stream().filter(NAME_PATTERN.asMatchPredicate()).allMatch(liveNames::contains)
+          || (lines.contains(COMPLETE_MARK) && !lines.containsAll(liveNames));
     } catch (NoSuchFileException _) {
       return false;
     } catch (IOException e) {
@@ -28,9 +32,10 @@ record TableFileRecord(Path directory) {
     }
   }
 
-  void writeRecord(Set<String> liveNames) {
+  void writeRecord(Set<String> liveNames, boolean isComplete) {
     try {
-      Files.write(getFile(), liveNames);
+      Files.writeString(
+          getFile(), String.join("\n", liveNames) + "\n" + (isComplete ? COMPLETE_MARK : ""));
     } catch (IOException _) {
       // A shorter record checks fewer files. A full disk must not fail a merge or a close.
     }

@@ -37,9 +37,13 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ConfigOptions;
 import org.rocksdb.DBOptions;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
 import org.rocksdb.OptionsUtil;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
 
 class StoreTest {
   private static final byte[] KEY = Keys.encode("key");
@@ -590,6 +594,27 @@ class StoreTest {
     store.markVerified();
     commitAndReopen(3);
     assertThat(store.hasLostTableFiles()).isFalse();
+  }
+
+  @Test
+  void tableFileThatAnotherProgramIngestedIsFound() throws Exception {
+    commitAndReopen(1);
+    store.close();
+    String file = directory.resolve("ingested.sst").toString();
+    try (RocksDB database = openWithRocksDb(directory.resolve("store"));
+        var environment = new EnvOptions();
+        var options = new Options();
+        var ingestion = new IngestExternalFileOptions();
+        var writer = new SstFileWriter(environment, options)) {
+      writer.open(file);
+      writer.put(new byte[] {-1}, KEY);
+      writer.finish();
+      database.ingestExternalFile(List.of(file), ingestion);
+    }
+
+    store = engine.openStore(directory.resolve("store"));
+
+    assertThat(store.hasLostTableFiles()).isTrue();
   }
 
   private static RocksDB openWithRocksDb(Path path) throws RocksDBException {

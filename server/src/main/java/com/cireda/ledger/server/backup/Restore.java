@@ -78,7 +78,8 @@ public final class Restore {
       // The versions continue, because the log's registers and the stored rows do.
       Topology saved = Topology.decode(Objects.requireNonNull(catalog.getAttachment()));
       catalog.replaceAttachment(
-          new Topology(saved.version(), topology.members(), topology.placements(), null).encode());
+          new Topology(saved.version(), topology.members(), topology.placements(), null, List.of())
+              .encode());
       catalog.flush();
     }
     for (int partition : topology.findPartitions(config.node().id())) {

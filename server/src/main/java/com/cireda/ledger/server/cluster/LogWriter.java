@@ -32,10 +32,15 @@ public final class LogWriter {
   /** The log register that holds the topology's version. */
   private static final String TOPOLOGY_REGISTER = "cluster:topology";
 
+  /** The log register that holds the version of the topology that last replaced the secret. */
+  private static final String SECRET_REGISTER = "cluster:secret";
+
+  private final long secretFingerprint;
   private final ReplicatedLog log;
   private final LocalReplicas replicas;
 
-  public LogWriter(ReplicatedLog log, LocalReplicas replicas) {
+  public LogWriter(ReplicatedLog log, LocalReplicas replicas, long secretFingerprint) {
+    this.secretFingerprint = secretFingerprint;
     this.log = log;
     this.replicas = replicas;
   }
@@ -62,12 +67,17 @@ public final class LogWriter {
    */
   Commit submitTopology(Topology next, @Nullable CatalogChange outcome) {
     long version = next.version();
+    var updates = new ArrayList<Update>();
+    updates.add(new Update.ToValue(TOPOLOGY_REGISTER, version + 1));
+    if (!next.replacedFingerprints().equals(replicas.getTopology().replacedFingerprints())) {
+      updates.add(new Update.ToValue(SECRET_REGISTER, version + 1));
+    }
     Commit commit =
         awaitCommit(
             submitEntry(
                 new LogEntry(
                     List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
-                    List.of(new Update.ToValue(TOPOLOGY_REGISTER, version + 1)),
+                    updates,
                     List.of(),
                     outcome == null ? null : ByteBuffer.wrap(outcome.toByteArray()),
                     EntryControls.encode(next.withVersion(version + 1)),
@@ -120,7 +130,13 @@ public final class LogWriter {
   }
 
   private LogEntry toEntry(Proposal proposal, ByteBuffer control) {
+    Topology topology = replicas.getTopology();
+    if (topology.replacedFingerprints().contains(secretFingerprint)) {
+      throw new LedgerException(Code.UNAVAILABLE, "this node's clusterSecret has been replaced");
+    }
     var conditions = new ArrayList<Condition>();
+    // Voids the entry if the secret was replaced in a topology that this node has not applied yet.
+    conditions.add(new Condition(SECRET_REGISTER, 0, topology.version()));
     for (Proposal.Condition condition : proposal.getConditions()) {
       conditions.add(new Condition(condition.register(), condition.minimum(), condition.maximum()));
     }

@@ -21,7 +21,8 @@ public final class SecretAgreement {
 
   /**
    * Returns {@code topology} with the secret of the largest group of members, if that has no equal
-   * and includes a majority of {@code voterIds}. Otherwise the recorded secret stays in force.
+   * and includes a majority of {@code voterIds}. Otherwise the recorded secret stays in force. A
+   * replaced secret also needs a majority of all members.
    */
   static Topology planSecret(Topology topology, Set<String> voterIds, Reports reports) {
     if (!topology.members().stream().allMatch(member -> reports.isKnown(member.id()))) {
@@ -29,10 +30,13 @@ public final class SecretAgreement {
     }
     Map<Long, List<String>> idsByFingerprint = groupMembers(topology, reports);
     for (var group : idsByFingerprint.entrySet()) {
-      List<String> nodeIds = group.getValue();
-      if (nodeIds.stream().filter(voterIds::contains).count() > voterIds.size() / 2
+      // An unreachable node may have changed its secret since its last report.
+      List<String> nodeIds = group.getValue().stream().filter(reports::isReachable).toList();
+      boolean wasReplaced = topology.replacedFingerprints().contains(group.getKey());
+      if ((!wasReplaced || nodeIds.size() > topology.members().size() / 2)
+          && nodeIds.stream().filter(voterIds::contains).count() > voterIds.size() / 2
           && idsByFingerprint.values().stream()
-              .allMatch(other -> other.equals(nodeIds) || other.size() < nodeIds.size())) {
+              .allMatch(other -> other.equals(group.getValue()) || other.size() < nodeIds.size())) {
         return topology.withSecretFingerprint(group.getKey());
       }
     }

@@ -103,7 +103,10 @@ final class NodeServices implements NodeRuntime {
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
     var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
-    var writer = new LogWriter(log, replicas);
+    secretFingerprint =
+        Longs.fromByteArray(
+            new ClusterSecret(config.clusterSecret()).deriveBytes("fingerprint", ""));
+    var writer = new LogWriter(log, replicas, secretFingerprint);
     rulePreparation = new RulePreparation(replicas, reports);
     var syncRows = new SyncRowCollector();
     var syncs = new SyncSubmitter(nodeId, writer, syncRows, router::recordLateNode);
@@ -145,9 +148,6 @@ final class NodeServices implements NodeRuntime {
     recomputation = new RecomputeDriver(nodeId, cluster, replicas, reports, budget);
     backups = resources.add(new Backups(config, log, writer, engine, fetcher, context));
     logBudgetBytes = (long) config.logRetentionMiB() << 20;
-    secretFingerprint =
-        Longs.fromByteArray(
-            new ClusterSecret(config.clusterSecret()).deriveBytes("fingerprint", ""));
     health = new NodeHealth(nodeId, log, replicas, reports, secretFingerprint);
     peerAuthenticator = new PeerAuthenticator(log.getMonitor(), transport, secretFingerprint);
     growth = new GrowthPreparation(log, replicas, compactionThread);

@@ -145,6 +145,8 @@ public final class RecomputeDriver {
   /** A partition's driver is one of its replicas that keep up, chosen so as to spread the work. */
   private Map<Integer, PartitionReplica> findDrivenReplicas() {
     List<List<String>> rankings = replicas.getTopology().rankReplicas();
+    // A node with a replaced secret can commit nothing.
+    List<Long> replacedSecrets = replicas.getTopology().replacedFingerprints();
     var driven = new HashMap<Integer, PartitionReplica>();
     for (PartitionReplica replica : replicas.listPartitions()) {
       int partition = replica.getStoreId();
@@ -152,6 +154,7 @@ public final class RecomputeDriver {
           rankings.get(partition).stream()
               .filter(id ->
                   reports.isServing(id, partition) && !budget.isStraggler(reports.getLast(id)))
+              .filter(id -> !replacedSecrets.contains(reports.getLast(id).getSecretFingerprint()))
               .findFirst();
       if (replica.isServing() && driverId.equals(Optional.of(nodeId))) {
         driven.put(partition, replica);

@@ -216,7 +216,7 @@ public final class ReplicaSupervisor implements AutoCloseable {
       return "another replica's content, or a restore: another program has written to the store";
     }
     if (replica != null && replica.getStore().hasLostTableFiles()) {
-      return "another replica's content, or a restore: another program has removed table files; if it only compacted them, deleting stores/*/%s while this node is stopped accepts that"
+      return "another replica's content, or a restore: another program has removed or added table files; if it only compacted them, deleting stores/*/%s while this node is stopped accepts that"
           .formatted(Store.TABLE_RECORD_NAME);
     }
     if (replica != null && replica.getDigests().getServedDigest().getContradicted()) {

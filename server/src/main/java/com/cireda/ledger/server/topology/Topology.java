@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 until the first topology is committed
  * @param placements indexed by partition
  * @param secretFingerprint that of the cluster secret in force; null until a leader records one
+ * @param replacedFingerprints those of the secrets that were in force earlier
  */
 // Storage format 1 has this property.
 @JsonIgnoreProperties("engineVersion")
@@ -30,8 +32,9 @@ public record Topology(
     long version,
     List<Member> members,
     List<Placement> placements,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long secretFingerprint) {
-  public static final Topology NONE = new Topology(0, List.of(), List.of(), null);
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long secretFingerprint,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> replacedFingerprints) {
+  public static final Topology NONE = new Topology(0, List.of(), List.of(), null, List.of());
 
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
@@ -83,6 +86,7 @@ public record Topology(
   public Topology {
     members = List.copyOf(members);
     placements = List.copyOf(placements);
+    replacedFingerprints = List.copyOf(Objects.requireNonNullElse(replacedFingerprints, List.of()));
   }
 
   public static Topology decode(byte[] json) {
@@ -168,7 +172,7 @@ public record Topology(
     var changed = new ArrayList<>(withoutMember(member.id()).members);
     changed.add(member);
     changed.sort(Comparator.comparing(Member::id));
-    return new Topology(version, changed, placements, secretFingerprint);
+    return new Topology(version, changed, placements, secretFingerprint, replacedFingerprints);
   }
 
   public Topology withoutMember(String nodeId) {
@@ -176,18 +180,23 @@ public record Topology(
         version,
         members.stream().filter(other -> !other.id().equals(nodeId)).toList(),
         placements,
-        secretFingerprint);
+        secretFingerprint,
+        replacedFingerprints);
   }
 
   public Topology withVersion(long newVersion) {
-    return new Topology(newVersion, members, placements, secretFingerprint);
+    return new Topology(newVersion, members, placements, secretFingerprint, replacedFingerprints);
   }
 
   public Topology withSecretFingerprint(long fingerprint) {
-    return new Topology(version, members, placements, fingerprint);
+    List<Long> replaced =
+        Stream.concat(replacedFingerprints.stream(), Stream.ofNullable(secretFingerprint))
+            .filter(earlier -> earlier != fingerprint)
+            .toList();
+    return new Topology(version, members, placements, fingerprint, replaced);
   }
 
   Topology withPlacements(List<Placement> newPlacements) {
-    return new Topology(version, members, newPlacements, secretFingerprint);
+    return new Topology(version, members, newPlacements, secretFingerprint, replacedFingerprints);
   }
 }

@@ -95,7 +95,11 @@ class ReadRouterTest {
     topology.set(
         replicas,
         new Topology(
-            1, members, List.of(new Topology.Placement(List.of("n1", "n2"), null, null)), null));
+            1,
+            members,
+            List.of(new Topology.Placement(List.of("n1", "n2"), null, null)),
+            null,
+            List.of()));
     return replicas;
   }
 }

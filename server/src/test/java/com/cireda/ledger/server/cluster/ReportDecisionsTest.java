@@ -139,8 +139,25 @@ class ReportDecisionsTest {
     assertThat(listServingSecrets(topology.withSecretFingerprint(2))).containsExactly(2L);
 
     reports.recordReport(createReport("n3", 0).setSecretFingerprint(2).build());
-    reports.recordFailure("n3");
     assertThat(listServingSecrets(topology.withSecretFingerprint(1))).containsExactly(2L);
+
+    reports.recordFailure("n3");
+    assertThat(listServingSecrets(topology.withSecretFingerprint(1))).containsExactly(1L);
+  }
+
+  @Test
+  void soleVoterDoesNotRestoreAReplacedSecretAlone() {
+    Topology first =
+        PlacementPlanner.planInitial(TestNodes.createAddresses(2, 1), Set.of(), 1)
+            .withSecretFingerprint(1);
+    Topology changed = Topology.decode(first.withSecretFingerprint(2).encode());
+    reports.recordReport(createReport("n1", 0).setSecretFingerprint(1).build());
+    reports.recordFailure("n2");
+    assertThat(SecretAgreement.planSecret(changed, Set.of("n1"), reports)).isEqualTo(changed);
+
+    reports.recordReport(createReport("n2", 0).setSecretFingerprint(1).build());
+    assertThat(SecretAgreement.planSecret(changed, Set.of("n1"), reports).secretFingerprint())
+        .isOne();
   }
 
   @Test

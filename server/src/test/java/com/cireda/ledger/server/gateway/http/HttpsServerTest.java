@@ -382,7 +382,7 @@ class HttpsServerTest {
                 new Class<?>[] {ReplicatedLog.class},
                 (_, _, _) -> CompletableFuture.completedFuture(receipt));
     var replicas = new LocalReplicas(1);
-    var cluster = new NodeCluster(new LogWriter(log, replicas), null, replicas, null, _ -> {});
+    var cluster = new NodeCluster(new LogWriter(log, replicas, 0), null, replicas, null, _ -> {});
     cluster.submitProposal(new Proposal());
     long index = cluster.getCatalog().getPosition().index();
     return Reply.ofJson(json -> json.put("index", index));
