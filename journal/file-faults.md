@@ -1,7 +1,7 @@
 # Faults of files: the leads that were followed
 
 `FileFaultTest` kills one, two or three nodes and starts them with one of six faults on one of 17 kinds of file. By default it runs four
-seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 303 of the 306 pairs, in parts (`-Dfaults.firstRound`), showed no failure; the last 3 for two nodes and the file `stores/digests` were not run. `BackupFaultTest` empties, shortens and corrupts every file of a backup.
+seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 303 of the 306 pairs, in parts (`-Dfaults.firstRound`), showed no failure; the last 3 for two nodes and the files `stores/digests` and `tables`, which have a test method of their own, were not in it. `BackupFaultTest` empties, shortens and corrupts every file of a backup.
 
 | Lead | Result |
 |---|---|
@@ -24,6 +24,11 @@ seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 30
 | Clock steps under load | Five steps of one clock, of up to 30 days, with paused leaders: system time stayed within 70 ms, and no write was lost (one run) |
 | A watermark jumps over facts that a restore lost | True over HTTP, where the source must resend as the manual says. `import` and `mllp` hold the watermark |
 | A node exits if a write fails at its start | True. `FileFaultTest` expects that exit, and the next start serves |
-| A slow upload during a stop | By reading, it is cut after 3 s, unacknowledged. Not run, and unchanged |
+| A slow upload during a stop | An upload of 8 s was reset, unacknowledged. The manual now states the limit of 3 s. A longer one would leave less of the 30 s before SIGKILL for the flush |
+| A backup's replay fails behind an identity change | [SL7](bugs/SL7-backup-fails-behind-link-change.md) |
+| `nodes add` and backups wait while the log is full | True, and fixed. With 787,000 retained entries, both completed and the cluster served again (one run) |
+| Network partitions during changes of nodes | 12 drains and returns on four nodes, each with a node cut off for 5 s, lost none of 2,468 writes (one run) |
+| Directories that 0.2.0 left in the states of S1 and S2 | Both served again under this release, with their acknowledged fact (one run each) |
+| After a restore, a package that shows a lost merge is recalled only if the merge is repeated | The backup cannot know of that merge. `RestoreTest` shows that an action on a lost package goes to review, and that a merge recalls it |
 
-Not tried: a backup's replay behind an identity change.
+Not tried: the duration of a replay after 580 merges and splits, tablets of 0.1.0, and backups at the standard population.

@@ -12,7 +12,7 @@ One that was only opened still serves.
 Deleting table files through RocksDB raises no sequence number, and a one-node cluster then answered without its facts. Each store now lists its table files in `tables`, after each merge and at its open and close.
 An only replica that another program has opened refuses if a listed file is gone. The cost: so it does after that program's harmless compaction, until the operator deletes the list.
 
-**Still open.** A loss that leaves no evidence: a wrong compaction, or, on an only replica that crashed, another program's deletion of files that the list did not have yet.
+**Still open.** A loss that leaves no evidence: a wrong compaction, or, on an only replica that crashed, another program's addition of files, or deletion of those that the list did not have yet.
 Scrubbing before each start takes hours on a large store,
 and would not close it, because a compaction can go wrong right after a scrub. Only checking every read against a second replica or a hash tree would.
 The first ends the promise that one replica suffices; the second is a new storage format, and was not attempted. No crash or disk fault causes it, since files have checksums.

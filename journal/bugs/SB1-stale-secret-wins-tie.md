@@ -9,7 +9,7 @@
 **Fix.** The topology records the fingerprint of the secret in force, and only nodes with that secret serve. The leader records another when the largest group of members has it and includes
 most voters. An upgraded or restored cluster gets its first record in the same way.
 
-A sole voter that starts with another secret while its second node is down is such a group: that is also how an operator changes the secret.
+A sole voter that starts with a new secret while its second node is down is such a group: that is also how an operator changes the secret.
 
 **Test.** `TwoNodeStatusTest#currentSecretServesAfterBothNodesRestartWithDifferentOnes`, `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`
 and `voterWithAReplacedSecretDoesNotServeBeforeTheOthersReport`.

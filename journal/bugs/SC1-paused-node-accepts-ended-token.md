@@ -1,12 +1,12 @@
-# SC1: A node that was paused during a change of the secret commits an ended token's write
+# SC1: A node that was paused across a change of the secret stored writes of an ended token
 
-**Who found it.** A model tester, on the fix of SB1.
+**Who found it.** A model tester, in the fix of [SB1](SB1-stale-secret-wins-tie.md).
 
-**How it showed.** In three of four runs, just after the pause.
+**How it showed.** The resumed node answered 200.
 
-**Cause.** Only the node's cached readiness checked the secret.
+**Cause.** Only its readiness, which is updated every 100 ms, depended on the secret.
 
-**Fix.** Each proposal has a condition on a log register that a change of the secret raises, and a node whose secret is listed as
-replaced proposes nothing. It costs one condition per entry.
+**Fix.** A topology that replaces the secret sets a log register, and each proposal is void if its node had not applied that topology. A node that has applied it proposes nothing.
+The cost is one condition per entry. A read that commits no audit record is still checked only by the readiness.
 
-**Test.** `LogWriterTest`, which checks only that the condition is sent.
+**Test.** `LogWriterTest`, which checks only the condition. The test was not run without the fix. The tester's script failed before it, and passes.
