@@ -15,6 +15,7 @@ import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.core.service.rules.TerminologyService;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ public final class Ledger {
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions);
-    patients = new PatientService(transactions);
+    patients = new PatientService(transactions, RecordDirectory::findSystemTime);
     reads = new ReadService(transactions);
     explanations = new ExplanationService(transactions);
     reviews = new ReviewService(transactions);
@@ -69,7 +70,7 @@ public final class Ledger {
         new SetupService(transactions),
         new AccessService(transactions),
         new RuleService(transactions),
-        new PatientService(transactions));
+        new PatientService(transactions, RecordDirectory::findSystemTime));
   }
 
   /** The services whose writes are idempotent by their content. */

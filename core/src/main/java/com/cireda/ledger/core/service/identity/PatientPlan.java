@@ -16,7 +16,7 @@ import com.cireda.ledger.core.patient.UpdateTimes;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
-import com.cireda.ledger.core.service.records.SourceZones;
+import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -20,7 +20,6 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.IdentityEvents.Step;
-import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
@@ -56,8 +55,15 @@ public final class PatientService {
   public record Deletion(String recordId, long revision, long occurredAt) {}
 
   private final Transactions transactions;
+  private final RevisionTimes revisionTimes;
 
-  public PatientService(Transactions transactions) {
+  /** Finds when a revision of a record was first saved. */
+  public interface RevisionTimes {
+    OptionalLong findSystemTime(Snapshot snapshot, RecordKey record, long revision);
+  }
+
+  public PatientService(Transactions transactions, RevisionTimes revisionTimes) {
+    this.revisionTimes = revisionTimes;
     this.transactions = transactions;
   }
 
@@ -174,7 +180,8 @@ public final class PatientService {
     long eventSecond = Long.MAX_VALUE;
     if (deletion != null) {
       savedAt =
-          RecordDirectory.findSystemTime(
+          revisionTimes
+              .findSystemTime(
                   snapshot,
                   new RecordKey(sourceId, patientId, deletion.recordId()),
                   deletion.revision())

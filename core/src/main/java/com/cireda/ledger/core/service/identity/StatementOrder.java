@@ -6,7 +6,7 @@ import com.cireda.ledger.core.patient.DemographicField;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.patient.PatientStatement.Purpose;
 import com.cireda.ledger.core.patient.PatientStatement.VitalStatus;
-import com.cireda.ledger.core.service.records.SourceZones;
+import com.cireda.ledger.core.service.SourceZones;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Optional;

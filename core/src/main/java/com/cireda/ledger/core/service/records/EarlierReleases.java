@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.base.Suppliers;
@@ -300,7 +301,7 @@ final class EarlierReleases {
             (hasEarlierReading && isFromEarlierRelease(variant) && mayHaveSameInput(variant, fact))
                 || (zones.hasChanged()
                     && RecordContents.isActive(fact)
-                    && zones.hasSameInput(variant, fact)))
+                    && RecordContents.hasSameInput(zones, variant, fact)))
         .findFirst()
         .map(variant ->
             fact.toBuilder()

@@ -1,6 +1,7 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.service.SourceZones;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 
@@ -37,5 +38,11 @@ final class RecordContents {
         .putChar('\0')
         .putUnencodedChars(fact.getValueText())
         .hash();
+  }
+
+  /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
+  static boolean hasSameInput(SourceZones zones, Fact stored, Fact row) {
+    return getContent(SourceZones.copyTimes(stored, row)).equals(getContent(stored))
+        && zones.hasSameLocalTimes(stored, row);
   }
 }

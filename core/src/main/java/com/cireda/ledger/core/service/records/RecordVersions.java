@@ -12,6 +12,7 @@ import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;

@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.math.LongMath;
 import java.time.Instant;
@@ -270,7 +271,7 @@ final class TimeZoneChanges {
       if (lead >= SourceZones.REVISIONS_PER_SECOND
           && stored.getRevision() >= filing.getTieTo()
           && lead <= -zones.computeRevisionShift(row, zones.findZone(stored.getSystemTime()))
-          && !zones.hasSameInput(stored, row)) {
+          && !RecordContents.hasSameInput(zones, stored, row)) {
         RecordConflicts.proposeQuarantine(
             row,
             competing.stream().filter(RecordContents::isActive).toList(),
@@ -303,7 +304,8 @@ final class TimeZoneChanges {
     long highestRevision = competing.stream().mapToLong(Fact::getRevision).max().orElse(0);
     List<Fact> repeated =
         own.stream()
-            .filter(stored -> RecordContents.isActive(stored) && zones.hasSameInput(stored, row))
+            .filter(stored ->
+                RecordContents.isActive(stored) && RecordContents.hasSameInput(zones, stored, row))
             .toList();
     boolean hasTimeOfDay =
         row.getValidFromDate().isEmpty() || (row.hasValidTo() && row.getValidToDate().isEmpty());
@@ -326,7 +328,7 @@ final class TimeZoneChanges {
             || stored.getRevision() < row.getFiling().getTieTo())
         && stored.getRecordId().equals(row.getRecordId())
         && (row.getFiling().getInherits() != Inheritance.INHERITANCE_UNSPECIFIED
-            || zones.hasSameInput(stored, row));
+            || RecordContents.hasSameInput(zones, stored, row));
   }
 
   private String formatEntryId(Fact row) {

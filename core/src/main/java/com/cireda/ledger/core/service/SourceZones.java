@@ -1,9 +1,8 @@
-package com.cireda.ledger.core.service.records;
+package com.cireda.ledger.core.service;
 
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Source;
-import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.math.LongMath;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
  * The time zones in which a source's local times are read, and were read when its facts arrived.
  */
 public final class SourceZones {
-  static final int REVISIONS_PER_SECOND = 4;
+  public static final int REVISIONS_PER_SECOND = 4;
 
   private final Environments environments;
   private final String sourceId;
@@ -37,7 +36,7 @@ public final class SourceZones {
         environments.listEarlierTimeZones(source).stream().map(SourceZones::parseZone).toList();
   }
 
-  boolean hasChanged() {
+  public boolean hasChanged() {
     return !earlierZones.isEmpty();
   }
 
@@ -45,7 +44,7 @@ public final class SourceZones {
     return presentZone;
   }
 
-  List<ZoneId> getEarlierZones() {
+  public List<ZoneId> getEarlierZones() {
     return earlierZones;
   }
 
@@ -54,7 +53,7 @@ public final class SourceZones {
     return findZone(environments.findEngineStartTime(3) - 1);
   }
 
-  ZoneId findZone(long systemTime) {
+  public ZoneId findZone(long systemTime) {
     return zonesBySystemTime.computeIfAbsent(
         systemTime,
         _ ->
@@ -67,7 +66,7 @@ public final class SourceZones {
   /**
    * Returns what reading the local time of the row's clock in {@code zone} adds to its revision.
    */
-  long computeRevisionShift(Fact row, ZoneId zone) {
+  public long computeRevisionShift(Fact row, ZoneId zone) {
     long time = TimeUnit.SECONDS.toMicros(row.getFiling().getClock().getSecond());
     return TimeUnit.MICROSECONDS.toSeconds(convertTime(time, zone) - time) * REVISIONS_PER_SECOND;
   }
@@ -92,12 +91,7 @@ public final class SourceZones {
                 - second);
   }
 
-  /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
-  boolean hasSameInput(Fact stored, Fact row) {
-    if (!RecordContents.getContent(copyTimes(stored, row))
-        .equals(RecordContents.getContent(stored))) {
-      return false;
-    }
+  public boolean hasSameLocalTimes(Fact stored, Fact row) {
     return mayHaveSameLocalTime(stored.getValidFrom(), row.getValidFrom())
         && mayHaveSameLocalTime(stored.getValidTo(), row.getValidTo());
   }
@@ -114,7 +108,7 @@ public final class SourceZones {
   }
 
   /** Returns {@code row} with the instants of {@code stored}. */
-  static Fact copyTimes(Fact stored, Fact row) {
+  public static Fact copyTimes(Fact stored, Fact row) {
     Fact.Builder copy = row.toBuilder().setValidFrom(stored.getValidFrom());
     return (row.hasValidTo() ? copy.setValidTo(stored.getValidTo()) : copy).build();
   }
@@ -123,7 +117,7 @@ public final class SourceZones {
    * Converts a {@code revision} on the scale of the row's own, which for a list item falls by 1 per
    * second.
    */
-  long convertRevision(long revision, Fact row, ZoneId zone) {
+  public long convertRevision(long revision, Fact row, ZoneId zone) {
     long shift = computeRevisionShift(row, zone);
     return Math.max(
         0,
