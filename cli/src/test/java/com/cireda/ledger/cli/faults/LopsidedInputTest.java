@@ -223,6 +223,31 @@ class LopsidedInputTest {
   }
 
   @Test
+  void correctionsOfRevisionsThatManyPatientsShare() {
+    feed.sendRows(2000, index -> feed.createWeight("p" + index % 16, "shared", 1 + index / 16, ""))
+        .requireBody();
+    feed.sendRows(
+            10_000,
+            index ->
+                index == 9999
+                    ? feed.createWeight("p0", "shared", 1001, "")
+                    : feed.createWeight("p" + (15 + index), "shared", 1000, ""))
+        .requireBody();
+    assertThat(client.readList(feed.getSourcePath() + "/quarantine?limit=10000", "items"))
+        .hasSize(9998)
+        .allMatch(item -> item.required("cause").asText().contains("16 patients"));
+  }
+
+  @Test
+  void largeRowsThatManyPatientsShare() {
+    String display = "d".repeat(15_000);
+    Outcome outcome =
+        feed.sendRows(1000, index -> feed.createWeight("p" + index % 16, "shared", 1, display));
+    assertThat(outcome.status()).isEqualTo(413);
+    assertThat(outcome.body().toString()).contains("bytes of quarantine items");
+  }
+
+  @Test
   void historyOfManyRevisions() {
     feed.enrollMember("a", "First");
     for (int first = 0; first < 50_000; first += 10_000) {

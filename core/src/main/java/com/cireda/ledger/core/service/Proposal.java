@@ -30,6 +30,7 @@ public final class Proposal {
   private long readIndex;
   private CatalogChange.@Nullable Builder catalogChange;
   private long clockAdvanceMicros;
+  private long itemBytes;
   private boolean completesRequest = true;
 
   /** Requires that no entry after {@code index} has called {@link #markChanged} on the register. */
@@ -88,6 +89,12 @@ public final class Proposal {
       catalogChange = CatalogChange.newBuilder();
     }
     return catalogChange;
+  }
+
+  /** Counts {@code byteCount} of derived quarantine changes, and returns their total. */
+  public long addItemBytes(int byteCount) {
+    itemBytes += byteCount;
+    return itemBytes;
   }
 
   public List<Condition> getConditions() {

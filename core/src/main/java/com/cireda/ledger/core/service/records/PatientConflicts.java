@@ -2,19 +2,42 @@ package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Flags the patients of a record that a row may leave with, or take from, the wrong one. */
-record PatientConflicts(
-    Snapshot snapshot, RecordEntries entries, RevisionFinder finder, Proposal proposal) {
+final class PatientConflicts {
+  private final Snapshot snapshot;
+  private final RecordEntries entries;
+  private final RevisionFinder finder;
+  private final Proposal proposal;
+
+  /** The ids of the items for a shared revision that this batch opens. */
+  private final Set<String> proposedIds = new HashSet<>();
+
+  /** By record id, the revision below which this batch has closed those items. */
+  private final Map<String, Long> decidedRevisions = new HashMap<>();
+
+  PatientConflicts(
+      Snapshot snapshot, RecordEntries entries, RevisionFinder finder, Proposal proposal) {
+    this.snapshot = snapshot;
+    this.entries = entries;
+    this.finder = finder;
+    this.proposal = proposal;
+  }
+
   /** The record's entry must not include {@code row} yet. */
   void checkRow(Fact row) {
     RecordHolders entry = entries.getEntry(row.getRecordId());
@@ -31,21 +54,7 @@ record PatientConflicts(
       entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
     } else if (RecordContents.isActive(row)) {
       // A retraction also withdraws the record from the right patient, so it leaves the item open.
-      List<Fact> revisions = finder.listActive(row.getRecordId());
-      entries.countComparedRevisions(revisions.size());
-      revisions.stream()
-          .filter(earlier -> earlier.getRevision() < row.getRevision())
-          .map(earlier ->
-              RecordHolders.Holder.newBuilder()
-                  .setPatientId(earlier.getPatientId())
-                  .setHighestRevision(earlier.getRevision())
-                  .build())
-          .distinct()
-          .collect(
-              Collectors.groupingBy(
-                  RecordHolders.Holder::getHighestRevision, TreeMap::new, Collectors.toList()))
-          .values()
-          .forEach(holders -> resolveSharedRevision(row, holders));
+      resolveLowerRevisions(row, entry);
       if (row.getRevision() == highestRevision) {
         latest.forEach(other -> checkSharedRevision(row, other));
       }
@@ -61,9 +70,11 @@ record PatientConflicts(
                 || MergedIds.listIds(snapshot, row, Long.MAX_VALUE).contains(other.getPatientId()));
     List<Fact> affected = isSamePerson ? List.of() : listVariants(row, other);
     if (!affected.isEmpty()) {
+      String itemId = formatItemId(row, row.getPatientId(), other);
+      proposedIds.add(itemId);
       RecordConflicts.proposeItem(
           RecordConflicts.createItem(
-                  formatItemId(row, row.getPatientId(), other),
+                  itemId,
                   row,
                   affected,
                   "record '"
@@ -77,13 +88,53 @@ record PatientConflicts(
     }
   }
 
+  private void resolveLowerRevisions(Fact row, RecordHolders entry) {
+    long decidedRevision = decidedRevisions.getOrDefault(row.getRecordId(), Long.MIN_VALUE);
+    if (row.getRevision() <= decidedRevision) {
+      return;
+    }
+    decidedRevisions.put(row.getRecordId(), row.getRevision());
+    List<Fact> revisions = finder.listActive(row.getRecordId());
+    entries.countComparedRevisions(revisions.size());
+    // The batch may name any number of other patients, whose rows have opened no item.
+    Set<String> patientIds =
+        entry.getHoldersList().stream()
+            .map(RecordHolders.Holder::getPatientId)
+            .collect(Collectors.toSet());
+    revisions.stream()
+        .filter(earlier ->
+            earlier.getRevision() >= decidedRevision
+                && earlier.getRevision() < row.getRevision()
+                && patientIds.contains(earlier.getPatientId()))
+        .map(earlier ->
+            RecordHolders.Holder.newBuilder()
+                .setPatientId(earlier.getPatientId())
+                .setHighestRevision(earlier.getRevision())
+                .build())
+        .distinct()
+        .collect(
+            Collectors.groupingBy(
+                RecordHolders.Holder::getHighestRevision, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(holders -> resolveSharedRevision(row, holders));
+  }
+
   private void resolveSharedRevision(Fact row, List<RecordHolders.Holder> holders) {
     for (int index = 1; index < holders.size(); index++) {
       for (RecordHolders.Holder other : holders.subList(0, index)) {
-        RecordConflicts.proposeResolution(
-            formatItemId(row, holders.get(index).getPatientId(), other), row, proposal);
+        String itemId = formatItemId(row, holders.get(index).getPatientId(), other);
+        if (isOpen(row.getSourceId(), itemId)) {
+          RecordConflicts.proposeResolution(itemId, row, proposal);
+        }
       }
     }
+  }
+
+  /** A batch that opens the item after the snapshot claims its record, which voids this one. */
+  private boolean isOpen(String sourceId, String itemId) {
+    QuarantineItem stored =
+        snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
+    return stored == null ? proposedIds.contains(itemId) : stored.getResolution().isEmpty();
   }
 
   private void checkWithdrawal(Fact row, RecordHolders.Holder other) {

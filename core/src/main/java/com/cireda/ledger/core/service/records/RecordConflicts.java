@@ -67,11 +67,13 @@ final class RecordConflicts {
   }
 
   static void proposeItem(QuarantineItem item, Fact row, Proposal proposal) {
+    RecordLimits.checkItemBytes(proposal.addItemBytes(item.getSerializedSize()));
     proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId()).addQuarantined(item);
   }
 
   /** Closes the item {@code itemId} of the source of {@code row}, if it is open. */
   static void proposeResolution(String itemId, Fact row, Proposal proposal) {
+    RecordLimits.checkItemBytes(proposal.addItemBytes(itemId.length()));
     SourceProgress.Builder progress =
         proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId());
     if (progress.getResolvedIdsCount() == 0) {

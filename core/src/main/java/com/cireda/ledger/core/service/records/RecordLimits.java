@@ -21,6 +21,9 @@ final class RecordLimits {
   /** Of the rows that one batch stores or withdraws, with those that the directory derives. */
   private static final int MAX_DERIVED_ROW_COUNT = 200_000;
 
+  /** Of the quarantine items that the directory opens, and the ids that it closes, in one batch. */
+  private static final int MAX_ITEM_BYTES = 32 << 20;
+
   private RecordLimits() {}
 
   /** Returns why {@code fact} cannot join the record's entry, or null if it can. */
@@ -62,6 +65,16 @@ final class RecordLimits {
                 + ", which is the limit; send this row with a recordId of its own"),
         fact,
         proposal);
+  }
+
+  static void checkItemBytes(long byteCount) {
+    if (byteCount > MAX_ITEM_BYTES) {
+      throw new LedgerException(
+          LedgerException.Code.REQUEST_TOO_LARGE,
+          "the batch opens or closes more than "
+              + MAX_ITEM_BYTES
+              + " bytes of quarantine items; send fewer rows in one batch");
+    }
   }
 
   static void checkDerivedRowCount(int rowCount) {
