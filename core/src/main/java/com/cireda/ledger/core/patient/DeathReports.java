@@ -1,8 +1,11 @@
 package com.cireda.ledger.core.patient;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.SourcePatient.DeathStatus;
 import com.cireda.ledger.core.model.SourcePatientOrBuilder;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The deaths that sources report for their patients. */
@@ -25,6 +28,20 @@ public final class DeathReports {
           .min()
           .ifPresent(member::setDeceasedAt);
     }
+  }
+
+  /** Streams the deaths that {@code patients} reported and a steward has confirmed. */
+  public static LongStream streamConfirmed(List<SourcePatient> patients) {
+    return patients.stream()
+        .filter(SourcePatient::hasConfirmedDeceasedAt)
+        .mapToLong(SourcePatient::getConfirmedDeceasedAt);
+  }
+
+  /** Returns {@code patient} as it is after a steward has removed its member's death. */
+  public static SourcePatient overruleReport(SourcePatient patient) {
+    SourcePatient.Builder overruled = patient.toBuilder().clearConfirmedDeceasedAt();
+    return (isStanding(patient) ? overruled.setDeathStatus(DeathStatus.OVERRULED) : overruled)
+        .build();
   }
 
   public static boolean hasEqualDeaths(Demographics first, Demographics second) {

@@ -15,6 +15,7 @@ import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.identity.MemberPatch;
+import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.util.List;
 import java.util.OptionalLong;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DemographicsTest {
   private static final Demographics DECEASED = addDeath(MARY, 50);
@@ -35,6 +37,59 @@ class DemographicsTest {
     ledger.sendUpdate("ehr", "a", DECEASED);
     assertThat(ledger.sendUpdate("ehr", "a", MARY)).isEqualTo(Status.DEATH_DISPUTED);
     assertThat(ledger.readDemographics("a")).isEqualTo(DECEASED);
+  }
+
+  @Test
+  void sourceCannotRemoveADeathThatAStewardRestated() {
+    ledger.sendUpdate("ehr", "a", DECEASED);
+    ledger.editMember("a", DECEASED);
+
+    assertThat(ledger.sendUpdate("ehr", "a", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+    assertThat(ledger.readDemographics("a")).isEqualTo(DECEASED);
+  }
+
+  @Test
+  void sourceCannotRemoveADeathThatTheEnrolmentRestated() {
+    ledger.sendUpdate("ehr", "c", DECEASED);
+    ledger.putMember("c", DECEASED);
+
+    assertThat(ledger.sendUpdate("ehr", "c", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+  }
+
+  @Test
+  void deathRestatedDuringAMergeLeavesWithItsIdentifier() {
+    ledger.mergeMember("b", "a");
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.editMember("a", DECEASED);
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.sendUpdate("ehr", "b", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalOfARestatedDeathEndsItsConfirmation(boolean confirmsStatement) {
+    ledger.sendUpdate("ehr", "a", DECEASED);
+    ledger.sendUpdate("lab", "a", DECEASED);
+    ledger.editMember("a", DECEASED);
+    if (confirmsStatement) {
+      ledger
+          .ledger
+          .getRequestServices(null)
+          .patients()
+          .registerPatients(
+              Principal.ROOT,
+              "ehr",
+              List.of(createUpdate("a", MARY)),
+              new PatientService.Options(false, true));
+    } else {
+      ledger.removeDeath("a");
+    }
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 1));
+
+    assertThat(ledger.sendUpdate("ehr", "a", MARY)).isEqualTo(Status.LINKED);
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
   }
 
   @Test

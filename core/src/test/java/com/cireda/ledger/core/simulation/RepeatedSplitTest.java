@@ -34,6 +34,7 @@ class RepeatedSplitTest {
     String memberId;
     Demographics stated = MARY;
     Demographics expected = MARY;
+    boolean hasStewardDeath;
 
     Person(String patientId) {
       this.patientId = patientId;
@@ -252,7 +253,8 @@ class RepeatedSplitTest {
 
   private void toggleReportedDeath(Person person, long deceasedAt) {
     if (person.stated.hasDeceasedAt()) {
-      if (person.expected.getDeceasedAt() == person.stated.getDeceasedAt()) {
+      if (!person.hasStewardDeath
+          && person.expected.getDeceasedAt() == person.stated.getDeceasedAt()) {
         person.expected = person.expected.toBuilder().clearDeceasedAt().build();
       }
       person.stated = person.stated.toBuilder().clearDeceasedAt().build();
@@ -269,6 +271,7 @@ class RepeatedSplitTest {
     if (person.isAlone() && person.expected.hasDeceasedAt() && random.nextBoolean()) {
       steps.add("remove the death of " + person.patientId);
       person.expected = person.expected.toBuilder().clearDeceasedAt().build();
+      person.hasStewardDeath = false;
       ledger.removeDeath(person.readHolder());
     } else if (person.isAlone()) {
       boolean recordsDeath = random.nextBoolean() && !person.expected.hasDeceasedAt();
@@ -279,6 +282,7 @@ class RepeatedSplitTest {
                   ? edited.setDeceasedAt(NOW - (10 + step) * HOUR)
                   : edited.setBirthDate(1930 + step + "-03-04"))
               .build();
+      person.hasStewardDeath = person.expected.hasDeceasedAt();
       ledger.editMember(person.readHolder(), person.expected);
     }
   }

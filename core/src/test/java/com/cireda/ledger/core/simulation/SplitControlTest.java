@@ -136,15 +136,19 @@ class SplitControlTest {
     boolean editsDeath = random.nextBoolean();
     if (editsDeath && current.hasDeceasedAt()) {
       memberIds.forEach(ledger::removeDeath);
+      steps.add("remove the death of " + person.memberId);
     } else {
-      Demographics edited =
+      Demographics.Builder edited =
           editsDeath
-              ? addDeath(current, 10 + step)
-              : current.toBuilder().setBirthDate(1900 + step + "-03-04").build();
-      memberIds.forEach(id -> ledger.editMember(id, edited));
+              ? addDeath(current, 10 + step).toBuilder()
+              : current.toBuilder().setBirthDate(1900 + step + "-03-04");
+      // An edit of the birth date restates the member's death at odd steps, and otherwise omits it.
+      if (!editsDeath && step % 2 == 0) {
+        edited.clearDeceasedAt();
+      }
+      memberIds.forEach(id -> ledger.editMember(id, edited.build()));
+      steps.add("edit " + person.memberId + " " + describeDates(edited.build()));
     }
-    steps.add(
-        "edit " + person.memberId + " " + describeDates(ledger.readDemographics(person.memberId)));
   }
 
   private void mergeHolders(Person from, Person into) {

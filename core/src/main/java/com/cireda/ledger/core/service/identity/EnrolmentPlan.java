@@ -138,11 +138,8 @@ final class EnrolmentPlan {
         IdentityPlan.requireNotMerged(existing);
       }
       Demographics demographics = planDemographics(snapshot, patch, existing, added, proposal);
-      if (isStewardEdit
-          && existing != null
-          && requested.getDemographics().hasDeceasedAt()
-          && !DeathReports.hasEqualDeaths(existing.getDemographics(), demographics)) {
-        markReportsRedundant(snapshot, existing, proposal);
+      if (isStewardEdit && requested.getDemographics().hasDeceasedAt()) {
+        recordStewardDeath(snapshot, existing, added, demographics, proposal);
       }
       Member member =
           (existing == null ? Member.newBuilder().setIdentityVersion(1) : existing.toBuilder())
@@ -165,21 +162,48 @@ final class EnrolmentPlan {
     return enrolments;
   }
 
-  private static void markReportsRedundant(Snapshot snapshot, Member member, Proposal proposal) {
-    for (SourcePatient patient :
-        snapshot
-            .catalog()
-            .getDirectory()
-            .getSourcePatients()
-            .listStored(member.getIdentifiersList(), snapshot.asOf())) {
-      if (patient.getCurrent().hasDeceasedAt()) {
-        proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
-        proposal
-            .editCatalog()
-            .addSourcePatients(
-                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.REDUNDANT));
+  /** Makes the death in {@code stated} one that no source's reversal removes. */
+  private static void recordStewardDeath(
+      Snapshot snapshot,
+      @Nullable Member existing,
+      List<Identifier> added,
+      Demographics stated,
+      Proposal proposal) {
+    var restated = new ArrayList<>(added);
+    if (existing != null && !DeathReports.hasEqualDeaths(existing.getDemographics(), stated)) {
+      for (SourcePatient patient : listStored(snapshot, existing.getIdentifiersList())) {
+        if (patient.getCurrent().hasDeceasedAt()) {
+          putPatient(
+              patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.REDUNDANT).build(),
+              proposal);
+        }
+      }
+    } else if (existing != null
+        && !new MemberHistory(snapshot, existing.getMemberId())
+            .hasStewardDeath(stated.getDeceasedAt())) {
+      restated.addAll(existing.getIdentifiersList());
+    }
+    // The member's versions attribute such a death to its report, so the report keeps the mark.
+    for (SourcePatient patient : listStored(snapshot, restated)) {
+      if (DeathReports.isStanding(patient)
+          && DeathReports.hasEqualDeaths(patient.getCurrent(), stated)) {
+        putPatient(
+            patient.toBuilder().setConfirmedDeceasedAt(stated.getDeceasedAt()).build(), proposal);
       }
     }
+  }
+
+  private static List<SourcePatient> listStored(Snapshot snapshot, List<Identifier> identifiers) {
+    return snapshot
+        .catalog()
+        .getDirectory()
+        .getSourcePatients()
+        .listStored(identifiers, snapshot.asOf());
+  }
+
+  private static void putPatient(SourcePatient patient, Proposal proposal) {
+    proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
+    proposal.editCatalog().addSourcePatients(patient);
   }
 
   /** A death that was reported before its identifier is {@code added} reaches the member. */
@@ -196,20 +220,11 @@ final class EnrolmentPlan {
       identifiers.addAll(existing.getIdentifiersList());
     }
     var reports = new ArrayList<SourcePatient>();
-    for (SourcePatient patient :
-        snapshot
-            .catalog()
-            .getDirectory()
-            .getSourcePatients()
-            .listStored(identifiers, snapshot.asOf())) {
+    for (SourcePatient patient : listStored(snapshot, identifiers)) {
       if (!patch.alive()) {
         reports.add(patient);
-      } else if (DeathReports.isStanding(patient)) {
-        proposal.claimExclusive(ClaimKeys.hashIdentifier(patient.getIdentifier()));
-        proposal
-            .editCatalog()
-            .addSourcePatients(
-                patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.OVERRULED));
+      } else if (!DeathReports.overruleReport(patient).equals(patient)) {
+        putPatient(DeathReports.overruleReport(patient), proposal);
       }
     }
     DeathReports.applyEarliest(demographics, reports.stream());

@@ -204,8 +204,24 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
 
   @Override
   public boolean hasStewardDeath(long deceasedAt) {
+    return streamConfirmedDeaths().anyMatch(time -> time == deceasedAt)
+        || hasStewardWrite(deceasedAt);
+  }
+
+  /** As {@link #hasStewardDeath}, without the reports that a steward has only confirmed. */
+  boolean hasStewardWrite(long deceasedAt) {
     return streamMergeTree()
         .anyMatch(history -> history.findStewardDeath().equals(OptionalLong.of(deceasedAt)));
+  }
+
+  private LongStream streamConfirmedDeaths() {
+    Member member = snapshot.findMember(memberId);
+    return member == null
+        ? LongStream.empty()
+        : DeathReports.streamConfirmed(
+            getDirectory()
+                .getSourcePatients()
+                .listStored(member.getIdentifiersList(), snapshot.asOf()));
   }
 
   @Override
@@ -219,7 +235,7 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
         merged.findStewardDeath().ifPresent(deaths);
       }
     }
-    return deaths.build().min();
+    return LongStream.concat(deaths.build(), streamConfirmedDeaths()).min();
   }
 
   @Override

@@ -327,6 +327,14 @@ final class PatientPlan {
               changedPatients.put(
                   other.getIdentifier(), other.toBuilder().clearDeathStatus().build()));
     }
+    if (stored.hasDeceasedAt() && !demographics.hasDeceasedAt()) {
+      // Only a statement that a steward vouches for removes a confirmed death.
+      known.clearConfirmedDeceasedAt();
+      streamOtherPatients(member, identifier)
+          .filter(SourcePatient::hasConfirmedDeceasedAt)
+          .forEach(other ->
+              changedPatients.put(other.getIdentifier(), DeathReports.overruleReport(other)));
+    }
     addIdentifiers(statement, known, isOutdated);
     if (member == null) {
       return new PatientOutcome(patientId, Status.UNLINKED, "");

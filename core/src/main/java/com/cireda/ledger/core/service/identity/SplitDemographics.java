@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -188,6 +189,7 @@ final class SplitDemographics {
       streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
     }
     selectReportedDate(target, base, new DeathHistory(snapshot, lineage, patients));
+    applyConfirmedDeath(target, base, patients);
     return target.build();
   }
 
@@ -201,6 +203,7 @@ final class SplitDemographics {
         && getHistory(from).findStewardDeath().isEmpty()
         && streamStewardDeaths(false).noneMatch(isSharedDeath)
         && (streamStewardDeaths(true).anyMatch(isSharedDeath)
+            || DeathReports.streamConfirmed(moved).anyMatch(isSharedDeath)
             || moved.stream()
                 .anyMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared)))) {
       remaining.clearDeceasedAt();
@@ -208,7 +211,21 @@ final class SplitDemographics {
       applyReports(remaining, kept.stream().filter(this::isValidReport), shared);
     }
     selectReportedDate(remaining, from, new DeathHistory(snapshot, lineage, kept));
+    applyConfirmedDeath(remaining, from, kept);
     return remaining.build();
+  }
+
+  /** A confirmed report outranks the others, but not a date that a steward gave {@code member}. */
+  private void applyConfirmedDeath(
+      Demographics.Builder person, Member member, List<SourcePatient> patients) {
+    boolean isStewardDeath =
+        person.hasDeceasedAt()
+            && getHistory(member)
+                .findStewardDeath()
+                .equals(OptionalLong.of(person.getDeceasedAt()));
+    if (!isStewardDeath) {
+      DeathReports.streamConfirmed(patients).min().ifPresent(person::setDeceasedAt);
+    }
   }
 
   private static void copyDeath(Demographics source, Demographics.Builder person) {
@@ -227,7 +244,7 @@ final class SplitDemographics {
         && reports.stream().allMatch(report -> report.getDeathChangedAt() != 0)
         && reports.stream()
             .anyMatch(report -> DeathReports.hasEqualDeaths(report.getCurrent(), chosen))
-        && !getHistory(member).hasStewardDeath(chosen.getDeceasedAt())) {
+        && !getHistory(member).hasStewardWrite(chosen.getDeceasedAt())) {
       applyReports(person.clearDeceasedAt(), reports.stream(), history.replayReports());
     }
   }
