@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -11,6 +12,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes under a surviving patient id to records that were sent under the merged one. */
 class MergedPatientRecordTest {
+  private static final String MERGE =
+      "{'resourceType':'Patient','id':'%b','link':[{'type':'replaced-by','other':{'reference':'Patient/%a'}}]}";
+  private static final String CLAIMS_MAPPING =
+      """
+      layouts:
+        - name: claims
+          patientId: $Member
+          recordId: $Claim
+          revisedAt: $Processed
+          actions: {$Action: {O: original, A: adjustment, C: cancellation}}
+          facts:
+            - {type: claim, system: L, code: $Code, validFrom: "2026-03-01"}
+      """;
+
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
   @ParameterizedTest
@@ -35,22 +50,54 @@ class MergedPatientRecordTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cancelled, false, []", "cancelled, true, []", "active, false, [other]"})
-  void aVersionReplacesTheClaimOfAMergedId(String status, boolean isReversed, String expected)
+  @CsvSource({"cancelled, []", "active, [other]"})
+  void aVersionReplacesTheClaimOfAMergedIdInAnyOrder(String status, String expected)
       throws IOException {
     feed.createSource("claims");
-    importRecords(
-        feed,
-        "{'resourceType':'Patient','id':'%b','link':[{'type':'replaced-by','other':{'reference':'Patient/%a'}}]}");
-    List<String> versions =
-        List.of(
-            "ExplanationOfBenefit b 'meta':{'versionId':'1'}",
-            "ExplanationOfBenefit a 'meta':{'versionId':'2'},'item':[{'productOrService':{'text':'other'}}],'status':'"
-                + status
-                + "'");
-    importRecords(feed, (isReversed ? versions.reversed() : versions).toArray(String[]::new));
+    int caseNumber = 0;
+    for (List<String> records :
+        Collections2.permutations(
+            List.of(
+                MERGE,
+                "ExplanationOfBenefit b 'meta':{'versionId':'1'}",
+                "ExplanationOfBenefit a 'meta':{'versionId':'2'},'item':[{'productOrService':{'text':'other'}}],'status':'"
+                    + status
+                    + "'"))) {
+      String caseId = "@" + caseNumber++;
+      for (String record : records) {
+        feed.importText("record.ndjson", RecordHistoryCase.formatRecord(record, caseId));
+      }
 
-    assertThat(feed.readFactField("@a", "code")).hasToString(expected);
-    assertThat(feed.readQuarantine()).isEmpty();
+      assertThat(feed.readFactField(caseId + "a", "code")).as("%s", records).hasToString(expected);
+      assertThat(feed.readQuarantine()).as("%s", records).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          @b,1,2026-03-02,O,x @a,1,2026-03-03,C,x                     | []
+          @b,1,2026-03-02,O,x @a,1,2026-03-03,A,y                     | [y]
+          @b,1,2026-03-02,O,x @a,1,2026-03-03,O,y                     | [x, y]
+          @b,1,2026-03-04,O,x @a,1,2026-03-03,C,x                     | [x]
+          @b,1,2026-03-02,O,x @c,1,2026-03-02,O,z @a,1,2026-03-03,A,y | [x, y]
+          """)
+  void aMergeComparesTheStoredClaimsOfItsPatients(String rows, String expected) throws IOException {
+    feed.createSource("claims");
+    feed.runCommand(
+        "import",
+        "--enroll",
+        "--mapping",
+        feed.writeFile("mapping.yaml", CLAIMS_MAPPING),
+        feed.writeFile(
+            "claims.csv", "Member,Claim,Processed,Action,Code\n" + rows.replace(' ', '\n') + "\n"));
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importRecords(feed, MERGE);
+
+      assertThat(feed.readFactField("@a", "code").stream().sorted().toList()).hasToString(expected);
+      assertThat(feed.readQuarantine()).isEmpty();
+    }
   }
 }

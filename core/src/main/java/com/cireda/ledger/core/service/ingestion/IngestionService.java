@@ -23,13 +23,16 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.EarlierClaims;
+import com.cireda.ledger.core.service.records.MergedClaims;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.FormerReadings;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.Page;
+import com.google.common.collect.Lists;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +52,7 @@ public final class IngestionService {
   /** After this many entries voided by link changes, the catalog routes the rows instead. */
   private static final int MAX_ROUTING_ATTEMPTS = 2;
 
+  private static final int MERGED_CLAIMS_PER_ENTRY = 1000;
   private static final int MAX_AUDITED_ID_COUNT = 100;
   private static final int MAX_RECEIPT_ITEM_COUNT = 100;
 
@@ -128,6 +132,46 @@ public final class IngestionService {
             .findPatientReply()
             .map(PatientReply::getQuarantinedList)
             .orElse(plan.quarantinedRows));
+  }
+
+  /**
+   * Withdraws the claims that have a later version under an id that their source has merged with
+   * {@code patientId}. It follows each identity event, also a repeated one, so a resend resumes it.
+   */
+  public void withdrawMergedClaims(Principal principal, String sourceId, String patientId) {
+    if (transactions.getLocalSnapshot().getSource(sourceId).getKind() != Source.Kind.CLAIMS) {
+      return;
+    }
+    try {
+      Snapshot merged = transactions.beginRead(principal, OptionalLong.empty());
+      for (List<RecordKey> records :
+          Lists.partition(
+              MergedClaims.listSharedRecords(merged, sourceId, patientId),
+              MERGED_CLAIMS_PER_ENTRY)) {
+        if (!MergedClaims.listWithdrawals(merged, records, new Proposal()).isEmpty()) {
+          EarlierClaims.completeIndex(transactions, sourceId);
+          var _ =
+              transactions.commitPlan(
+                  principal,
+                  snapshot -> {
+                    var proposal = new Proposal();
+                    List<Fact> facts =
+                        QuarantineMarkers.addMarkers(
+                            snapshot,
+                            MergedClaims.listWithdrawals(snapshot, records, proposal),
+                            proposal);
+                    addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
+                    return proposal;
+                  });
+        }
+      }
+    } catch (LedgerException e) {
+      // Any other code says that nothing was applied.
+      throw new LedgerException(
+          Code.OUTCOME_UNKNOWN,
+          "the event was applied, but its patients' claims were not yet compared: "
+              + e.getMessage());
+    }
   }
 
   public Page<ArchivedMessage> listArchived(

@@ -151,7 +151,18 @@ final class ClaimMoves {
   /** Whether a third patient has used the id of the claim of {@code row}. */
   static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
     entries.loadEntries(List.of(formatKey(row)));
-    return isPatientScoped(entries.getEntry(formatKey(row)));
+    return isPatientScoped(entries.getEntry(formatKey(row)))
+        || EarlierClaims.hasPatientScopedId(row, entries);
+  }
+
+  /** As {@link #mayBeCorrection}, for a stored revision, whose role only the entry has. */
+  static boolean wasSentAsCorrection(Fact stored, RecordEntries entries) {
+    entries.loadEntries(List.of(formatKey(stored)));
+    return entries.getEntry(formatKey(stored)).getInstancesList().stream()
+        .anyMatch(instance ->
+            instance.getPatientId().equals(stored.getPatientId())
+                && instance.getSentAt() == stored.getRevision()
+                && instance.getRole() != Role.ORIGINAL);
   }
 
   /**

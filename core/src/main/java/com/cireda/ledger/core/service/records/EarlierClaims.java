@@ -50,17 +50,30 @@ public final class EarlierClaims {
    * resumable.
    */
   public static void completeIndex(Transactions transactions, String sourceId, List<Fact> rows) {
-    Snapshot snapshot = transactions.getLocalSnapshot();
     if (rows.stream()
-            .noneMatch(row -> RecordContents.isActive(row) && ClaimMoves.mayBeCorrection(row))
-        || !new EarlierReleases(snapshot, sourceId, new SourceZones(snapshot, sourceId))
-            .hasUpgraded()) {
+        .anyMatch(row -> RecordContents.isActive(row) && ClaimMoves.mayBeCorrection(row))) {
+      completeIndex(transactions, sourceId);
+    }
+  }
+
+  /** Does nothing for a source that no earlier release had. A failed call is resumable. */
+  public static void completeIndex(Transactions transactions, String sourceId) {
+    Snapshot snapshot = transactions.getLocalSnapshot();
+    if (!new EarlierReleases(snapshot, sourceId, new SourceZones(snapshot, sourceId))
+        .hasUpgraded()) {
       return;
     }
     Holder cursor = readCursor(new RecordEntries(snapshot, sourceId, new Proposal()));
     while (cursor.getHighestRevision() == 0) {
       cursor = indexPage(transactions, sourceId, cursor);
     }
+  }
+
+  /** Whether the index has a third patient with the id of the claim of {@code row}. */
+  static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
+    String entryId = formatEntryId(row.getRecordId());
+    entries.loadEntries(List.of(entryId));
+    return entries.getEntry(entryId).getHoldersCount() >= MAX_PATIENT_COUNT;
   }
 
   static String formatEntryId(String recordId) {

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -77,11 +78,11 @@ final class MergedPatients {
   List<Fact> listClaimWithdrawals(List<Fact> rows) {
     List<Fact> shared = rows.stream().filter(row -> !listOtherIds(row).isEmpty()).toList();
     entries.selectRecords(
-        shared.stream().map(Fact::getRecordId).toList(),
+        shared.stream().flatMap(row -> Stream.of(row.getRecordId(), row.getGroupPrefix())).toList(),
         shared.stream().filter(Fact::getPrefix).map(Fact::getRecordId).toList());
     Map<RecordKey, List<Fact>> batch =
         shared.stream().collect(Collectors.groupingBy(RecordKey::of));
-    var withdrawals = new ArrayList<Fact>();
+    var withdrawals = new LinkedHashSet<Fact>();
     for (Fact row : shared) {
       for (String otherId : listOtherIds(row)) {
         var key = new RecordKey(row.getSourceId(), otherId, row.getRecordId());
@@ -90,9 +91,21 @@ final class MergedPatients {
                 row.getPrefix() ? entries.readPrefix(key) : entries.readRecords(List.of(key)));
         others.addAll(batch.getOrDefault(key, List.of()));
         findWithdrawal(row, others).ifPresent(withdrawals::add);
+        if (!row.getGroupPrefix().isEmpty()) {
+          // A later version of the whole claim retracts its prefix, whichever lines it has.
+          var group = new RecordKey(row.getSourceId(), otherId, row.getGroupPrefix());
+          findWithdrawal(
+                  row.toBuilder().setRecordId(row.getGroupPrefix()).setPrefix(true).build(),
+                  Stream.concat(
+                          entries.readRecords(List.of(group)).stream(),
+                          batch.getOrDefault(group, List.of()).stream())
+                      .filter(other -> other.getRevision() > row.getRevision())
+                      .toList())
+              .ifPresent(withdrawals::add);
+        }
       }
     }
-    return withdrawals;
+    return List.copyOf(withdrawals);
   }
 
   private Optional<Fact> findWithdrawal(Fact row, List<Fact> others) {
@@ -104,11 +117,6 @@ final class MergedPatients {
       return Optional.empty();
     }
     boolean isLater = row.getRevision() > other.getRevision();
-    // A stored version does not say whether it was an original, but a retraction is none.
-    boolean isSameClaim =
-        isLater
-            ? !RecordContents.isActive(row) || ClaimMoves.mayBeCorrection(row)
-            : other.getStatus() == Fact.Status.RETRACTED;
     return Optional.of(
             Fact.newBuilder()
                 .setSourceId(row.getSourceId())
@@ -119,7 +127,16 @@ final class MergedPatients {
                 .setPrefix(row.getPrefix())
                 .setFiling(Filing.newBuilder().setNamespace(row.getFiling().getNamespace()))
                 .build())
-        .filter(_ -> isSameClaim);
+        .filter(_ -> replacesEarlierVersions(isLater ? row : other));
+  }
+
+  private boolean replacesEarlierVersions(Fact version) {
+    if (version.getSystemTime() == 0) {
+      return !RecordContents.isActive(version) || ClaimMoves.mayBeCorrection(version);
+    }
+    return RecordContents.isActive(version)
+        ? ClaimMoves.wasSentAsCorrection(version, entries)
+        : version.getStatus() == Fact.Status.RETRACTED;
   }
 
   /** Returns {@code id} with a merged patient id, if only that form is in use. */
@@ -141,7 +158,7 @@ final class MergedPatients {
   }
 
   /** Maps each patient that the source had merged with the row's to its form of {@code id}. */
-  private Map<String, String> mapMergedIds(Fact row, String id) {
+  Map<String, String> mapMergedIds(Fact row, String id) {
     var ids = new LinkedHashMap<String, String>();
     int start = id.indexOf('/') + 1;
     if (row.getFiling().hasClock() && start > 0 && id.startsWith(row.getPatientId() + '/', start)) {

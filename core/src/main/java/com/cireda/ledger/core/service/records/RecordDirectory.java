@@ -96,11 +96,13 @@ public final class RecordDirectory {
       TimeZoneChanges zoneChanges,
       Proposal proposal) {
     List<Fact> facts = releases.adoptRecordIds(releases.convertEarlierRevisions(rows), entries);
-    facts = new MergedPatients(snapshot, entries).followMerges(facts);
+    var merges = new MergedPatients(snapshot, entries);
+    facts = merges.followMerges(facts);
     facts = new RecordNamespaces(snapshot, entries, proposal).qualifyRecordIds(facts);
     facts = releases.withdrawUnqualified(facts, entries);
     facts = releases.expandListRetractions(zoneChanges.alignRows(facts), entries);
     facts = new RecordInstances(snapshot, entries, releases, proposal).assignRecordIds(facts);
+    new UnidentifiedItems(entries, releases, merges).checkUpdates(facts, proposal);
     facts = zoneChanges.compareWithStored(facts, proposal);
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
@@ -133,7 +135,7 @@ public final class RecordDirectory {
         entries::readRecords);
   }
 
-  private static Fact removeFiling(Fact fact) {
+  static Fact removeFiling(Fact fact) {
     return fact.getGroupPrefix().isEmpty() && !fact.hasFiling()
         ? fact
         : fact.toBuilder().clearGroupPrefix().clearFiling().build();

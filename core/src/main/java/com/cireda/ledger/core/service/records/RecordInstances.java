@@ -352,7 +352,7 @@ final class RecordInstances {
             .setRole(stated.getRole())
             .setPatientId(row.getPatientId())
             .setStoredSuffix(row.getRecordId())
-            .setSentAt(Math.max(row.getRevision(), row.getFiling().getRestatementRevision()))
+            .setSentAt(getSendingOrder(row))
             .build();
     var kept = new ArrayList<RecordInstance>();
     boolean isLatest = true;
@@ -479,6 +479,11 @@ final class RecordInstances {
 
   private static List<String> listSuffixes(List<RecordInstance> instances) {
     return instances.stream().map(RecordInstance::getStoredSuffix).distinct().toList();
+  }
+
+  /** The revision of a list item falls with time, unlike that of its restatement. */
+  static long getSendingOrder(Fact row) {
+    return Math.max(row.getRevision(), row.getFiling().getRestatementRevision());
   }
 
   static String getBaseId(Fact row) {

@@ -90,6 +90,10 @@ public final class PatientRoutes {
                 request.getPathIdentifier("sourceId"),
                 body.event(),
                 body.enroll());
+    ledger
+        .getIngestion()
+        .withdrawMergedClaims(
+            request.getCaller(), request.getPathIdentifier("sourceId"), body.event().patientId());
     return Replies.ofCommit(result.systemTime(), json -> json.put("changed", result.value()));
   }
 
