@@ -6,8 +6,12 @@
 
 **Cause:** The fix of TA13 took it for a damaged row.
 
-**Fix:** An invalid line is a title if it fills at most three cells, or if its patient cell is no identifier and it lacks a column or has words there. A control record with every column is still quarantined, because an invalid row can have the same bytes.
+**Fix:** An invalid line is a title if it fills at most three cells, or has text without a digit, such as `HDR`, in the patient's column. The ledger decides whether such a line
+names a member ([TA13](TA13-rows-and-headers.md)).
 
-**Test:** `DelimitedReaderTest.ignoresAControlRecordAboveAShortHeader`.
+**Open:** a control record that has a digit in the patient's column and fills most columns is still quarantined. It has the bytes of an invalid row of a patient who is not linked yet.
+Comparing it with the rows below was considered: ids of one file differ in length and shape, so that would drop such rows.
 
-Expected to fail: `DelimitedReaderTest#ignoresAControlRecordThatFillsEveryColumn`.
+**Test:** `DelimitedReaderTest.ignoresAControlRecordAboveAShortHeader`, `TitleLineTest.anyOtherLineIsATitle`.
+
+Expected to fail: `DelimitedReaderTest#ignoresAControlRecordWithANumberInThePatientsColumn`.

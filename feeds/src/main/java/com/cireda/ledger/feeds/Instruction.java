@@ -47,6 +47,12 @@ public sealed interface Instruction {
     }
   }
 
+  /**
+   * A line above a header that is no valid row. It is quarantined if {@code patientId}, which it
+   * has in the patient's column, is linked to a member.
+   */
+  record TitleLine(String patientId) implements Instruction {}
+
   /** The sender's statement that it has sent everything through {@code time}. */
   record Watermark(Instant time) implements Instruction {}
 

@@ -384,6 +384,8 @@ class DelimitedReaderTest {
   @ValueSource(
       strings = {
         "HDR,ACMEPBM,20270105,0600,2",
+        "HDR,ACMEPBM,20270105,0600,2,P",
+        "HDR,ACMEPBM,20270105,0600,2,P,v1,EAST",
         "Fill report,Run date:,2027-01-05,Page:,1,",
         "RX100,Daily fills,2027-01-05,,,"
       })
@@ -392,10 +394,10 @@ class DelimitedReaderTest {
     assertThat(translateText(text).getEffective()).hasSize(1);
   }
 
-  /** The same bytes are an invalid row of the patient HDR. */
+  /** The same bytes are an invalid row of the patient H01. */
   @Test
   @KnownIssue("LD3")
-  void ignoresAControlRecordThatFillsEveryColumn() throws IOException {
-    ignoresAControlRecordAboveAShortHeader("HDR,ACMEPBM,20270105,0600,2,P");
+  void ignoresAControlRecordWithANumberInThePatientsColumn() throws IOException {
+    ignoresAControlRecordAboveAShortHeader("H01,ACMEPBM,20270105,0600,2,P");
   }
 }

@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.csv;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -159,15 +160,7 @@ public final class DelimitedReader implements FeedReader {
     long line = 1;
     // Sorting a file moves rows above its header.
     for (String title : preamble.titleLines()) {
-      List<String> fields = splitLine(title, separator);
-      List<String> cells = table.detector().splitCells(title);
-      if (table.detector().mayBeRow(fields)) {
-        consumer.accept(createRecord(table, line, fields));
-      } else if (table.detector().mayBeRow(cells)) {
-        consumer.accept(
-            createRecord(table, line, cells).withRefusal("the row has malformed quoting"));
-      }
-      line++;
+      readTitleLine(table, line++, title).ifPresent(consumer);
     }
     long headerLine = line;
     try (CsvReader<CsvRecord> rows =
@@ -211,6 +204,27 @@ public final class DelimitedReader implements FeedReader {
               + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
           e);
     }
+  }
+
+  private static Optional<FeedRecord> readTitleLine(Table table, long line, String title)
+      throws IOException {
+    List<String> fields = splitLine(title, table.separator());
+    List<String> cells = table.detector().splitCells(title);
+    if (table.detector().mayBeRow(fields)) {
+      return Optional.of(createRecord(table, line, fields));
+    }
+    if (table.detector().mayBeRow(cells)) {
+      return Optional.of(
+          createRecord(table, line, cells).withRefusal("the row has malformed quoting"));
+    }
+    List<String> values = fields.isEmpty() ? cells : fields;
+    return Optional.of(table.detector().getPatientId(values))
+        .filter(patientId -> !patientId.isEmpty())
+        .map(patientId ->
+            FeedRecord.of(
+                line,
+                formatRows(table.separator(), table.names(), values),
+                translation -> translation.addInstruction(new Instruction.TitleLine(patientId))));
   }
 
   private static FeedRecord createRecord(Table table, long line, List<String> fields) {

@@ -38,12 +38,13 @@ record RowDetector(
 
   /** Whether {@code cells}, from above the header, are a valid row or have the shape of one. */
   boolean mayBeRow(List<String> cells) {
-    // A control record or a padded title has few cells, or words in the patient's column.
+    // A control record or a padded title has few cells, or text in the patient's column.
     String patientId = getPatientId(cells);
     boolean mayBeTitle =
         countFilledCells(cells) < Math.min(TITLE_FILLED_COUNT_MAX + 1, names.size())
-            || (!IDENTIFIER.matcher(patientId).matches()
-                && (cells.size() < names.size() || patientId.contains(" ")));
+            || (patientId.isEmpty()
+                ? cells.size() < names.size()
+                : !IDENTIFIER.matcher(patientId).matches());
     return mayBeTitle ? isValidRow(cells) : mayBeRow(cells, names);
   }
 
@@ -102,7 +103,7 @@ record RowDetector(
         && cells.stream().anyMatch(cell -> NUMBER_START.matcher(cell).lookingAt());
   }
 
-  private String getPatientId(List<String> cells) {
+  String getPatientId(List<String> cells) {
     return patientIndex >= 0 && patientIndex < cells.size() ? cells.get(patientIndex).strip() : "";
   }
 

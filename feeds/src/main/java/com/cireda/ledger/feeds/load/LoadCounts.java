@@ -34,6 +34,9 @@ public final class LoadCounts {
   }
 
   void addItem(LoadItem item) {
+    if (!item.hasErrors() && !item.listInstructions(Instruction.TitleLine.class).isEmpty()) {
+      return;
+    }
     recordCount++;
     quarantinedCount += item.hasErrors() ? 1 : 0;
     for (Observation observation : item.translation().getObservations()) {
