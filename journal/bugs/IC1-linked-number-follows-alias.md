@@ -7,7 +7,7 @@ authority.
 
 **Cause.** The alias yielded only to another member, under one spelling.
 
-**Fix.** A linked number outranks its alias whenever the demographics confirm its member. If they confirm neither, it does so if
-the two numbers ever shared a member.
+**Fix.** A linked number outranks its alias if the demographics confirm its member. [HE1](HE1-link-hides-aliased-records.md) to HE4
+corrected that rule.
 
 **Test.** `RepeatedSplitTest#splitSeparatesNumbersThatOneStatementListed`, `#linkedNumberOutranksItsAliasOfAnUnlinkedOne`.

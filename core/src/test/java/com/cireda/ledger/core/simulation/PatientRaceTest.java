@@ -133,6 +133,18 @@ class PatientRaceTest {
         .hasMessageContaining("visits");
   }
 
+  @Test
+  void splitCountsTheVisitsOfATargetThatIsMergedElsewhere() {
+    List.of("b", "c", "d").forEach(memberId -> ledger.putMember(memberId, MARY));
+    tryPutVisits(ledger.ledger, "first", 6000);
+    tryPutVisits(ledger.ledger, "c", "second", 6000);
+    ledger.mergeMember("a", "b");
+    ledger.mergeMember("c", "d");
+
+    assertThatThrownBy(() -> ledger.splitMember("b", IdentityLedger.listIdentifiers("a"), "c"))
+        .hasMessageContaining("visits");
+  }
+
   private static void tryPutVisits(Ledger gateway, String clinicianId, int visitCount) {
     tryPutVisits(gateway, "a", clinicianId, visitCount);
   }

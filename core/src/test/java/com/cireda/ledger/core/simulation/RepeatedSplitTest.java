@@ -7,6 +7,7 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.addDeath;
 import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
 import static com.cireda.ledger.core.simulation.IdentityLedger.withBirthDate;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -209,6 +210,23 @@ class RepeatedSplitTest {
 
     assertThat(ledger.readDemographics("b")).isEqualTo(MARY);
     assertThat(ledger.readDemographics("new")).isEqualTo(addDeath(MARY, 5));
+  }
+
+  @Test
+  void deathInASplitRequestMustMatchItsExistingTarget() {
+    enrollChain();
+    var split =
+        IdentityChange.newBuilder()
+            .setKind(IdentityChange.Kind.SPLIT)
+            .addAllIdentifiers(listIdentifiers("c"))
+            .setDemographics(addDeath(MARY, 5));
+    assertThatThrownBy(() -> ledger.commitChange(split, "a", "c"))
+        .hasMessageContaining("deceasedAt");
+
+    ledger.sendUpdate("ehr", "c", addDeath(MARY, 5));
+    ledger.commitChange(split, "a", "c");
+
+    assertThat(ledger.readDemographics("c")).isEqualTo(addDeath(MARY, 5));
   }
 
   /** Returns the patient id of a statement in which each number has its own authority. */

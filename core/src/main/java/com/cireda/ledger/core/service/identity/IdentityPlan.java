@@ -10,6 +10,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberUpdate;
 import com.cireda.ledger.core.model.SourcePatient;
 import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.patient.DeathReports;
 import com.cireda.ledger.core.patient.LifeDates;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.LedgerException;
@@ -138,7 +139,7 @@ public record IdentityPlan(
     var registers = new TreeSet<String>();
     moved.forEach(identifier -> registers.add(Registers.formatLinks(identifier.getSourceId())));
     if (split) {
-      VisitLimit.checkSplit(snapshot, into);
+      VisitLimit.checkSplit(snapshot, from, into);
     } else {
       VisitLimit.checkMerge(snapshot, from, into);
     }
@@ -232,6 +233,10 @@ public record IdentityPlan(
     List<Placement> placements =
         Separations.listAll(snapshot, requested, Environment.ENGINE_VERSION);
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
+    // A preview as of an earlier engine version keeps its answer.
+    if (existing != null && snapshot.getEnvironment().engineVersion() >= 3) {
+      requireSameDeath(existing, demographics.getTarget(), requested.getDemographics());
+    }
     Member into =
         existing == null
             ? Member.newBuilder()
@@ -273,6 +278,19 @@ public record IdentityPlan(
               + ", born "
               + stored.getBirthDate()
               + "), which differs from the stated demographics");
+    }
+  }
+
+  /** A split does not edit an existing target, so it would drop any other {@code stated} death. */
+  private static void requireSameDeath(Member target, Demographics planned, Demographics stated) {
+    if (stated.hasDeceasedAt()
+        && !DeathReports.hasEqualDeaths(stated, planned)
+        && !DeathReports.hasEqualDeaths(stated, target.getDemographics())) {
+      throw new LedgerException(
+          Code.MEMBER_EXISTS,
+          "intoMemberId '"
+              + target.getMemberId()
+              + "' exists without the stated deceasedAt; omit it, and record the death with POST /v1/members after the split");
     }
   }
 

@@ -117,6 +117,25 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
     return mergedIdentifiers;
   }
 
+  /** Returns whether {@code identifiers} have, or have had, different members at one time. */
+  static boolean hasSeparateMembers(Snapshot snapshot, List<Identifier> identifiers) {
+    Snapshot earlier = snapshot;
+    while (true) {
+      var holders = new HashSet<String>();
+      for (Identifier identifier : identifiers) {
+        holders.add(earlier.getHolder(identifier.getSourceId(), identifier.getPatientId()));
+      }
+      if (!holders.stream().allMatch(Keys::isMember)) {
+        return false;
+      }
+      if (holders.size() > 1) {
+        return true;
+      }
+      var history = new MemberHistory(earlier, holders.iterator().next());
+      earlier = snapshot.rewindTo(history.findLinkTime(identifiers) - 1);
+    }
+  }
+
   static boolean isMovedByMerge(Snapshot snapshot, Identifier identifier, long linkTime) {
     String holder =
         snapshot

@@ -199,17 +199,35 @@ final class PatientPlan {
     if (member == null) {
       return false;
     }
-    if (isConfirmed(id.value(), stated)) {
+    SourcePatient number = getPatient(id.value());
+    if (number.getAuthority().equals(id.authority())) {
       return true;
     }
     Member aliased = findLinkedMember(aliasedId);
-    if (aliased == null || isConfirmed(aliasedId, stated)) {
+    List<Identifier> both = List.of(toIdentifier(id.value()), toIdentifier(aliasedId));
+    if (member.equals(aliased) && !MemberHistory.hasSeparateMembers(snapshot, both)) {
+      // The person's earlier records are under aliasedId, and their changes must reach them.
       return false;
     }
-    List<Identifier> both = List.of(toIdentifier(id.value()), toIdentifier(aliasedId));
-    return Stream.of(member, aliased)
+    // The aliased patient supplies the fields that the statement omits.
+    Demographics person =
+        (aliased == null ? getPatient(aliasedId).getCurrent() : aliased.getDemographics())
+            .toBuilder().mergeFrom(stated).build();
+    if (isConfirmed(id.value(), person)) {
+      return number.getAuthority().isEmpty()
+          || !DemographicMatch.of(person, number.getCurrent()).isContradiction();
+    }
+    // No authority has used the number, so only a contradiction shows that it is another person's.
+    return number.getAuthority().isEmpty()
+        && (aliased == null || hasSharedMember(List.of(member, aliased), both))
+        && !DemographicMatch.of(aliased == null ? person : stated, member.getDemographics())
+            .isContradiction();
+  }
+
+  private boolean hasSharedMember(List<Member> holders, List<Identifier> identifiers) {
+    return holders.stream()
         .flatMap(holder -> new MemberHistory(snapshot, holder.getMemberId()).streamVersions())
-        .anyMatch(version -> version.member().getIdentifiersList().containsAll(both));
+        .anyMatch(version -> version.member().getIdentifiersList().containsAll(identifiers));
   }
 
   private boolean hasSameBirthDate(String patientId, Demographics stated) {
@@ -404,7 +422,8 @@ final class PatientPlan {
       if (id.value().equals(patientId) && known.getAuthority().isEmpty()) {
         known.setAuthority(id.authority());
       } else if (!getPatient(id.value()).getAuthority().equals(id.authority())
-          && !getPatient(id.formatQualified()).hasIdentifier()) {
+          && !getPatient(id.formatQualified()).hasIdentifier()
+          && !isLinkedTogether(id, patientId, statement.demographics())) {
         putPatient(
             SourcePatient.newBuilder()
                 .setIdentifier(toIdentifier(id.formatQualified()))
@@ -420,6 +439,17 @@ final class PatientPlan {
                 id,
                 (stored, stated) -> isOutdated ? stored : stated));
     putPatient(known.clearStrongIds().addAllStrongIds(strongIdsByType.values()).build());
+  }
+
+  /** Such a number gets no alias, so that it keeps its own facts, which a split can then move. */
+  private boolean isLinkedTogether(PatientStatement.Id id, String patientId, Demographics stated) {
+    Member member = findLinkedMember(id.value());
+    SourcePatient number = getPatient(id.value());
+    return member != null
+        && member.equals(findLinkedMember(patientId))
+        && !id.value().equals(patientId)
+        && (number.getAuthority().isEmpty()
+            || DemographicMatch.of(stated, number.getCurrent()).isConfirmation());
   }
 
   private Stream<SourcePatient> streamOtherPatients(@Nullable Member member, Identifier own) {

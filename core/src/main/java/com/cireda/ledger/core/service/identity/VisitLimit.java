@@ -63,9 +63,12 @@ final class VisitLimit {
   }
 
   /** {@code into} has the merged members that the split moves to it. */
-  static void checkSplit(Snapshot snapshot, Member into) {
+  static void checkSplit(Snapshot snapshot, Member from, Member into) {
     Member stored = snapshot.findMember(into.getMemberId());
-    if (stored != null && stored.getMergedInto().isEmpty()) {
+    String survivorId =
+        snapshot.catalog().getDirectory().resolveMerges(into.getMemberId(), snapshot.asOf());
+    // A new target, or one that is merged into from, gets only visits that from has now.
+    if (stored != null && !survivorId.equals(from.getMemberId())) {
       int rowCount = countRows(snapshot, stored);
       checkAddition(into.getMemberId(), rowCount, countRows(snapshot, into) - rowCount);
     }
