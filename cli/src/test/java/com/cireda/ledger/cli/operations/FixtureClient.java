@@ -66,6 +66,10 @@ final class FixtureClient {
     transport.execute(Request.of("POST", path, tokensById.get(id), body));
   }
 
+  void recordPostAs(String id, String path, Object body) {
+    recordAnswer(path, tokensById.get(id), body, 200, "");
+  }
+
   void sendBatch(String sourceId, ObservationBatch batch) {
     postAs(sourceId, formatBatchPath(sourceId), batch);
   }
@@ -76,7 +80,7 @@ final class FixtureClient {
 
   void recordFacts(String sourceId, Observation... facts) {
     var batch = ObservationBatch.of(List.of(facts), null);
-    recordAnswer(formatBatchPath(sourceId), tokensById.get(sourceId), batch, 200, "");
+    recordPostAs(sourceId, formatBatchPath(sourceId), batch);
   }
 
   List<MemberPackage> downloadPackages(String deviceId, List<MemberPackage> heldPackages) {
@@ -84,24 +88,34 @@ final class FixtureClient {
         heldPackages.stream()
             .map(shown -> new SyncRequest.Held(shown.memberId(), shown.packageId()))
             .toList();
-    return new DeviceClient(transport, deviceId, tokensById.get(deviceId))
-            .sendSync(new SyncRequest(List.of(), held, null))
-            .parseBody(SyncReply.class)
-            .packages()
-            .stream()
-            .map(SignedPackage::parsePayload)
-            .toList();
+    return sendSync(deviceId, new SyncRequest(List.of(), held, null)).packages().stream()
+        .map(SignedPackage::parsePayload)
+        .toList();
   }
 
-  /** Numbers and uploads {@code actions}. A resend must return the same verdicts. */
+  SyncReply sendSync(String deviceId, SyncRequest request) {
+    return new DeviceClient(transport, deviceId, tokensById.get(deviceId))
+        .sendSync(request)
+        .parseBody(SyncReply.class);
+  }
+
+  void sendUpload(String deviceId, List<Action> actions) {
+    sendSync(deviceId, createUpload(deviceId, actions));
+  }
+
+  /** A resend must return the same verdicts. */
   void recordUpload(String deviceId, List<Action> actions) {
+    String path = "/v1/devices/" + deviceId + "/sync";
+    recordAnswer(path, tokensById.get(deviceId), createUpload(deviceId, actions), 200, "/results");
+  }
+
+  /** Gives {@code actions} the device's next sequence numbers. */
+  private SyncRequest createUpload(String deviceId, List<Action> actions) {
     List<Action> numbered = new ArrayList<>();
     for (Action action : actions) {
       numbered.add(action.withSequence(lastSequences.merge(deviceId, 1L, Long::sum)));
     }
-    var upload = new SyncRequest(numbered, List.of(), "none");
-    String path = "/v1/devices/" + deviceId + "/sync";
-    recordAnswer(path, tokensById.get(deviceId), upload, 200, "/results");
+    return new SyncRequest(numbered, List.of(), "none");
   }
 
   void recordRead(String path) {

@@ -93,6 +93,8 @@ final class FixtureCoverage {
           "cireda.Fact.group_prefix",
           "cireda.Fact.filing",
           "cireda.QuarantineItem.corrects",
+          "cireda.RecordInstance.base_id",
+          "cireda.RecordInstance.recurring",
           "cireda.Action.was_conflict",
           "cireda.Fact.code_name",
           "cireda.CatalogChange.engine_version");
@@ -118,9 +120,12 @@ final class FixtureCoverage {
           "cireda.MemberSync.actions",
           "cireda.MemberSync.requested_package");
 
-  /** Only a cluster that was upgraded from 0.1.0 stores these. */
+  /** Only a cluster that was upgraded from an earlier release stores these. */
   private static final Set<String> UPGRADE_ONLY_FIELDS =
-      Set.of("cireda.ChartIndex.streamed_legacy_bytes", "cireda.Fact.former_reading");
+      Set.of(
+          "cireda.ChartIndex.streamed_legacy_bytes",
+          "cireda.Fact.former_reading",
+          "cireda.PatientPair.is_truncated");
 
   private final Set<String> expected = new TreeSet<>(Set.of(VOID_ENTRY, COMPRESSED_ENTRY));
   private final Set<String> found = new HashSet<>();

@@ -17,9 +17,12 @@ import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.api.Recommendation;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.Split;
+import com.cireda.ledger.client.api.SyncRequest;
 import com.cireda.ledger.client.api.Visit;
 import com.cireda.ledger.client.transport.ApiException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -49,6 +52,7 @@ final class FixtureWorkload {
   private final AdminClient admin;
   private final Instant start;
   private final FixtureFacts facts;
+  private final FixtureSourceWorkload sourceWorkload;
   private List<MemberPackage> firstPackages;
 
   FixtureWorkload(FixtureClient client) {
@@ -56,6 +60,7 @@ final class FixtureWorkload {
     admin = client.getAdmin();
     start = client.readSystemTime();
     facts = new FixtureFacts(start);
+    sourceWorkload = new FixtureSourceWorkload(client, facts);
   }
 
   /** Records answers of which none depends on the time at which it is requested. */
@@ -112,7 +117,11 @@ final class FixtureWorkload {
             "/v1/audit?")
         .forEach(path -> client.recordRead(path + "asOf=" + end));
     client.recordRead("/.well-known/jwks.json");
+    sourceWorkload.writeHistory();
+    updateAndResolveReview();
     undermineManyActions();
+    exceedActionLimit();
+    exceedNoticeLimit();
   }
 
   /** The caller stops the node before recomputation has reached all of these members. */
@@ -135,6 +144,7 @@ final class FixtureWorkload {
         facts.createEgfrBuilder("revised", "order-2/egfr", 1, 73).groupPrefix("order-2/").build());
     client.recordFacts("claims", facts.createDiabetesClaim("revised", "claim-7/line-3", 1));
     client.recordUpload("tablet", createActions(List.of(findFirstPackage("split")), "accept"));
+    sourceWorkload.writeFollowUp();
   }
 
   void readFollowUp() {
@@ -142,6 +152,7 @@ final class FixtureWorkload {
         .forEach(id -> client.recordRead("/v1/members/" + id + "/facts?history=true"));
     client.recordRead("/v1/members/revised/facts");
     client.recordRead("/v1/members/split/actions");
+    sourceWorkload.readFollowUp();
   }
 
   /** Seals a chart segment and archives a member's earlier versions. */
@@ -365,31 +376,108 @@ final class FixtureWorkload {
         "/v1/members/sealed/facts?history=true&" + asOf, null, null, 200, "/facts/21/recordId");
   }
 
+  /** The second correction gives the result a code that no rule reads. */
+  private void updateAndResolveReview() {
+    acceptRecommendation("reviewed", "reviewed", 1, "");
+    client.sendFacts("lab", facts.createEgfr("reviewed", 2, 26));
+    waitUntilEvaluated("reviewed");
+    client.sendFacts(
+        "lab",
+        facts
+            .createEgfrBuilder("reviewed", "egfr-reviewed", 3, 26)
+            .code("http://loinc.org", "718-7")
+            .value(13, "g/dL")
+            .build());
+    waitUntilEvaluated("reviewed");
+    String reviewId = recordLastReview().required("reviewId").asText();
+    admin.post("/v1/reviews/" + reviewId + "/resolution", Map.of("note", "called the clinician"));
+    client.recordRead("/v1/reviews?status=all&limit=1000&asOf=" + client.readSystemTime());
+  }
+
   /** Past 1 MiB of actions, a merge and a review abridge the notes of the earlier ones. */
   private void undermineManyActions() {
-    enrollMembers(List.of("decided", "inheriting"));
-    client.sendFacts("clinic", facts.createMetforminOrder("decided"));
-    client.sendFacts("lab", facts.createEgfr("decided", 1, 24));
-    client.registerDevice("busy", "pharmacist");
+    acceptRecommendation("decided", "busy", 70, "n".repeat(16_000));
+    mergeAndRetract("decided", "inheriting");
+    recordLastReview();
+  }
+
+  /** Past 4 MiB, actions are only counted. */
+  private void exceedActionLimit() {
+    acceptRecommendation("counted", "flooded", 4500, "\u20ac".repeat(200));
+    Instant beforeRetraction = client.readSystemTime();
+    mergeAndRetract("counted", "counting");
+    client.recordRead(
+        "/v1/members/counting/changes?limit=3&from=%s&asOf=%s"
+            .formatted(beforeRetraction, client.readSystemTime()));
+    client.recordRead("/v1/reviews?limit=3&memberId=counting&asOf=" + client.readSystemTime());
+  }
+
+  /** A reply has 500 notices, so it ends within the three of the last member. */
+  private void exceedNoticeLimit() {
+    List<String> memberIds = IntStream.range(0, 167).mapToObj(index -> "noticed-" + index).toList();
+    enrollMembers(memberIds);
+    client.registerDevice("noticed", "district-nurse");
+    Instant visitStart = client.readSystemTime().plus(Duration.ofDays(1));
+    admin.scheduleVisits(
+        memberIds.stream().map(id -> new Visit(id, "district-nurse", id, visitStart, false)).toList());
+    client.sendFacts(
+        "clinic", memberIds.stream().map(facts::createMetforminOrder).toArray(Observation[]::new));
+    for (int value : List.of(24, 23, 22)) {
+      client.sendFacts(
+          "lab",
+          memberIds.stream()
+              .map(id -> facts.createEgfrBuilder(id, id + "-" + value, 1, value).validFrom(start.plusSeconds(30 - value).toString()).build())
+              .toArray(Observation[]::new));
+      memberIds.forEach(this::waitUntilEvaluated);
+      client.sendUpload("noticed", createActions(client.downloadPackages("noticed", List.of()), "accept"));
+    }
+    Instant beforeRetraction = client.readSystemTime();
+    client.sendFacts(
+        "clinic",
+        memberIds.stream().map(id -> Observation.ofRetraction(id, "metformin-" + id, 2)).toArray(Observation[]::new));
+    memberIds.forEach(this::waitUntilEvaluated);
+    var request = new SyncRequest(List.of(), List.of(), null, beforeRetraction);
+    EmbeddedCluster.POLLING.waitForValue(
+        "the device has 500 notices", () -> client.sendSync("noticed", request).notices().size(), count -> count == 500);
+  }
+
+  /** Enrolls the member with a recommendation, which a new device accepts repeatedly. */
+  private void acceptRecommendation(
+      String memberId, String deviceId, int actionCount, String note) {
+    enrollMembers(List.of(memberId));
+    client.sendFacts("clinic", facts.createMetforminOrder(memberId));
+    client.sendFacts("lab", facts.createEgfr(memberId, 1, 24));
+    client.registerDevice(deviceId, "pharmacist-" + deviceId);
+    String devicePath = "/v1/devices/" + deviceId;
     client.postAs(
-        "busy", "/v1/devices/busy/access", Map.of("memberId", "decided", "reason", "urgent"));
-    MemberPackage shown = client.downloadPackages("busy", List.of()).getFirst();
+        deviceId, devicePath + "/access", Map.of("memberId", memberId, "reason", "urgent"));
+    MemberPackage shown = client.downloadPackages(deviceId, List.of()).getFirst();
     Action acceptance = createActions(List.of(shown), "accept").getFirst();
     List<ObjectNode> actions =
-        IntStream.rangeClosed(1, 70)
+        IntStream.rangeClosed(1, actionCount)
             .mapToObj(
                 sequence -> Json.MAPPER.<ObjectNode>valueToTree(acceptance.withSequence(sequence)))
-            .map(action -> action.put("note", "n".repeat(16_000)))
+            .map(action -> action.put("note", note))
             .toList();
-    for (List<ObjectNode> batch : List.of(actions.subList(0, 1), actions.subList(1, 70))) {
-      client.postAs("busy", "/v1/devices/busy/sync", Map.of("packages", "none", "actions", batch));
+    var batches = new ArrayList<>(List.of(actions.subList(0, 1)));
+    batches.addAll(Lists.partition(actions.subList(1, actionCount), 1000));
+    for (List<ObjectNode> batch : batches) {
+      client.postAs(deviceId, devicePath + "/sync", Map.of("packages", "none", "actions", batch));
     }
-    admin.mergeMembers(new Merge("merge-2", "decided", "inheriting", "same person"));
-    client.sendFacts("lab", Observation.ofRetraction("decided", "egfr-decided", 2));
-    waitUntilEvaluated("inheriting");
+  }
+
+  private void mergeAndRetract(String memberId, String survivorId) {
+    enrollMembers(List.of(survivorId));
+    admin.mergeMembers(new Merge("merge-" + memberId, memberId, survivorId, "same person"));
+    client.sendFacts("lab", Observation.ofRetraction(memberId, "egfr-" + memberId, 2));
+    waitUntilEvaluated(survivorId);
+  }
+
+  private JsonNode recordLastReview() {
     String path = "/v1/reviews?limit=1000&asOf=" + client.readSystemTime();
-    int lastIndex = admin.get(path).required("items").size() - 1;
-    client.recordAnswer(path, null, null, 200, "/items/" + lastIndex);
+    JsonNode items = admin.get(path).required("items");
+    client.recordAnswer(path, null, null, 200, "/items/" + (items.size() - 1));
+    return items.required(items.size() - 1);
   }
 
   private void changeCredentials() {
