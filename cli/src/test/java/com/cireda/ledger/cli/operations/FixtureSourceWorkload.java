@@ -203,7 +203,12 @@ final class FixtureSourceWorkload {
             "/v1/members",
             Map.of("members", List.of(Map.of("memberId", "overruled", "alive", true))));
     sendStatement("retired", death);
-    client.getAdmin().post("/v1/members", Map.of("members", List.of(Map.of("memberId", "separated", "deceasedAt", "2026-03-05"))));
+    client
+        .getAdmin()
+        .post(
+            "/v1/members",
+            Map.of(
+                "members", List.of(Map.of("memberId", "separated", "deceasedAt", "2026-03-05"))));
     sendStatement("ordered", death);
     sendStatement("ordered", Map.of("vitalStatus", "alive"));
   }

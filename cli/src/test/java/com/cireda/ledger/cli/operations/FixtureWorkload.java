@@ -403,7 +403,7 @@ final class FixtureWorkload {
 
   /** Past 4 MiB, actions are only counted. */
   private void exceedActionLimit() {
-    acceptRecommendation("counted", "flooded", 4500, "\u20ac".repeat(200));
+    acceptRecommendation("counted", "flooded", 6000, "\u20ac".repeat(200));
     Instant beforeRetraction = client.readSystemTime();
     mergeAndRetract("counted", "counting");
     client.recordRead(
@@ -419,26 +419,37 @@ final class FixtureWorkload {
     client.registerDevice("noticed", "district-nurse");
     Instant visitStart = client.readSystemTime().plus(Duration.ofDays(1));
     admin.scheduleVisits(
-        memberIds.stream().map(id -> new Visit(id, "district-nurse", id, visitStart, false)).toList());
+        memberIds.stream()
+            .map(id -> new Visit(id, "district-nurse", id, visitStart, false))
+            .toList());
     client.sendFacts(
         "clinic", memberIds.stream().map(facts::createMetforminOrder).toArray(Observation[]::new));
     for (int value : List.of(24, 23, 22)) {
       client.sendFacts(
           "lab",
           memberIds.stream()
-              .map(id -> facts.createEgfrBuilder(id, id + "-" + value, 1, value).validFrom(start.plusSeconds(30 - value).toString()).build())
+              .map(id ->
+                  facts
+                      .createEgfrBuilder(id, id + "-" + value, 1, value)
+                      .validFrom(start.plusSeconds(30 - value).toString())
+                      .build())
               .toArray(Observation[]::new));
       memberIds.forEach(this::waitUntilEvaluated);
-      client.sendUpload("noticed", createActions(client.downloadPackages("noticed", List.of()), "accept"));
+      client.sendUpload(
+          "noticed", createActions(client.downloadPackages("noticed", List.of()), "accept"));
     }
     Instant beforeRetraction = client.readSystemTime();
     client.sendFacts(
         "clinic",
-        memberIds.stream().map(id -> Observation.ofRetraction(id, "metformin-" + id, 2)).toArray(Observation[]::new));
+        memberIds.stream()
+            .map(id -> Observation.ofRetraction(id, "metformin-" + id, 2))
+            .toArray(Observation[]::new));
     memberIds.forEach(this::waitUntilEvaluated);
     var request = new SyncRequest(List.of(), List.of(), null, beforeRetraction);
     EmbeddedCluster.POLLING.waitForValue(
-        "the device has 500 notices", () -> client.sendSync("noticed", request).notices().size(), count -> count == 500);
+        "the device has 500 notices",
+        () -> client.sendSync("noticed", request).notices().size(),
+        count -> count == 500);
   }
 
   /** Enrolls the member with a recommendation, which a new device accepts repeatedly. */
