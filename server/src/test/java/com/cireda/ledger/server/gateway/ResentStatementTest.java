@@ -3,6 +3,9 @@ package com.cireda.ledger.server.gateway;
 import static com.cireda.ledger.server.gateway.TestNode.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -44,6 +47,46 @@ class ResentStatementTest {
     node.postWithKey(path, ADMIN, body, "second");
     assertThat(node.get("/v1/members/refused-from", ADMIN).json().hasNonNull("mergedInto"))
         .isTrue();
+  }
+
+  @Test
+  @KnownIssue("G24")
+  void delayedAttemptWithoutAKeyIsNotAppliedAfterARefusal(TestNode node) {
+    new TestPatient(node, "keyless-from");
+    String path = "/v1/identity/merges";
+    String body =
+        """
+        {"changeId": "keyless-merge", "fromMemberId": "keyless-from", "intoMemberId": "keyless-into", "reason": "Same person"}
+        """;
+    var delay = new CompletableFuture<Void>();
+    CompletableFuture<?> firstAttempt = node.startDelayedPost(path, ADMIN, body, delay);
+    node.tryPost(path, ADMIN, body).assertProblem(404, "unknownMember");
+    new TestPatient(node, "keyless-into");
+
+    delay.complete(null);
+    firstAttempt.join();
+
+    assertThat(node.get("/v1/members/keyless-from", ADMIN).json().hasNonNull("mergedInto"))
+        .isFalse();
+  }
+
+  @Test
+  void resolutionWithAnotherAsOfIsANewRequestUnderTheSameKey(TestNode node) {
+    var patient = new TestPatient(node, "reread");
+    var tablet = new TestTablet(node, patient);
+    JsonNode payload = tablet.downloadPayload();
+    patient.reportEgfr(2, 19);
+    tablet.sendAcceptance(1, payload);
+    String listPath = "/v1/reviews?memberId=reread";
+    var list = node.get(listPath, ADMIN);
+    String path = "/v1/reviews/" + list.getText("/items/0/reviewId") + "/resolution?asOf=";
+    String body = "{\"note\": \"Seen\"}";
+    node.tryPostWithKey(path + payload.required("systemTime").asText(), ADMIN, body, "same")
+        .assertProblem(409, "reviewChanged");
+
+    node.postWithKey(path + list.getText("/asOf"), ADMIN, body, "same");
+
+    assertThat(node.get(listPath, ADMIN).json().required("items")).isEmpty();
   }
 
   @Test

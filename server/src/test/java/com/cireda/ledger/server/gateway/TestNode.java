@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -126,6 +127,23 @@ final class TestNode implements AutoCloseable {
   /** As {@link #post}, for a request that deliberately departs from the OpenAPI file. */
   Response postUnchecked(String uri, String token, String json) {
     return requireOk(sendUnchecked("POST", uri, token, json.replace('\'', '"')));
+  }
+
+  /** Starts a request whose body is sent only when {@code delay} has completed. */
+  CompletableFuture<?> startDelayedPost(
+      String uri, String token, String json, CompletableFuture<?> delay) {
+    var body = HttpRequest.BodyPublishers.ofString(json);
+    return client.sendAsync(
+        HttpRequest.newBuilder(URI.create(config.node().toUrl() + uri))
+            .header("Authorization", "Bearer " + token)
+            .POST(
+                HttpRequest.BodyPublishers.fromPublisher(
+                    subscriber -> {
+                      var _ = delay.thenRun(() -> body.subscribe(subscriber));
+                    },
+                    body.contentLength()))
+            .build(),
+        HttpResponse.BodyHandlers.discarding());
   }
 
   Response send(String method, String uri, String token, String body) {

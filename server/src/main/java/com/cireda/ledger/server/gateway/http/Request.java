@@ -2,15 +2,17 @@ package com.cireda.ledger.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.cireda.ledger.core.catalog.AppliedRequests;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringEncoder;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,7 @@ public final class Request {
 
   private static final List<String> FACT_QUERY_NAMES = List.of("history", "validAt");
 
+  private final HttpMethod method;
   private final String path;
   private final Map<String, String> pathParameters;
   private final Map<String, List<String>> query;
@@ -48,6 +51,7 @@ public final class Request {
   private final byte[] body;
 
   Request(Router.Match match, HttpHeaders headers, @Nullable Principal caller, byte[] body) {
+    method = match.route().method();
     path = match.path();
     pathParameters = match.pathParameters();
     query = match.query();
@@ -85,7 +89,7 @@ public final class Request {
 
   /**
    * Returns an id that all attempts of this request share, if it has an {@code Idempotency-Key}. It
-   * covers the caller and the content, so a key that is reused cannot suppress another write.
+   * covers the caller, method, target and body, so a reused key cannot suppress another write.
    */
   public @Nullable String computeRequestId() {
     String idempotencyKey = findHeader("Idempotency-Key");
@@ -95,13 +99,14 @@ public final class Request {
     Principal principal = getCaller();
     String head =
         String.join("\n", principal.kind().name(), principal.id(), path, idempotencyKey, "");
-    try {
-      MessageDigest digest = MessageDigest.getInstance("SHA-256");
-      digest.update(head.getBytes(UTF_8));
-      return HexFormat.of().formatHex(digest.digest(body), 0, REQUEST_ID_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    HashCode contentHash =
+        Hashing.sha256().newHasher().putString(head, UTF_8).putBytes(body).hash();
+    HashCode targetHash = Hashing.sha256().hashString(method + " " + formatUri(Map.of()), UTF_8);
+    return AppliedRequests.formatRequestId(formatHash(contentHash), formatHash(targetHash));
+  }
+
+  private static String formatHash(HashCode hash) {
+    return HexFormat.of().formatHex(hash.asBytes(), 0, REQUEST_ID_BYTES);
   }
 
   public @Nullable String findHeader(String name) {
