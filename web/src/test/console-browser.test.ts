@@ -176,6 +176,12 @@ describe("the console", { concurrency: 3 }, () => {
     const { id, callApi } = await openCaseload(context, browser);
     const page = await openConsole(context, browser, "steward", `split/${id}`);
     await previewSplit(page, id, `${id}-b`);
+    const keys: (string | undefined)[] = [];
+    page.on("request", (request) => {
+      if (request.url().endsWith("/splits")) {
+        keys.push(request.headers()["idempotency-key"]);
+      }
+    });
     await page.route(
       "**/splits",
       async (route) => {
@@ -190,6 +196,8 @@ describe("the console", { concurrency: 3 }, () => {
     await saveScreenshot(page, "split-unknown");
     await clickButton(page, "Perform split");
     await waitForText(page, "Trace of a split");
+    assert.ok(keys[0]);
+    assert.deepEqual(keys, [keys[0], keys[0]]);
   });
 
   test("warns while its own node does not answer", async (context) => {

@@ -19,9 +19,13 @@ export function clearSession(): void {
 /** The event that asks for the sign-in form. */
 export const TOKEN_REFUSED_EVENT = "tokenrefused";
 
-export function callApi<Reply>(path: string, body?: object | string): Promise<Reply> {
+export function callApi<Reply>(
+  path: string,
+  body?: object | string,
+  idempotencyKey?: string,
+): Promise<Reply> {
   const token = getToken();
-  return sendRequest<Reply>(path, token, body).catch((error) => {
+  return sendRequest<Reply>(path, token, body, idempotencyKey).catch((error) => {
     if (error instanceof ApiError && error.status === 401 && token === getToken()) {
       sessionStorage.removeItem(TOKEN_KEY);
       dispatchEvent(new Event(TOKEN_REFUSED_EVENT));
@@ -37,11 +41,21 @@ export class UnknownOutcomeError extends Error {
   }
 }
 
+/** The `Idempotency-Key` of each write that has had no final reply, by its path and body. */
+const pendingKeys = new Map<string, string>();
+
 /** Posts an idempotent write. Any failure but `UnknownOutcomeError` applied nothing. */
 export async function sendWrite(path: string, body: object | string): Promise<void> {
+  const content = JSON.stringify([path, body]);
+  const idempotencyKey = pendingKeys.get(content) ?? crypto.randomUUID();
+  pendingKeys.set(content, idempotencyKey);
   try {
-    await callApi(path, body);
+    await callApi(path, body, idempotencyKey);
+    pendingKeys.delete(content);
   } catch (error) {
+    if (error instanceof ApiError && error.status < 500 && ![408, 429].includes(error.status)) {
+      pendingKeys.delete(content);
+    }
     const isRefusal = error instanceof ApiError && (error.status < 500 || error.status === 503);
     throw isRefusal ? error : new UnknownOutcomeError(error);
   }

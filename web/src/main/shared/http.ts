@@ -18,6 +18,7 @@ export async function sendRequest<Reply>(
   path: string,
   token: string | null,
   body?: object | string,
+  idempotencyKey?: string,
 ): Promise<Reply> {
   const isYaml = typeof body === "string";
   const request = new Request(path, {
@@ -25,6 +26,7 @@ export async function sendRequest<Reply>(
     headers: {
       ...(token !== null && { Authorization: `Bearer ${token}` }),
       ...(body !== undefined && { "Content-Type": `application/${isYaml ? "yaml" : "json"}` }),
+      ...(idempotencyKey !== undefined && { "Idempotency-Key": `"${idempotencyKey}"` }),
     },
     body: isYaml ? body : JSON.stringify(body),
     cache: "no-store",
