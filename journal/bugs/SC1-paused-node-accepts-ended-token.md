@@ -7,6 +7,6 @@
 **Cause.** Only its readiness, which is updated every 100 ms, depended on the secret.
 
 **Fix.** A topology that replaces the secret sets a log register, and each proposal is void if its node had not applied that topology. A node that has applied it proposes nothing.
-The cost is one condition per entry. A read that commits no audit record is still checked only by the readiness.
+The cost is one condition per entry. [OD2](OD2-paused-node-accepts-ended-token-for-removal.md) covers requests without a proposal.
 
 **Test.** `LogWriterTest`, which checks only the condition. The test was not run without the fix. The tester's script failed before it, and passes.

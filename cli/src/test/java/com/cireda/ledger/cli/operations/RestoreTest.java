@@ -152,6 +152,43 @@ class RestoreTest {
         .containsExactly("identityChanged");
   }
 
+  @Test
+  void secretThatWasReplacedBeforeTheBackupIsRefused(@TempDir Path directory) throws IOException {
+    String backup;
+    try (var original = new EmbeddedCluster(directory.resolve("original"))) {
+      original.configureCluster(1, "configure", "--partitions=1", "--memory-budget-mib=64");
+      original.startNodes("n1");
+      original.waitUntilHealthy();
+      Path configFile = original.getDirectory().resolve("n1/node.json");
+      String secret = original.readConfig("n1").clusterSecret();
+      Files.writeString(configFile, Files.readString(configFile).replace(secret, "new" + secret));
+      original.restartNodes("n1");
+      original.waitUntilHealthy();
+      backup =
+          runCommand("cluster", "backup", "--dir", original.getDirectory(), "--node=n1", "b1")
+              .requireSuccess()
+              .output()
+              .split("  as of ", -1)[0];
+    }
+
+    var result =
+        runCommand(
+            "cluster",
+            "restore",
+            "--backup",
+            backup,
+            "--definition",
+            directory.resolve("original/definition.json"),
+            "--keep-tokens",
+            "--nodes=1",
+            "--dir",
+            directory.resolve("restored"));
+
+    assertThat(result.errorOutput()).contains("clusterSecret was replaced");
+    assertThat(result.exitCode()).isOne();
+    assertThat(directory.resolve("restored")).doesNotExist();
+  }
+
   private static void startNode(EmbeddedCluster cluster) throws IOException {
     cluster.startNodes("n1");
     cluster.waitUntilHealthy();

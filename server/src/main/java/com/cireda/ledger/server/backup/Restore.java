@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.backup;
 
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
@@ -77,8 +78,14 @@ public final class Restore {
     try (Store catalog = stores.openStore(Replica.CATALOG_ID)) {
       // The versions continue, because the log's registers and the stored rows do.
       Topology saved = Topology.decode(Objects.requireNonNull(catalog.getAttachment()));
+      long fingerprint = new ClusterSecret(config.clusterSecret()).computeFingerprint();
+      if (saved.replacedFingerprints().contains(fingerprint)) {
+        throw new IOException(
+            "this clusterSecret was replaced before the backup, and would make ended tokens valid again; copy the current one from a node.json into the definition");
+      }
       catalog.replaceAttachment(
-          new Topology(saved.version(), topology.members(), topology.placements(), null, List.of())
+          new Topology(saved.version(), topology.members(), topology.placements(), saved.secretFingerprint(), saved.replacedFingerprints())
+              .withSecretFingerprint(fingerprint)
               .encode());
       catalog.flush();
     }

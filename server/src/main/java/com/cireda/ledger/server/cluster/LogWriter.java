@@ -129,11 +129,16 @@ public final class LogWriter {
     }
   }
 
-  private LogEntry toEntry(Proposal proposal, ByteBuffer control) {
-    Topology topology = replicas.getTopology();
+  /** Throws {@code UNAVAILABLE} if {@code topology} has ended the tokens that this node accepts. */
+  public void checkSecret(Topology topology) {
     if (topology.replacedFingerprints().contains(secretFingerprint)) {
       throw new LedgerException(Code.UNAVAILABLE, "this node's clusterSecret has been replaced");
     }
+  }
+
+  private LogEntry toEntry(Proposal proposal, ByteBuffer control) {
+    Topology topology = replicas.getTopology();
+    checkSecret(topology);
     var conditions = new ArrayList<Condition>();
     // Voids the entry if the secret was replaced in a topology that this node has not applied yet.
     conditions.add(new Condition(SECRET_REGISTER, 0, topology.version()));

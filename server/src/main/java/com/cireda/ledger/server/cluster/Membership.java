@@ -107,6 +107,7 @@ public final class Membership {
       Position barrier = writer.commitBarrier();
       replicas.awaitCatalog(barrier.index());
       Topology current = replicas.getTopology();
+      writer.checkSecret(current);
       // Read after the topology: an attempt that commits later than this changes its version.
       OptionalLong appliedAt =
           requestId == null

@@ -72,7 +72,11 @@ public final class NodeCluster implements Cluster {
 
   @Override
   public Position commitBarrier() {
-    return writer.commitBarrier();
+    Position barrier = writer.commitBarrier();
+    // The caller's token was verified with this node's secret, which the log may have replaced.
+    replicas.awaitCatalog(barrier.index());
+    writer.checkSecret(replicas.getTopology());
+    return barrier;
   }
 
   @Override

@@ -103,9 +103,7 @@ final class NodeServices implements NodeRuntime {
     replicas = new LocalReplicas(config.partitionCount());
     reports = new Reports(Duration.ofSeconds(config.deadNodeTimeoutSeconds()), System::nanoTime);
     var router = new ReadRouter(nodeId, replicas, transport, reports, budget, log.getMonitor());
-    secretFingerprint =
-        Longs.fromByteArray(
-            new ClusterSecret(config.clusterSecret()).deriveBytes("fingerprint", ""));
+    secretFingerprint = new ClusterSecret(config.clusterSecret()).computeFingerprint();
     var writer = new LogWriter(log, replicas, secretFingerprint);
     rulePreparation = new RulePreparation(replicas, reports);
     var syncRows = new SyncRowCollector();

@@ -31,12 +31,16 @@ final class CatchUp implements Runnable {
   private final SliceRouter router;
   private final List<PartitionReplica> replicas;
 
+  /** No entry after this one can have been applied before the replicas were opened. */
+  private final long replayEndIndex;
+
   CatchUp(ReplicatedLog log, ApplyLoop applyLoop, List<PartitionReplica> replicas) {
     this.log = log;
     this.applyLoop = applyLoop;
     router =
         SliceRouter.createFor(applyLoop.getCatalog().getCatalog().getPartitionCount(), replicas);
     this.replicas = new ArrayList<>(replicas);
+    replayEndIndex = applyLoop.getRouter().getPosition().index();
   }
 
   @Override
@@ -49,7 +53,7 @@ final class CatchUp implements Runnable {
       while (!replicas.isEmpty()) {
         // Partitions read the catalog as of their entry, so they must not pass the apply loop.
         follower.routeThrough(getHead().index(), POLL_TIMEOUT);
-        if (isNearHead() && replicas.stream().anyMatch(CatchUp::isDrained)) {
+        if (isNearHead() && replicas.stream().anyMatch(this::isDrained)) {
           handOver(follower);
         }
         replicas.removeIf(Replica::isStopped);
@@ -104,7 +108,8 @@ final class CatchUp implements Runnable {
     return getHead().index() - router.getPosition().index() <= MAX_HAND_OVER_GAP;
   }
 
-  private static boolean isDrained(PartitionReplica replica) {
-    return replica.getLagNanos() < MAX_HAND_OVER_LAG.toNanos();
+  /** A slice that was only just queued has no lag, so the replay's end is checked as well. */
+  private boolean isDrained(PartitionReplica replica) {
+    return replica.getAppliedBound().index() >= replayEndIndex && replica.getLagNanos() < MAX_HAND_OVER_LAG.toNanos();
   }
 }

@@ -1,13 +1,17 @@
 package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.log.Condition;
 import com.cireda.ledger.log.LogEntry;
 import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.Update;
 import com.cireda.ledger.server.replica.LocalReplicas;
+import com.cireda.ledger.server.topology.Topology;
 import com.google.common.reflect.Reflection;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -15,17 +19,22 @@ import org.junit.jupiter.api.Test;
 class LogWriterTest {
   @Test
   void proposalIsVoidIfALaterTopologyReplacedTheSecret() {
-    var conditions = new ArrayList<Condition>();
+    var entries = new ArrayList<LogEntry>();
     ReplicatedLog log =
         Reflection.newProxy(
             ReplicatedLog.class,
             (_, _, arguments) -> {
-              conditions.addAll(((LogEntry) arguments[0]).conditions());
-              return new CompletableFuture<>();
+              entries.add((LogEntry) arguments[0]);
+              return CompletableFuture.failedFuture(new IOException("no leader"));
             });
+    var writer = new LogWriter(log, new LocalReplicas(1), 1);
+    Topology changed = Topology.NONE.withSecretFingerprint(1).withSecretFingerprint(2);
 
-    var _ = new LogWriter(log, new LocalReplicas(1), 1).submitProposal(new Proposal());
+    assertThatThrownBy(() -> writer.submitTopology(changed, null)).hasMessage("no leader");
+    var _ = writer.submitProposal(new Proposal());
 
-    assertThat(conditions).containsExactly(new Condition("cluster:secret", 0, 0));
+    assertThat(entries.getFirst().updates()).contains(new Update.ToValue("cluster:secret", 1));
+    assertThat(entries.getLast().conditions())
+        .containsExactly(new Condition("cluster:secret", 0, 0));
   }
 }

@@ -33,13 +33,13 @@ import java.util.function.Supplier;
 final class SupervisedNode implements CheckpointSource, AutoCloseable {
   final LocalReplicas replicas = new LocalReplicas(1);
   final Reports reports = new Reports(Duration.ofMinutes(1), () -> 0);
+  final ExecutorService applyThread = Executors.newSingleThreadExecutor();
   final ReplicaSupervisor supervisor;
   final Scrubber scrubber;
   final DigestAudit audit;
 
   private final String nodeId;
   private final Supplier<Map<String, SupervisedNode>> reachablePeers;
-  private final ExecutorService applyThread = Executors.newSingleThreadExecutor();
 
   SupervisedNode(
       String nodeId,

@@ -1,10 +1,14 @@
 package com.cireda.ledger.server.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Slice;
+import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.server.node.NodeCluster;
 import com.cireda.ledger.server.replica.EntryControls;
 import com.cireda.ledger.server.replica.PartitionReplica;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -26,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -193,6 +198,54 @@ class SupervisionSimulationTest {
     assertThat(restartAndReadActors())
         .as("the answer after the acceptance")
         .contains(expectedActors);
+  }
+
+  @Test
+  void replicaHasNotCaughtUpWhileItAppliesAReplayedEntry() throws Exception {
+    createTopology(NODE_IDS.size());
+    writeEntry();
+    SupervisedNode node = startNode("n1");
+    var release = new CompletableFuture<Void>();
+    node.applyThread.execute(release::join);
+    try {
+      node.supervisor.reconcileReplicas();
+      POLLING.waitUntil("the catalog has caught up", node.replicas::isCaughtUp);
+      node.supervisor.reconcileReplicas();
+      PartitionReplica replica = node.replicas.findPartition(0);
+      POLLING.waitUntil(
+          "the entry has been queued for 200 ms",
+          () -> replica.getLagNanos() > Duration.ofMillis(200).toNanos());
+      List.of("n2", "n3").forEach(node::pollPeer);
+      node.audit.auditReplicas(node.replicas);
+
+      assertThat(replica.isCaughtUp()).isFalse();
+      assertThat(node.supervisor.listProblems()).singleElement().asString().contains("replay");
+    } finally {
+      release.complete(null);
+    }
+    POLLING.waitUntil("n1 is idle", () -> node.isIdle(log.getLastIndex()));
+  }
+
+  @Test
+  void nodeWithAReplacedSecretCannotReadOrChangeTheNodes() throws Exception {
+    createTopology(1);
+    var _ = restartAndReadActors();
+    var replicas = nodes.get("n1").replicas;
+    ReplicatedLog access = log.connectNode(slice -> slice);
+    var writer = new LogWriter(access, replicas, /* secretFingerprint= */ 1);
+    var cluster = new NodeCluster(writer, null, replicas, null, _ -> {});
+    var membership = new Membership(access, writer, replicas);
+    assertThat(cluster.commitBarrier().index()).isPositive();
+    assertThat(membership.removeNode("unknown", null)).isPositive();
+
+    var changed = replicas.getTopology().withSecretFingerprint(1).withSecretFingerprint(2);
+    log.appendEntry(new byte[0], EntryControls.encode(changed.withVersion(2)));
+
+    assertThatThrownBy(() -> membership.removeNode("unknown", null))
+        .hasMessageContaining("clusterSecret");
+    assertThatThrownBy(cluster::commitBarrier).hasMessageContaining("clusterSecret");
+    assertThatThrownBy(() -> writer.submitProposal(new Proposal()))
+        .hasMessageContaining("clusterSecret");
   }
 
   private RocksDB openWithRocksDb() throws RocksDBException {

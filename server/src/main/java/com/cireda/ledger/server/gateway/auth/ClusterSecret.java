@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.auth;
 
+import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
@@ -11,6 +12,11 @@ public final class ClusterSecret {
 
   public ClusterSecret(String secret) {
     hmac = Hashing.hmacSha256(secret.getBytes(UTF_8));
+  }
+
+  /** Identifies the secret without revealing it. */
+  public long computeFingerprint() {
+    return Longs.fromByteArray(deriveBytes("fingerprint", ""));
   }
 
   /** Returns 32 bytes. Values of different {@code purpose}s are independent of each other. */

@@ -32,6 +32,7 @@ public final class Request {
           "history",
           "limit",
           "memberId",
+          "namespace",
           "occurredAt",
           "prefix",
           "recordId",
