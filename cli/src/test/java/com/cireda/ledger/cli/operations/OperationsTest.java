@@ -61,7 +61,13 @@ class OperationsTest {
   @BeforeEach
   void writeFacts() throws Exception {
     cluster.waitUntilHealthy();
-    writer.writeBatch();
+    Instant written = writer.writeBatch();
+    // A node that is stopped before it has applied the batch may have no fact to damage.
+    for (String nodeId : List.of("n1", "n2", "n3")) {
+      cluster.waitForStatus(
+          nodeId,
+          status -> !Instant.parse(status.required("systemTime").asText()).isBefore(written));
+    }
   }
 
   @AfterAll

@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.backup;
 
-import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.gateway.auth.ClusterSecret;
 import com.cireda.ledger.server.replica.DataDirectory;
 import com.cireda.ledger.server.replica.Replica;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -84,7 +84,12 @@ public final class Restore {
             "this clusterSecret was replaced before the backup, and would make ended tokens valid again; copy the current one from a node.json into the definition");
       }
       catalog.replaceAttachment(
-          new Topology(saved.version(), topology.members(), topology.placements(), saved.secretFingerprint(), saved.replacedFingerprints())
+          new Topology(
+                  saved.version(),
+                  topology.members(),
+                  topology.placements(),
+                  saved.secretFingerprint(),
+                  saved.replacedFingerprints())
               .withSecretFingerprint(fingerprint)
               .encode());
       catalog.flush();

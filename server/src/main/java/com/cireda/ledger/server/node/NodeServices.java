@@ -52,7 +52,6 @@ import com.cireda.ledger.server.transport.wire.ScrubReply;
 import com.cireda.ledger.store.StorageEngine;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

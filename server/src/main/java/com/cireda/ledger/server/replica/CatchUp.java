@@ -110,6 +110,7 @@ final class CatchUp implements Runnable {
 
   /** A slice that was only just queued has no lag, so the replay's end is checked as well. */
   private boolean isDrained(PartitionReplica replica) {
-    return replica.getAppliedBound().index() >= replayEndIndex && replica.getLagNanos() < MAX_HAND_OVER_LAG.toNanos();
+    return replica.getAppliedBound().index() >= replayEndIndex
+        && replica.getLagNanos() < MAX_HAND_OVER_LAG.toNanos();
   }
 }

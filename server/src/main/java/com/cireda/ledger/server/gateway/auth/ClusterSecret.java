@@ -1,10 +1,10 @@
 package com.cireda.ledger.server.gateway.auth;
 
-import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Longs;
 
 /** Derives values from the secret that all nodes share, so that no key is stored in the log. */
 public final class ClusterSecret {
