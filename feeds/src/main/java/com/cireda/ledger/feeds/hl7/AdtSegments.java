@@ -25,7 +25,7 @@ final class AdtSegments {
   private static final Pattern NO_KNOWN_ALLERGY =
       Pattern.compile("(?i)716186003|409137002|160244002|NKD?A|no known (drug )?allerg(y|ies)");
 
-  /** Table 0206. Without a code, the segment is part of a whole list. */
+  /** Table 0206. With S or without a code, the segment is part of a whole list. */
   private static final Set<String> ACTIONS = Set.of("", "A", "D", "S", "U", "X");
 
   private static final Observation.Instance VISIT_INSTANCE =
@@ -208,16 +208,20 @@ final class AdtSegments {
       translateNoKnownAllergy(segment, listPrefix, context);
       return;
     }
+    boolean isListed = action.isEmpty() || (action.equals("S") && !inactive);
+    boolean followsDeletion =
+        action.equals("A")
+            && context.hasHigherRevision(recordId, context.toRevision(1, recordedAt, 0));
     long revision =
-        action.isEmpty()
+        isListed
             ? MessageContext.TIER - 1 - context.toSecond(recordedAt)
-            : context.toRevision(1, recordedAt, 0);
+            : context.toRevision(1, recordedAt, followsDeletion ? 2 : 0);
     Observation.Builder fact =
         coding
             .startObservation(type, context.getPatientId(), recordId, revision)
             .validFrom(segment.findTime(timeField).orElse(recordedAt))
             .validTo(inactive ? recordedAt : null);
-    if (action.isEmpty()) {
+    if (isListed) {
       fact.restatementRevision(context.toRevision(1, recordedAt, 1))
           .inherits(segment.findTime(timeField).isEmpty() ? "start" : null);
     }

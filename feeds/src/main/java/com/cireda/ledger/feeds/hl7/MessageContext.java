@@ -191,6 +191,15 @@ final class MessageContext {
         fact.order(order).build().withEarlierReading(new Observation.EarlierReading(null, null)));
   }
 
+  /**
+   * Whether an earlier segment of this message gave {@code recordId} a revision above {@code
+   * revision}.
+   */
+  boolean hasHigherRevision(String recordId, long revision) {
+    return translation.getObservations().stream()
+        .anyMatch(earlier -> earlier.recordId().equals(recordId) && earlier.revision() > revision);
+  }
+
   /** Returns the segments from the current order's ORC up to the current segment. */
   List<Hl7Segment> listOrderSegments() {
     return orderSegments;

@@ -95,7 +95,9 @@ final class PharmacySegments {
           effectiveAt,
           context);
       if (control == OrderControl.NEW) {
-        fact.reissueRevision(context.toRevision(1, revisedAt, 0));
+        boolean followsEnd =
+            context.hasHigherRevision(recordId, context.toRevision(1, revisedAt, 0));
+        fact.reissueRevision(context.toRevision(1, revisedAt, followsEnd ? 3 : 0));
       }
     }
     if (control == OrderControl.STOPPED) {

@@ -79,14 +79,19 @@ final class RecordVersions {
       Proposal proposal) {
     var result = new ArrayList<Fact>(rows.size());
     var records = new HashMap<String, RecordVersions>();
+    // The entries do not show the batch's prefix retractions yet.
+    var prefixRevisions = new HashMap<String, Long>();
     for (Fact row : rows) {
+      if (row.getPrefix()) {
+        prefixRevisions.merge(row.getRecordId(), row.getRevision(), Math::max);
+      }
       records
           .computeIfAbsent(
               row.getRecordId(),
               _ ->
                   new RecordVersions(
                       snapshot, entries, releases, proposal, row, row.getRecordId(), result))
-          .addRow(row);
+          .addRow(row, prefixRevisions.getOrDefault(row.getGroupPrefix(), 0L));
     }
     return result;
   }
@@ -122,7 +127,7 @@ final class RecordVersions {
                 record.loadClaimRevisions();
                 return record;
               })
-          .addRow(row);
+          .addRow(row, 0);
     }
     return result;
   }
@@ -140,7 +145,7 @@ final class RecordVersions {
             .orElse(-1);
   }
 
-  private void addRow(Fact sent) {
+  private void addRow(Fact sent, long prefixRevision) {
     Filing filing = sent.getFiling();
     if (sent.getPrefix()
         || highestRevision == Long.MAX_VALUE
@@ -170,7 +175,15 @@ final class RecordVersions {
                     sent,
                     new EarlierOrders(releases, listRevisions()).restoreStarts(sent.getPatientId()),
                     stored -> getSentRevision(stored, sent)));
-    switch (compareVersions(row, current)) {
+    Relation relation = compareVersions(row, current);
+    // The message that cancels an order may repeat its results.
+    if (prefixRevision > current.getSentRevision()
+        ? isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(prefixRevision).build())
+            && !isRepeat(row)
+        : relation == Relation.OLDER && isTiedWithChange(row, current)) {
+      relation = Relation.UNKNOWN;
+    }
+    switch (relation) {
       case NEWER -> {
         checkFutureChange(sent);
         checkRestart(sent);
@@ -186,6 +199,63 @@ final class RecordVersions {
               RecordConflicts.UNKNOWN_ORDER_CAUSE,
               proposal);
     }
+  }
+
+  /**
+   * Within one second of sending, the revisions rank by status, which is only the usual order. It
+   * decides nothing for a new version that arrives after {@code change}, unless the change has no
+   * other version to refer to.
+   */
+  private boolean isTiedWithChange(Fact row, LatestVersion change) {
+    VersionOrder order = row.getFiling().getOrder();
+    long revision = Math.max(row.getRevision(), row.getReissueRevision());
+    if (!isActive(row)
+        || !row.getFiling().hasClock()
+        || order.getSentAt() == 0
+        || revision >= change.getSentRevision()) {
+      return false;
+    }
+    boolean hasSameSecond =
+        revision / SourceZones.REVISIONS_PER_SECOND
+            == change.getSentRevision() / SourceZones.REVISIONS_PER_SECOND;
+    boolean isUnordered =
+        order.getSentAt() == change.getOrder().getSentAt()
+            ? hasSameSecond || isReadmission(row)
+            : hasSameSecond
+                && order.getSentAt() > change.getOrder().getSentAt()
+                && !covers(order, change.getSentRevision());
+    return isUnordered
+        && !isRedelivery(row)
+        && !hasContent(row, stored -> stored.getRevision() == change.getStoredRevision())
+        && listRevisions().stream()
+            .anyMatch(
+                stored -> isActive(stored) && stored.getRevision() != change.getStoredRevision());
+  }
+
+  /** Whether {@code row} starts a cancelled visit again. An update of that visit does not. */
+  private boolean isReadmission(Fact row) {
+    return row.getType() == Fact.Type.ENCOUNTER
+        && row.getFiling().getOrder().getSentAt() != 0
+        && !PartialVersions.isChange(row)
+        && listRevisions().stream()
+            .anyMatch(stored ->
+                stored.getRevision() == highestRevision
+                    && stored.getStatus() == Fact.Status.RETRACTED)
+        && !isRedelivery(row);
+  }
+
+  /** A start may be inherited, and an earlier release may have read other content. */
+  private boolean isRedelivery(Fact row) {
+    return listRevisions().stream()
+        .filter(stored -> isActive(stored) && getSentRevision(stored, row) == row.getRevision())
+        .anyMatch(stored ->
+            releases.isFromEarlierRelease(stored)
+                || getContent(stored)
+                    .equals(
+                        getContent(
+                            row.getFiling().getInherits() == Inheritance.START
+                                ? row.toBuilder().setValidFrom(stored.getValidFrom()).build()
+                                : row)));
   }
 
   /** One record cannot hold the present drug and the one that will replace it. */
@@ -282,7 +352,9 @@ final class RecordVersions {
     }
     Relation relation = compareNumbers(row.getRevision(), current.getSentRevision());
     boolean isIncomparable =
-        covers(own, current.getSentRevision()) || covers(other, row.getRevision());
+        covers(own, current.getSentRevision())
+            || covers(other, row.getRevision())
+            || (relation == Relation.OLDER && isReadmission(row));
     if ((isIncomparable || relation == Relation.SAME)
         && own.getCurrentAt() != 0
         && other.getCurrentAt() != 0

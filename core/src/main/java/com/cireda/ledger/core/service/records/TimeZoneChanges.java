@@ -313,8 +313,12 @@ final class TimeZoneChanges {
         && repeated.stream().anyMatch(stored -> stored.getRevision() == highestRevision)) {
       return row;
     }
+    // These rows follow a retraction only if their content is new.
+    boolean mayBeResend =
+        row.getReissueRevision() != 0
+            || (row.getType() == Fact.Type.ENCOUNTER && !PartialVersions.isChange(row));
     return repeated.stream()
-        .filter(stored -> row.getReissueRevision() != 0 || isRepeat(stored, row))
+        .filter(stored -> mayBeResend || isRepeat(stored, row))
         .findFirst()
         .map(stored -> SourceZones.copyTimes(stored, row))
         .orElse(row);

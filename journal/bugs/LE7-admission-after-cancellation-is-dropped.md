@@ -1,0 +1,12 @@
+# LE7: An admission after a cancelled one with its visit number was dropped
+
+**Who found it:** a model tester.
+
+**How it showed:** After A01, A11 and a new A01, the member had no stay and no item until the discharge.
+
+**Cause:** So that a resend undoes nothing, a message without a discharge ranks below every cancellation.
+
+**Fix:** An A01 or A04 and the cancellation that it meets are ordered by sending, like the versions of a result with one OBR-22. A new start takes effect, and an equal one, which may be a
+resend, is quarantined. An update alone still does not revive the visit. An A11 that arrives after the next admission still cancels it.
+
+**Test:** `RecordHistoriesTest`, the cases on admissions and cancellations.
