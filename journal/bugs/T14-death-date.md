@@ -8,4 +8,4 @@
 
 **Fix:** It is shown as a date.
 
-**Test:** `tablet.test.ts`.
+**Test:** `tablet.test.ts`, `screens-browser.test.ts`.

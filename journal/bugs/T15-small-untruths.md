@@ -8,4 +8,4 @@
 
 **Fix:** The messages clear, and a returning clinician sees missed verdicts. The worker's scope is `/tablet`, which the header `Service-Worker-Allowed` permits, and it redirects by itself.
 
-**Test:** `device-faults.test.ts` for the addresses, `handover-browser.test.ts` for the returning clinician; none for the two messages.
+**Test:** `device-faults.test.ts` for the addresses, `handover-browser.test.ts` for the returning clinician, `screens-browser.test.ts` for the message about unsent decisions; none for the other message or the repeated summary.

@@ -8,4 +8,4 @@
 
 **Fix:** Such a package flags every rule after 15 minutes without a sync. That is earlier than needed; exact times need each source's lag in the package.
 
-**Test:** `tablet.test.ts`, `PackageViewTest`.
+**Test:** `tablet.test.ts`, `PackageViewTest`, `screens-browser.test.ts`.

@@ -7,7 +7,6 @@
 **Cause.** A record had one member, chosen before the read.
 
 **Fix.** A second record lists the members of the answer: for reviews, traces, look-ups, lists of members and duplicates. A
-member's trail also scans the partition that holds those lists. Rule previews and the list of identity changes still have only a
-global record.
+member's trail also scans the partition that holds those lists.
 
-**Test.** That of G15.
+**Test.** That of G15, and `screens-browser.test.ts` as a steward and an auditor.
