@@ -30,5 +30,8 @@ seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 30
 | Network partitions during changes of nodes | 12 drains and returns on four nodes, each with a node cut off for 5 s, lost none of 2,468 writes (one run) |
 | Directories that 0.2.0 left in the states of S1 and S2 | Both served again under this release, with their acknowledged fact (one run each) |
 | After a restore, a package that shows a lost merge is recalled only if the merge is repeated | The backup cannot know of that merge. `RestoreTest` shows that an action on a lost package goes to review, and that a merge recalls it |
+| S9 can lose data | Confirmed as [E19](bugs/E19-frozen-voters-lose-write.md) |
+| A deletion misses a diagnosis that 0.1.0 stored with two codings | Confirmed as [E18](bugs/E18-deletion-misses-stored-diagnosis.md) |
+| A replay after 580 merges and splits took 59 s | That case was not run again. Replaying splits was quadratic, and no longer is ([I11](bugs/I11-replayed-splits.md)) |
 
-Not tried: the duration of a replay after 580 merges and splits, tablets of 0.1.0, and backups at the standard population.
+Not tried: tablets of 0.1.0, changes of nodes on more than eight, and backups at the standard population.

@@ -25,4 +25,7 @@ So in this case the upgrade needs about the heap that 0.1.0 needed for the same 
 | Resolve records in windows, and keep only the effective facts | Saves at most 190 MB per million, so it moves the threshold and bounds nothing. |
 | Evaluate from a sorted file | The only bound. Rules filter, sort and index their lists freely, so it is a second rule engine. A merge of 0.1.0 also appends all facts as one value of one transaction. Not built. |
 
+A second model found no smaller option. Any limit changes what the entry writes, which replicas that had flushed it would then contradict. Nothing is lost:
+the node serves once it has the heap that 0.1.0 needed, and a graceful stop of 0.1.0 leaves no such entry to replay.
+
 **Test.** `MovedFactsReadTest#replayOfEngineVersionOneLoadsNoMoreThanAFullChart`, which is expected to fail.

@@ -26,5 +26,8 @@ On three nodes with one partition, the slowest other sync during the merge of 10
 is not cached or out of date. An index of all actions by version was rejected, because every sync would write it. A count per version would not do:
 the selection keeps one action per version and device, and a member can have any number of both.
 
+A second model read the scan and found no small fix. Its counts are rows that the entry writes, so every replica needs them at that entry. Counting later would show
+a review with a wrong count in between, and a lower limit than 1 GiB would leave out actions. Both give a wrong answer to shorten a wait, and the wait loses nothing.
+
 **Test.** `LargeRowTest#findingAMembersActionsReadsLittleMoreThanItSelects`. The two `retraction…` cases there check that the shortcuts lose no action.
 `SliceQueueTest` covers the passing. Expected to fail: `LargeRowTest#scanDoesNotGrowWithTheActionsThatItOnlyCounts`.

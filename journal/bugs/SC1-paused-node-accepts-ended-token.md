@@ -9,4 +9,4 @@
 **Fix.** A topology that replaces the secret sets a log register, and each proposal is void if its node had not applied that topology. A node that has applied it proposes nothing.
 The cost is one condition per entry. [OD2](OD2-paused-node-accepts-ended-token-for-removal.md) covers requests without a proposal.
 
-**Test.** `LogWriterTest`, which checks only the condition. The test was not run without the fix. The tester's script failed before it, and passes.
+**Test.** `LogWriterTest`, for the register and the condition. The test and the tester's script fail without the fix, and pass with it.

@@ -8,4 +8,4 @@
 
 **Fix.** Only reachable nodes count for a change.
 
-**Test.** `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`, which had asserted the faulty count. The test was not run without the fix. The tester's script failed before it, and passes.
+**Test.** `ReportDecisionsTest#onlyTheClusterSecretOfMostNodesServes`, which had asserted the faulty count. The test and the tester's script fail without the fix, and pass with it.

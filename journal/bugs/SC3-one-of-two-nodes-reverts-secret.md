@@ -8,4 +8,4 @@
 
 **Fix.** The topology keeps the replaced fingerprints. Returning to one needs a majority of all members.
 
-**Test.** `ReportDecisionsTest#soleVoterDoesNotRestoreAReplacedSecretAlone`. The test was not run without the fix. The tester's script failed before it, and passes.
+**Test.** `ReportDecisionsTest#soleVoterDoesNotRestoreAReplacedSecretAlone`. The test and the tester's script fail without the fix, and pass with it.

@@ -8,4 +8,4 @@
 
 **Fix.** The list that a close writes is marked complete, and a file outside it then counts as an edit. After a crash the list is incomplete, which stays open with K17.
 
-**Test.** `StoreTest.tableFileThatAnotherProgramIngestedIsFound`. The test was not run without the fix. The tester's script failed before it, and passes.
+**Test.** `StoreTest.tableFileThatAnotherProgramIngestedIsFound`. The test and the tester's script fail without the fix, and pass with it.
