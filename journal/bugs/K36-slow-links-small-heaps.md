@@ -9,7 +9,7 @@ tablets, and the run did not end. The version caches had explained the earlier e
 the 31 s needed, and began again. It also took 408 as final, although the API asks for a resend.
 
 **Fix.** The client leaves at most 16 KiB unsent in the kernel, resends after 408, and sends `Prefer: upload-progress`. A node then repeats `100 Continue`
-while the body arrives. An HTTP proxy that reads a whole request first reports nothing, so before it only the kernel shows progress.
+while the body arrives. An HTTP proxy that reads a whole request first reports nothing, so each upload that times out doubles the timeout of the request's next attempts. With the defaults, an upload may take 80 s there.
 
 A first fix also cut the simulated link's buffer to 100 ms, which made the run easier. That is reverted.
 
@@ -21,4 +21,4 @@ Three nodes with 1 GiB heaps and four generators shared six cores. There were 16
 | Without progress reports | 100 ms | 6,000 | 6,060 | The last after 199 s; 2,043 answers with 408 |
 | All fixes | **8 MiB** | **6,000** | About 6,600 | The last after 142 s; no 408, violation or exit |
 
-**Test.** `BufferedUploadTest`; `PoorLinkTest#anUploadThatProgressesOutlivesBothTimeouts` and `#resendsAnUploadThatTheGatewayFoundStalled`.
+**Test.** `BufferedUploadTest`; `PoorLinkTest#anUploadThatProgressesOutlivesBothTimeouts`, `#anUploadWithoutProgressReportsOutlivesTheAttemptTimeout` and `#resendsAnUploadThatTheGatewayFoundStalled`.

@@ -156,6 +156,21 @@ class PoorLinkTest {
     }
   }
 
+  /** Like a buffering proxy, the stub reports no progress, and the link needs 3 s. */
+  @Test
+  void anUploadWithoutProgressReportsOutlivesTheAttemptTimeout() throws IOException {
+    URI gateway = startProxy(stubs.startGateway((request, _) -> request.response().end("{}")));
+    throttleLink(50_000);
+    try (var transport =
+        new Transport(
+            options
+                .withGateways(List.of(gateway))
+                .withTimeouts(Duration.ofSeconds(2), Duration.ofMinutes(1)))) {
+      Request upload = Request.of("POST", "/", null, List.of(createText(25_000)));
+      assertThat(transport.execute(upload).status()).isEqualTo(200);
+    }
+  }
+
   @Test
   void resendsAnUploadThatTheGatewayFoundStalled() throws Exception {
     var isFirst = new AtomicBoolean(true);

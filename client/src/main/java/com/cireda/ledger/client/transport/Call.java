@@ -1,5 +1,6 @@
 package com.cireda.ledger.client.transport;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -81,6 +82,12 @@ final class Call {
   /** Without it, an attempt that lost a hedge could commit late and undo a later write. */
   private final String idempotencyKey;
 
+  /**
+   * Doubles with each upload that times out, because a proxy that buffers the whole request hides
+   * the progress of a slow one.
+   */
+  private Duration sentTimeout;
+
   private int attemptCount;
   private int lostConnectionCount;
   private long hedgeDelayMillis;
@@ -101,6 +108,7 @@ final class Call {
     this.result = result;
     idempotencyKey =
         "\"" + Objects.requireNonNullElseGet(request.idempotencyKey(), UUID::randomUUID) + "\"";
+    sentTimeout = options.timeouts().attempt();
     hedgeDelayMillis = options.failover().hedgeDelay().toMillis();
     targets = gateways.chooseOrder(request.affinityKey()).stream().map(Target::new).toList();
   }
@@ -167,6 +175,10 @@ final class Call {
             .schedule(this::scheduleAttempts, wakeMillis - nowMillis, TimeUnit.MILLISECONDS);
   }
 
+  private boolean isUpload() {
+    return request.getWireBody().length > HANDSHAKE_BYTES;
+  }
+
   private boolean hasConnection() {
     return targets.stream().anyMatch(target -> target.progress != null);
   }
@@ -209,7 +221,7 @@ final class Call {
     if (attemptCount == 0 && targets.size() > 1) {
       headers.put("Prefer", "fail-fast");
     }
-    if (request.getWireBody().length > HANDSHAKE_BYTES) {
+    if (isUpload()) {
       headers.merge("Prefer", "upload-progress", (first, second) -> first + ", " + second);
     }
     target.exchange =
@@ -219,6 +231,7 @@ final class Call {
             options.gateways().get(target.index),
             headers,
             progress -> requestPermit(target, progress, getElapsedMillis() - startMillis));
+    target.exchange.setSentTimeout(sentTimeout);
     var _ =
         target
             .exchange
@@ -267,6 +280,9 @@ final class Call {
       return;
     }
     lastFailure = attempt;
+    if (wasUploading && isUpload() && attempt.failure() instanceof TimeoutException) {
+      sentTimeout = sentTimeout.multipliedBy(2);
+    }
     if (!request.idempotent() && attempt.sent() && (reply == null || !reply.isRetryLater())) {
       failRequest("the outcome is unknown and the request is not idempotent", false);
     }

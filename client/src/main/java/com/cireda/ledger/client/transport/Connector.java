@@ -65,6 +65,7 @@ final class Connector {
     private @Nullable Future<?> timer;
     private @Nullable ConnectionPool pool;
     private @Nullable Connection connection;
+    private Duration sentTimeout = options.timeouts().attempt();
     private boolean isSent;
     private boolean isFinished;
 
@@ -75,6 +76,11 @@ final class Connector {
       this.gateway = gateway;
       this.headers = headers;
       this.gate = gate;
+    }
+
+    /** Replaces {@code attemptTimeout} from when the request is sent. */
+    void setSentTimeout(Duration timeout) {
+      sentTimeout = timeout;
     }
 
     /**
@@ -137,7 +143,7 @@ final class Connector {
     }
 
     private void checkProgress() {
-      Duration timeout = options.timeouts().attempt();
+      Duration timeout = isSent ? sentTimeout : options.timeouts().attempt();
       long sinceNanos =
           isSent && connection != null
               ? connection.getProgress().getLastProgressNanos()
