@@ -25,6 +25,12 @@ async function openDecided(context: TestContext, isOffline = false) {
       const { token } = await caseload.registerDevice(clinicianId);
       await tablet.goto(`${tablet.url()}#device=${id}&token=${token}`);
     },
+    endVisit: () =>
+      callApi("/v1/visits", {
+        visits: [
+          { visitId: `${id}/2`, clinicianId: id, memberId: id, start: caseload.getTime(-13) },
+        ],
+      }),
     splitMember: (kind: string) =>
       callApi("/v1/identity/splits", {
         changeId: id,
@@ -138,11 +144,9 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   }
 
   test("a replacement can be decided after its visit, and its review shows it", async (context) => {
-    const { tablet, card, callApi, sendEgfr, getTime, id } = await openDecided(context, true);
+    const { tablet, card, sendEgfr, endVisit, id } = await openDecided(context, true);
     await sendEgfr(2, 19);
-    await callApi("/v1/visits", {
-      visits: [{ visitId: `${id}/2`, clinicianId: id, memberId: id, start: getTime(-13) }],
-    });
+    await endVisit();
     await clickButton(tablet, "Go online");
     await clickButton(tablet, "Download the new version");
     await waitForText(card, "Version 2");
@@ -150,6 +154,43 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
       await openConsole(context, browser, "steward", `reviews/${id}`),
       "Now standing and open: Critical",
     );
+  });
+
+  test("a returning clinician can download a replacement", async (context) => {
+    const { tablet, card, signIn, sendEgfr, endVisit, id } = await openDecided(context, true);
+    await sendEgfr(2, 19);
+    await endVisit();
+    await signIn(`${id}-b`);
+    await waitForText(tablet, "Nothing to send");
+    await signIn(id);
+    await waitForText(tablet, "Version 2 replaced this recommendation");
+    await clickButton(tablet, "Download the new version");
+    await waitForText(card, "Version 2");
+  });
+
+  test("a split erases the facts of a conflict whose visit has ended", async (context) => {
+    const { tablet, sendEgfr, endVisit, splitMember } = await openDecided(context, true);
+    await sendEgfr(2, 19);
+    await endVisit();
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "Corrected:");
+    await splitMember("lab");
+    await clickButton(tablet, "Sync now");
+    await tablet.getByText("Corrected:").waitFor({ state: "detached" });
+    await waitForText(tablet, "was not applied");
+  });
+
+  test("a sync with a replaced token skips no notice", async (context) => {
+    const { tablet, registerDevice, signIn, sendEgfr, id } = await openDecided(context);
+    await clickButton(tablet, "Work offline");
+    await waitForText(tablet, "Go online");
+    await sendEgfr(2, 74);
+    await registerDevice(`${id}-b`);
+    await registerDevice(id);
+    await clickButton(tablet, "Go online");
+    await waitForText(tablet, "needs a new token");
+    await signIn(id);
+    await waitForText(tablet, "Recheck your decision for Ruth Berger");
   });
 
   test("a review gives the time and cause of a withdrawal", async (context) => {

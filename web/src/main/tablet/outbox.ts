@@ -50,6 +50,8 @@ export function hideEntry(entry: OutboxEntry, clinicianId?: string): OutboxEntry
     result: result && {
       sequence: result.sequence,
       outcome: result.outcome,
+      reason: result.reason,
+      replacement: result.replacement && { version: result.replacement.version },
       systemTime: result.systemTime,
     },
     memberName: "",

@@ -31,8 +31,8 @@ export function removeRecalled(state: TabletState, reply: SyncReply): void {
     if (held) {
       state.packages = state.packages.filter((stored) => stored !== held);
       state.recalls.push({ packageId, memberName: held.memberName });
-      eraseEvidence(state, memberId, reply.systemTime);
     }
+    eraseEvidence(state, memberId, reply.systemTime);
   }
 }
 

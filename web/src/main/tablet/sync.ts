@@ -30,6 +30,7 @@ import {
 import { isTokenRefused, LinkError } from "./transport";
 
 const KEY_MAX_AGE_MS = 12 * 3_600_000;
+const MAX_HELD_COUNT = 10_000;
 
 /** Saves `credentials` only once the cluster has accepted them. */
 export function signIn(credentials: Credentials): Promise<void> {
@@ -100,8 +101,17 @@ function maySucceedIfSmaller(error: unknown): boolean {
   );
 }
 
-function listHeld(state: TabletState): Schemas["HeldPackage"][] {
-  return state.packages.map(({ memberId, packageId }) => ({ memberId, packageId }));
+/** A conflict's facts outlive its member's package, and a recall must erase them too. */
+function listHeld({ packages, outbox }: TabletState): Schemas["HeldPackage"][] {
+  const heldIds = new Set(packages.map(({ memberId }) => memberId));
+  const cited = outbox.entries.flatMap(({ action: { memberId, packageId }, result }) =>
+    result?.changes?.length && memberId && packageId && !heldIds.has(memberId)
+      ? { memberId, packageId }
+      : [],
+  );
+  return [...packages, ...cited.reverse()]
+    .slice(0, MAX_HELD_COUNT)
+    .map(({ memberId, packageId }) => ({ memberId, packageId }));
 }
 
 function listHeldContent({ packages }: TabletState): Uint8Array[] {
@@ -178,7 +188,10 @@ function recordNotices(state: TabletState, reply: SyncReply): void {
       !isRead || entries.has(sequence) || reply.notices.some((sent) => sent.sequence === sequence),
   );
   state.notices = [...kept, ...added];
-  state.noticesAfter = reply.systemTime;
+  // The reply to a replaced token omits the notices, and has no packages either.
+  if (reply.notices.length > 0 || reply.bundle?.entries.length) {
+    state.noticesAfter = reply.systemTime;
+  }
 }
 
 async function verifyBundle(state: TabletState, { bundle }: SyncReply, keys: Schemas["Key"][]) {

@@ -7,6 +7,7 @@ import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.FeedClient;
+import com.cireda.ledger.client.api.Identifier;
 import com.cireda.ledger.client.api.MemberPackage;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -105,6 +107,72 @@ class RestoredClientTest {
     Tablet returned = syncTablet("shared");
     assertThat(returned.getOutbox()).hasSize(1);
     assertThat(returned.getUnreadNotices()).hasSize(1);
+  }
+
+  @Test
+  void aSyncWithAReplacedTokenSkipsNoNotice() {
+    Tablet tablet = syncTablet("first");
+    recordDecision(tablet, "undermined");
+    tablet.sync();
+    cluster.sendEgfr("a", 2);
+    cluster.getAdmin().registerDevice("d", "b");
+    cluster.getAdmin().registerDevice("d", "a");
+    assertThat(tablet.sync().recalls()).hasSize(1);
+
+    assertThat(syncTablet("first").getUnreadNotices()).hasSize(1);
+  }
+
+  @Test
+  void aNewInstallationGetsTheNoticesOfEarlierDecisions() {
+    recordDecision(syncTablet("first"), "undermined");
+    syncTablet("first");
+    cluster.sendEgfr("a", 2);
+
+    assertThat(syncTablet("second").getUnreadNotices()).hasSize(1);
+  }
+
+  @Test
+  void aSplitErasesTheFactsOfAConflictWhoseVisitHasLeftTheSchedule() {
+    Tablet tablet = syncTablet("first");
+    recordDecision(tablet, "outdated");
+    cluster.sendEgfr("a", 2);
+    cluster
+        .getAdmin()
+        .post(
+            "/v1/visits",
+            Map.of(
+                "visits",
+                List.of(
+                    Map.of(
+                        "visitId",
+                        "a",
+                        "clinicianId",
+                        "a",
+                        "memberId",
+                        "a",
+                        "start",
+                        "2020-01-01T00:00:00Z"))));
+    assertThat(tablet.sync().results().getFirst().changes()).isNotEmpty();
+    assertThat(tablet.getPackages()).isEmpty();
+    cluster
+        .getAdmin()
+        .post(
+            "/v1/identity/splits",
+            Map.of(
+                "changeId",
+                "split",
+                "memberId",
+                "a",
+                "identifiers",
+                List.of(new Identifier("lab", "a")),
+                "intoMemberId",
+                "other",
+                "reason",
+                "Another person"));
+
+    assertThat(syncTablet("first").getOutbox().getFirst().result())
+        .extracting(SyncReply.Result::changes)
+        .isEqualTo(List.of());
   }
 
   @ParameterizedTest

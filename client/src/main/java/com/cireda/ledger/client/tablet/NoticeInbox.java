@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The notices that a tablet has received.
  *
  * @param read kept for a while, because a later reply may repeat them
- * @param receivedThrough the system time of the last complete reply
+ * @param receivedThrough the system time through which the current clinician's notices have arrived
  * @param earlierCursors by earlier clinician, the system time after which their notices are unread
  */
 public record NoticeInbox(
@@ -50,11 +50,11 @@ public record NoticeInbox(
         : earlierCursors.getOrDefault(clinicianId, receivedThrough);
   }
 
-  /** Call once the current clinician's own token has received a reply. */
-  NoticeInbox removeEarlierCursor() {
+  /** Call once the current clinician's own token has received the reply of {@code systemTime}. */
+  NoticeInbox withCursor(Instant systemTime) {
     var cursors = new HashMap<>(earlierCursors);
     cursors.remove(clinicianId);
-    return new NoticeInbox(unread, read, receivedThrough, clinicianId, cursors);
+    return new NoticeInbox(unread, read, systemTime, clinicianId, cursors);
   }
 
   /** Drops the notices of the earlier clinician, who gets the unread ones again on returning. */
@@ -68,9 +68,12 @@ public record NoticeInbox(
               .min(Comparator.naturalOrder())
               .orElse(receivedThrough));
     }
-    return new NoticeInbox(List.of(), List.of(), receivedThrough, newClinicianId, cursors);
+    // A clinician without a cursor may have decided on an earlier installation.
+    Instant start = receivedThrough == null ? null : receivedThrough.minus(Outbox.RETENTION);
+    return new NoticeInbox(List.of(), List.of(), start, newClinicianId, cursors);
   }
 
+  /** Leaves the cursor, because a replaced token's reply omits the notices. */
   NoticeInbox withReply(SyncReply reply) {
     Set<String> knownKeys =
         read.stream().map(NoticeInbox::getKey).collect(Collectors.toCollection(HashSet::new));
@@ -80,7 +83,7 @@ public record NoticeInbox(
             .filter(notice -> knownKeys.add(getKey(notice)))
             .toList(),
         read.stream().filter(notice -> notice.systemTime().isAfter(horizon)).toList(),
-        reply.systemTime(),
+        receivedThrough,
         reply.clinicianId(),
         earlierCursors);
   }

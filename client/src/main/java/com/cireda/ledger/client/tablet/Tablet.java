@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class Tablet {
   private static final int TEXT_BYTES_MAX = 16 * 1024;
   private static final int RESEND_COUNT_MAX = 8;
+  private static final int HELD_COUNT_MAX = 10_000;
   private static final Duration KEY_MAX_AGE = Duration.ofHours(12);
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
@@ -240,7 +241,7 @@ public final class Tablet {
       request =
           new SyncRequest(
               actions,
-              Stream.concat(packages.getHeld().stream(), undeleted.stream()).toList(),
+              listHeld(),
               download && lastBatch ? null : "none",
               notices.getCursor(),
               outbox.findLastVerdict().map(SyncReply.Result::systemTime).orElse(null));
@@ -283,6 +284,12 @@ public final class Tablet {
     if (isReassigned) {
       return Progress.RESEND; // The request had the earlier clinician's noticesAfter.
     }
+    if (request.noticesAfter() == null
+        && request.held().isEmpty()
+        && reply.acknowledgedThrough() > sentThrough) {
+      rewindNotices(reply.systemTime());
+      return Progress.PARTIAL;
+    }
     boolean decided = decoded.isComplete() && reply.results().size() == request.actions().size();
     if (!decided) {
       return Progress.RESEND;
@@ -294,12 +301,32 @@ public final class Tablet {
     return lastBatch ? Progress.COMPLETE : Progress.PARTIAL;
   }
 
+  /** A conflict's facts outlive its member's package, and a recall must erase them too. */
+  private List<SyncRequest.Held> listHeld() {
+    Stream<SyncRequest.Held> cited =
+        outbox.getEntries().reversed().stream()
+            .filter(entry -> entry.result() != null && !entry.result().changes().isEmpty())
+            .map(OutboxEntry::action)
+            .filter(action -> packages.findPackage(action.memberId()).isEmpty())
+            .map(action -> new SyncRequest.Held(action.memberId(), action.packageId()));
+    return Stream.of(packages.getHeld().stream(), undeleted.stream(), cited)
+        .flatMap(Function.identity())
+        .distinct()
+        .limit(HELD_COUNT_MAX)
+        .toList();
+  }
+
   private List<SyncReply.Result> listOwnResults(SyncReply reply) {
     Set<Long> sequences =
         getPendingActions().stream().map(Action::sequence).collect(Collectors.toSet());
     return reply.results().stream()
         .filter(result -> sequences.contains(result.sequence()))
         .toList();
+  }
+
+  /** A new installation asks for the notices about the decisions of the earlier one. */
+  private synchronized void rewindNotices(Instant systemTime) {
+    notices = notices.withCursor(systemTime.minus(Outbox.RETENTION));
   }
 
   private synchronized Progress rewindOutbox(long acknowledgedThrough) {
@@ -377,10 +404,11 @@ public final class Tablet {
       Outbox newOutbox = outbox.copy();
       newOutbox.recordResults(reply.body());
       NoticeInbox newNotices = notices.withReply(reply.body());
-      // A replaced token's reply also names the new clinician, but never has packages.
-      if (hasPackages && !newPackages.getPackages().isEmpty()) {
+      // A replaced token's reply also names the new clinician, but has no packages or notices.
+      if ((hasPackages && !newPackages.getPackages().isEmpty())
+          || !reply.body().notices().isEmpty()) {
         newOutbox.revealEntries(reply.body().clinicianId());
-        newNotices = newNotices.removeEarlierCursor();
+        newNotices = newNotices.withCursor(reply.body().systemTime());
       }
       Instant deviceTime = hasPackages ? clock.instant() : latestDeviceTime;
       long lagMillis =
