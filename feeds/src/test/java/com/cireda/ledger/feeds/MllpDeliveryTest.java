@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +71,22 @@ class MllpDeliveryTest {
   }
 
   @Test
+  void aBacklogSurvivesAStop() throws Exception {
+    List<String> backlog =
+        IntStream.range(0, 100)
+            .mapToObj(index -> createMessage("result" + index, "NE|NE"))
+            .toList();
+    try (MllpServer server = startServer(new AtomicBoolean(false))) {
+      Socket socket = openConnection(server);
+      exchangeText(socket, toFrame(createMessage("first", "ER|NE")));
+      writeFrames(socket, backlog);
+    }
+
+    exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(ANSWERED));
+    assertThat(saved).containsSequence(backlog);
+  }
+
+  @Test
   void aWatermarkFollowsAMessageThatWasNotSaved() throws Exception {
     String result = createMessage("1", "ER|NE");
     String heartbeat = ANSWERED + "ZWM|20260305\r";
@@ -99,6 +117,26 @@ class MllpDeliveryTest {
     isAvailable.set(true);
     assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
     assertThat(saved).containsExactly(queued, rejected, heartbeat);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWatermarkFollowsTheBacklogOfAnotherConnection(boolean hasOwnWatermark) throws Exception {
+    String heartbeat = ANSWERED + "ZWM|20260305\r";
+    var expected = new ArrayList<String>();
+    for (int index = 0; index < 100; index++) {
+      expected.add(
+          createMessage("result" + index, "NE|NE")
+              + (hasOwnWatermark && index == 50 ? "ZWM|20260304\r" : ""));
+    }
+    MllpServer server = startServer(new AtomicBoolean(true));
+    try (Socket backlog = openConnection(server)) {
+      writeFrames(backlog, expected);
+    }
+
+    assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
+    expected.add(heartbeat);
+    assertThat(saved).isEqualTo(expected);
   }
 
   @Test
@@ -149,6 +187,11 @@ class MllpDeliveryTest {
     socket.setSoTimeout(60_000);
     resources.add(socket);
     return socket;
+  }
+
+  private static void writeFrames(Socket socket, List<String> messages) throws IOException {
+    String frames = messages.stream().map(MllpDeliveryTest::toFrame).collect(Collectors.joining());
+    socket.getOutputStream().write(frames.getBytes(UTF_8));
   }
 
   private static String exchangeText(Socket socket, String text) throws Exception {

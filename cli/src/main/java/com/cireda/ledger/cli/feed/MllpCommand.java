@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.TextLoader;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.Callable;
@@ -56,6 +57,7 @@ public final class MllpCommand implements Callable<Integer> {
                   frame ->
                       loader.commitFrame(
                           frame, counts -> counts.formatNotes().forEach(messages::println)))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
             spec.commandLine()
                 .getOut()
                 .println(
@@ -67,5 +69,13 @@ public final class MllpCommand implements Callable<Integer> {
           }
           return 0;
         });
+  }
+
+  private static void closeServer(MllpServer server) {
+    try {
+      server.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

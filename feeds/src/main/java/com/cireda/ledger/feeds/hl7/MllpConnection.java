@@ -7,6 +7,7 @@ import ca.uhn.hl7v2.llp.MinLLPWriter;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jdk.net.ExtendedSocketOptions;
@@ -18,16 +19,26 @@ final class MllpConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpConnection.class);
   private static final int KEEPALIVE_SECONDS = 30;
 
+  static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final Socket socket;
+  private final BacklogInputStream input;
+
+  /** Rises with each accepted connection. */
+  private final long sequence;
 
   /** Replies are written in the background, so a sender that reads none blocks no other. */
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
   private volatile long readStartNanos = System.nanoTime();
   private volatile boolean isClosable = true;
+  private volatile boolean isAcknowledging;
+  private volatile boolean isAwaitingBacklogs;
 
-  MllpConnection(Socket socket) {
+  MllpConnection(Socket socket, long sequence) throws IOException {
     this.socket = socket;
+    this.sequence = sequence;
+    input = new BacklogInputStream(socket.getInputStream());
   }
 
   /** Returns zero during a commit, and for a sender that would not resend after a close. */
@@ -35,16 +46,25 @@ final class MllpConnection {
     return isClosable ? Duration.ofNanos(System.nanoTime() - readStartNanos) : Duration.ZERO;
   }
 
-  void serveFrames(FrameCommitter committer) {
+  /** Whether frames that their sender may count as delivered have arrived and are not queued. */
+  boolean hasBacklog() {
+    return !isAcknowledging && input.hasBacklog();
+  }
+
+  void serveFrames(FrameCommitter committer, Collection<MllpConnection> connections) {
     try (socket) {
       socket.setKeepAlive(true);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
       socket.setTcpNoDelay(true);
-      var frames = new MllpFrames(socket.getInputStream());
+      var frames = new MllpFrames(input);
       for (String frame = frames.readFrame(); frame != null; frame = frames.readFrame()) {
         isClosable = false;
         boolean resends = new Acknowledgements(frame).isSuccessAnswered();
+        isAcknowledging = resends;
+        if (Hl7Reader.hasWatermark(frame)) {
+          awaitBacklogs(connections);
+        }
         // Such a sender repeats a frame that was interrupted, unless its size is the cause.
         if (!resends
             || !MllpFrames.isIncomplete(frame)
@@ -54,6 +74,7 @@ final class MllpConnection {
         if (resends) {
           getLastWrite().join();
         }
+        isAcknowledging = false;
         readStartNanos = System.nanoTime();
         isClosable = resends;
       }
@@ -62,6 +83,19 @@ final class MllpConnection {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  /**
+   * Lets no watermark pass another connection's backlog. Of two that wait, the earlier goes first.
+   */
+  private void awaitBacklogs(Collection<MllpConnection> connections) throws InterruptedException {
+    isAwaitingBacklogs = true;
+    for (MllpConnection other : List.copyOf(connections)) {
+      while (!(other.isAwaitingBacklogs && other.sequence >= sequence) && other.hasBacklog()) {
+        Thread.sleep(BACKLOG_POLL_INTERVAL);
+      }
+    }
+    isAwaitingBacklogs = false;
   }
 
   void close() throws IOException {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -21,6 +22,8 @@ public final class MllpServer implements AutoCloseable {
 
   /** After this time without a frame, a connection gives way to a new one. */
   private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
   /** Commits one frame. */
   public interface Handler {
@@ -49,13 +52,13 @@ public final class MllpServer implements AutoCloseable {
   /** Accepts connections until {@link #close}. */
   public void serveConnections() throws IOException {
     try {
-      while (true) {
-        var connection = new MllpConnection(serverSocket.accept());
+      for (long sequence = 0; ; sequence++) {
+        var connection = new MllpConnection(serverSocket.accept(), sequence);
         awaitCapacity();
         connections.add(connection);
         Thread.startVirtualThread(() -> {
           try {
-            connection.serveFrames(committer);
+            connection.serveFrames(committer, connections);
           } finally {
             connections.remove(connection);
           }
@@ -85,10 +88,18 @@ public final class MllpServer implements AutoCloseable {
     }
   }
 
+  /** First queues the frames that have arrived, whose senders may never resend them. */
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     serverSocket.close();
+    var stopwatch = Stopwatch.createStarted();
     for (MllpConnection connection : connections) {
+      while (connection.hasBacklog() && stopwatch.elapsed().compareTo(DRAIN_TIMEOUT) < 0) {
+        Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
+      }
+      if (connection.hasBacklog()) {
+        LOGGER.warn("A connection is closed with messages that are not queued");
+      }
       connection.close();
     }
     committer.close();
