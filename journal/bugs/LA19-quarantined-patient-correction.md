@@ -6,6 +6,8 @@
 
 **Cause:** An item named only the patients in its own content.
 
-**Fix:** An item also names up to four records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and every row that can move its record, if the record's id is readable. A claims source uses the entries that follow a claim to another patient. A number that several patients' reports or claims share is ignored.
+**Fix:** An item also names the records that it may correct, and the ledger adds their patients, at one lookup each. This covers FHIR resources, corrected HL7 results and every row that can move its record, if the record's id is readable. A claims source uses the entries that follow a claim to another patient. A number that several patients' reports or claims share is ignored.
 
-**Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`, `aCorrectionInAClaimsSourceNamesTheEarlierPatientToo`, `anAdjustedClaimOfSeveralLinesNamesTheEarlierPatientToo` and `aCorrectedFhirClaimNamesTheEarlierPatientToo`.
+A first fix named only four records. The limit is now 10,000 per item and 40,000 per batch, which is the earlier bound on a batch's lookups. An item that reaches it, or would add over 16 patients, holds the watermark.
+
+**Test:** `QuarantineItemTest.aCorrectionOfThePatientNamesTheEarlierPatientToo`, `aCorrectionOfManyRecordsFlagsTheEarlierPatients`, `aCorrectionInAClaimsSourceNamesTheEarlierPatientToo`, `anAdjustedClaimOfSeveralLinesNamesTheEarlierPatientToo` and `aCorrectedFhirClaimNamesTheEarlierPatientToo`.

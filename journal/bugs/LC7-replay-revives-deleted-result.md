@@ -6,8 +6,6 @@
 
 **Cause:** The fix of TA12 covers rows with a tie, but a resource and an undated deletion are also ordered only by arrival.
 
-**Fix:** The order of arrival that LC3 keeps also covers FHIR resources and deletions. An item is not replayed if a version was loaded after it and the two share neither a time nor a numeric `versionId`. The ledger cannot decide this, because a version that repeats the stored one leaves no trace there. Items of earlier releases have no recorded order, and replay as before. It costs one lookup per 1,000 resources that are undated or whose source has an open item.
+**Fix:** The order of arrival that LC3 keeps also covers FHIR resources and deletions. An item is not replayed if a version was loaded after it and the two share neither a time nor a numeric `versionId`. The ledger cannot decide this, because a version that repeats the stored one leaves no trace there. Items of earlier releases have no recorded order, so the rule of [LD2](LD2-unparsed-line-replayed.md) applies. It costs one lookup per 1,000 resources that are undated or whose source has an open item.
 
-**Test:** `ReplayOrderTest.aDeletedResultIsNotRevived`.
-
-Expected to fail: `ReplayOrderTest#anItemOfAnEarlierReleaseDoesNotEndTheOrderThatFollowedIt`.
+**Test:** `ReplayOrderTest.aDeletedResultIsNotRevived` and `anItemOfAnEarlierReleaseDoesNotEndTheOrderThatFollowedIt`.

@@ -259,6 +259,35 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/PatientIdList"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/patients/{patientId}/latest-revision:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+      - $ref: "#/components/parameters/patientId"
+    get:
+      operationId: getLatestRevision
+      summary: The stored revision that a late version of a record would replace
+      security: [token: [source]]
+      description: Covers the record under any patient, and this patient's parts of it, whose ids continue with `#` or `/`.
+      parameters:
+        - {name: recordId, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LatestRevision"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/patients/{patientId}/latest-update:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+      - $ref: "#/components/parameters/patientId"
+    get:
+      operationId: getLatestUpdate
+      summary: What orders the source's latest update of a patient
+      security: [token: [source]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/LatestUpdate"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/unlinked-patients:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1366,6 +1395,24 @@ components:
       required: [changed]
       properties:
         changed: {type: boolean}
+    LatestRevision:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      properties:
+        record:
+          description: Absent if no revision is stored.
+          type: object
+          required: [revision, retracted]
+          properties: {revision: {type: integer}, retracted: {type: boolean}}
+    LatestUpdate:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Read"}]
+      properties:
+        update:
+          description: Whether it had a `statedAt` and a `version`. Absent if the source sent no update.
+          type: object
+          required: [hasTime, hasVersion]
+          properties: {hasTime: {type: boolean}, hasVersion: {type: boolean}}
     PatientIdList:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}]
@@ -1794,9 +1841,9 @@ components:
             holds the source's watermark.
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
         corrects:
-          description: Records that the row may correct. Their patients are added to `patientIds`, if the item has any and a `content`. Not returned by reads.
+          description: Records that the row may correct; at most 40,000 in a batch. Their patients are added to `patientIds`, if the item has any and a `content`. More than 16 set `holdsWatermark`. Not returned by reads.
           type: array
-          maxItems: 4
+          maxItems: 10000
           items: {type: object, required: [recordId], properties: {recordId: {type: string}, namespace: {type: string}}}
         namespace: {type: string, description: "The issuer of the content's record ids, such as its FHIR server."}
         types: {type: array, maxItems: 10, items: {$ref: "#/components/schemas/FactType"}, description: "What the row may state. Default: by the source's kind."}

@@ -24,9 +24,17 @@ public record FeedRecord(
     return new FeedRecord(line, content.length(), () -> content, translator, false);
   }
 
-  /** Returns this record as one that is quarantined because {@code part} may be incomplete. */
+  /**
+   * Returns this record as one that is quarantined because {@code part} may be incomplete. The lost
+   * text may concern any patient, so its item also holds a later watermark.
+   */
   public FeedRecord markTruncated(String part) {
-    return withRefusal(part + " " + Translation.TRUNCATION_MARK);
+    return withTranslator(
+            translation -> {
+              translation.markUnknownPatients();
+              translator.accept(translation);
+            })
+        .withRefusal(part + " " + Translation.TRUNCATION_MARK);
   }
 
   /** Returns this record as one that only names its patients and is quarantined. */

@@ -247,6 +247,31 @@ class QuarantineItemTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1,2,false", "17,17,true"})
+  void aCorrectionOfManyRecordsFlagsTheEarlierPatients(
+      int storedCount, int expectedPatientCount, boolean holdsWatermark) throws IOException {
+    var originals = new StringBuilder();
+    var corrections = new StringBuilder("PID|1||@b");
+    for (int index = 40; index > 0; index--) {
+      String report = "\rOBR|1||o%d|1|||%s\rOBX|1|NM|33914-3^^LN||24||||||%s";
+      corrections.append(report.formatted(index, "unknown", "C"));
+      if (index <= storedCount) {
+        originals.append(
+            createMessage(
+                "ORU^R01", index, "PID|1||@a" + index + report.formatted(index, "20260305", "F")));
+      }
+    }
+    feed.importText("a.hl7", originals.toString()).requireSuccess();
+    feed.importText("b.hl7", createMessage("ORU^R01", 59, corrections.toString()));
+
+    assertThat(readItemField("patientIds"))
+        .hasSize(expectedPatientCount)
+        .contains("@b", "@a" + storedCount);
+    assertThat(feed.readQuarantine().getFirst().path("holdsWatermark").asBoolean())
+        .isEqualTo(holdsWatermark);
+  }
+
+  @ParameterizedTest
   @CsvSource({"A,F", "F,C"})
   void anAmendedResultOrACorrectedReportNamesTheEarlierPatientToo(
       String resultStatus, String reportStatus) throws IOException {

@@ -6,11 +6,15 @@ import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A replayed FHIR resource does not override a version that only its later arrival orders. */
 class ReplayOrderTest {
@@ -30,6 +34,17 @@ class ReplayOrderTest {
       "status": "final", "code": {"coding": [{"system": "http://loinc.org", "code": "33914-3"}]}, \
       "subject": {"reference": "Patient/@"}, "effectiveDateTime": "2026-03-05", "valueQuantity": {"value": %1$d}}
       """;
+  private static final String DELETION =
+      """
+      {"resourceType": "Bundle", "type": "transaction", "entry": [{"request": {"method": "DELETE", "url": "Observation/1"}}]}
+      """;
+  private static final String CLAIM =
+      """
+      {"resourceType": "Claim", "id": "1", "status": "%s", "use": "claim", "patient": {"reference": "Patient/@"}, \
+      "billablePeriod": {"start": "2026-03-05"}, "diagnosis": [{"sequence": 1, "diagnosisCodeableConcept": \
+      {"coding": [{"system": "http://hl7.org/fhir/sid/icd-10-cm", "code": "E11.9"}]}}]}
+      """;
+  private static final String DECEASED = PATIENT.formatted("\"deceasedDateTime\": \"2026-03-05\"");
   private static final String ALIVE = PATIENT.formatted("\"deceasedBoolean\": false");
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
@@ -39,10 +54,7 @@ class ReplayOrderTest {
   void aDeletedResultIsNotRevived() throws IOException {
     importValid(ALIVE);
     importInvalid(RESULT.formatted(6));
-    importValid(
-        """
-        {"resourceType": "Bundle", "type": "transaction", "entry": [{"request": {"method": "DELETE", "url": "Observation/1"}}]}
-        """);
+    importValid(DELETION);
     assertThat(replayItem(RESULT.formatted(6)).output()).contains("still open");
     assertThat(feed.readFacts("@")).isEmpty();
   }
@@ -58,11 +70,10 @@ class ReplayOrderTest {
 
   @Test
   void aReversedDeathIsNotSetAgain() throws IOException {
-    String deceased = PATIENT.formatted("\"deceasedDateTime\": \"2026-03-05\"");
     importValid(ALIVE);
-    importInvalid(deceased);
+    importInvalid(DECEASED);
     importValid(ALIVE);
-    assertThat(replayItem(deceased).output()).contains("still open");
+    assertThat(replayItem(DECEASED).output()).contains("still open");
     assertThat(feed.readJson("/v1/members/@").hasNonNull("deceasedAt")).isFalse();
   }
 
@@ -93,13 +104,8 @@ class ReplayOrderTest {
   }
 
   @Test
-  @KnownIssue("LC7")
   void anItemOfAnEarlierReleaseDoesNotEndTheOrderThatFollowedIt() throws IOException {
-    var item =
-        new QuarantineItem(
-            "earlier", "a.ndjson", 1, "unreadable", "fhir", ORDER.formatted("stopped"));
-    new FeedClient(feed.transport, feed.sourceId, feed.createSource("clinic"))
-        .sendBatch(new ObservationBatch(List.of(), null, List.of(item), null));
+    sendUnrecordedItem("clinic");
     importValid(ORDER.formatted("active"));
     var expected = feed.readFacts("@");
     replayItem(ORDER.formatted("stopped"));
@@ -122,7 +128,6 @@ class ReplayOrderTest {
   }
 
   @Test
-  @KnownIssue("LD2")
   void aLineWithASyntaxErrorDoesNotEndTheOrderThatFollowedIt() throws IOException {
     feed.importText(
         "a.ndjson", ALIVE + ORDER.formatted("stopped").replace("\"order\",", "\"order\""));
@@ -130,6 +135,87 @@ class ReplayOrderTest {
     var expected = feed.readFacts("@");
     replayItem(ORDER.formatted("stopped"));
     assertThat(feed.readFacts("@")).isEqualTo(expected);
+  }
+
+  static Stream<Arguments> listUnorderedVersions() {
+    return Stream.of(
+        Arguments.of("clinic", DELETION, RESULT.formatted(7)),
+        Arguments.of("clinic", RESULT.formatted(6) + DELETION, RESULT.formatted(7)),
+        Arguments.of("clinic", RESULT.formatted(6), DELETION),
+        Arguments.of("clinic", ALIVE, DECEASED),
+        Arguments.of(
+            "clinic", ORDER.formatted("active").replace("@", "@b"), ORDER.formatted("stopped")),
+        Arguments.of(
+            "clinic",
+            formatBundle("east", RESULT.formatted(6).replace("@", "@b"))
+                + formatBundle("west", RESULT.formatted(6).replaceFirst("\"meta\": \\{.*?},", "")),
+            formatBundle("west", RESULT.formatted(7))),
+        Arguments.of("claims", CLAIM.formatted("active"), CLAIM.formatted("cancelled")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listUnorderedVersions")
+  void anUnrecordedItemDoesNotOverrideAnUnorderedVersion(
+      String kind, String stored, String replayed) throws IOException {
+    sendUnrecordedItem(kind);
+    importValid(stored);
+    assertThat(replayItem(replayed).output()).contains("another version");
+  }
+
+  static Stream<Arguments> listOrderedVersions() {
+    UnaryOperator<String> addCounter =
+        resource -> resource.replace("\"id\":", "\"meta\": {\"versionId\": \"%d\"}, \"id\":");
+    return Stream.of(
+        Arguments.of(ALIVE, ORDER.formatted("stopped")),
+        Arguments.of(ORDER.formatted("active"), DECEASED),
+        Arguments.of(
+            ORDER.formatted("active").replace("\"1\"", "\"12\""), ORDER.formatted("stopped")),
+        Arguments.of(RESULT.formatted(6), RESULT.formatted(7)),
+        Arguments.of(addCounter.apply(ALIVE).formatted(1), addCounter.apply(DECEASED).formatted(2)),
+        Arguments.of(
+            addCounter.apply(ORDER.formatted("active")).formatted(1),
+            addCounter.apply(ORDER.formatted("stopped")).formatted(2)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listOrderedVersions")
+  void anUnrecordedItemIsReplayedIfNoUnorderedVersionIsStored(String stored, String replayed)
+      throws IOException {
+    sendUnrecordedItem("clinic");
+    importValid(stored);
+    replayItem(replayed).requireSuccess();
+    assertThat(feed.readQuarantine()).isEmpty();
+  }
+
+  @Test
+  void anItemDoesNotOverrideAnUnrecordedOneThatWasReplayedFirst() throws IOException {
+    importInvalid(ORDER.formatted("stopped"));
+    feed.importText("later.ndjson", "{\n");
+    feed.runCommand(
+            "quarantine replay",
+            "--enroll",
+            "--file",
+            feed.writeFile("later.json", ORDER.formatted("active")),
+            feed.readQuarantine().stream()
+                .filter(item -> item.required("file").asText().endsWith("later.ndjson"))
+                .findAny()
+                .orElseThrow()
+                .required("quarantineId")
+                .asText())
+        .requireSuccess();
+    assertThat(replayItem(ORDER.formatted("stopped")).output()).contains("another version");
+  }
+
+  private static String formatBundle(String server, String result) {
+    return "{\"resourceType\": \"Bundle\", \"entry\": [{\"fullUrl\": \"https://%s.example/Observation/1\", \"resource\": %s}]}\n"
+        .formatted(server, result.strip());
+  }
+
+  /** Opens an item without a recorded arrival, as an earlier release did. */
+  private void sendUnrecordedItem(String kind) {
+    var item = new QuarantineItem("earlier", "a.ndjson", 1, "unreadable", "fhir", "{");
+    new FeedClient(feed.transport, feed.sourceId, feed.createSource(kind))
+        .sendBatch(new ObservationBatch(List.of(), null, List.of(item), null));
   }
 
   private void importValid(String resource) throws IOException {

@@ -13,28 +13,69 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** An import without a watermark loads a file that has no final line break. */
 class UnterminatedFileTest {
   private static final String ROWS =
       "patientId,recordId,type,system,code,validFrom,value\n@,1,lab,LOINC,33914-3,2026-03-05,105\n";
+  private static final String ORDER =
+      createMessage("RDE^O11", 1, "PID|1||@\rORC|NW|712\rRXE||860975^^RXNORM");
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
   static Stream<Arguments> listFiles() {
-    String order = createMessage("RDE^O11", 1, "PID|1||@\rORC|NW|712\rRXE||860975^^RXNORM");
     return Stream.of(
         Arguments.of("csv", ROWS),
-        Arguments.of("hl7", order + createMessage("RDE^O11", 2, "PID|1||@\rORC|CA|7125")),
-        Arguments.of("hl7", order + createMessage("ADT^A40", 2, "PID|1||@a\rMRG|@5")));
+        // The cut leaves IAM-5, which is not read, and removes the action code.
+        Arguments.of("hl7", createMessage("ADT^A60", 2, "PID|1||@\rIAM|1|DA|7980^^RXNORM|||D")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RDE^O11,'PID|1||@\rORC|CA|7125'", "ADT^A40,'PID|1||@a\rMRG|@5'"})
+  void aMessageThatEndsInAValueThatIsReadIsQuarantined(String type, String segments)
+      throws IOException {
+    String text = ORDER + createMessage(type, 2, segments);
+    assertThat(feed.importText("a.hl7", text.substring(0, text.length() - 2)).exitCode())
+        .isEqualTo(1);
+
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("may be truncated");
+    assertThat(feed.readFacts("@")).singleElement().matches(order -> !order.has("validTo"));
+    assertThat(feed.readJson("/v1/sources/@/patients/@/merged-ids").required("patientIds"))
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hl7,false", "hl7,true", "csv,true"})
+  void aHeartbeatDoesNotPassATruncatedRecord(String extension, boolean statesWatermark)
+      throws IOException {
+    String watermark = "--watermark=2026-03-06T00:00:00Z";
+    String text =
+        extension.equals("csv")
+            ? ROWS
+            : ORDER + createMessage("RDE^O11", 2, "PID|1||@\rORC|CA|7125");
+    feed.runCommand(
+        "import",
+        statesWatermark ? watermark : "--enroll",
+        feed.writeFile("a." + extension, text.substring(0, text.length() - 2)));
+    feed.runCommand("import", watermark).requireSuccess();
+    assertThat(feed.readWatermark()).isEqualTo("none");
+
+    feed.runCommand("import", feed.writeFile("a." + extension, text)).requireSuccess();
+    feed.runCommand(
+            "quarantine resolve",
+            "--reason=imported again",
+            feed.readQuarantine().getFirst().required("quarantineId").asText())
+        .requireSuccess();
+    assertThat(feed.readWatermark()).startsWith("2026-03-06");
   }
 
   @ParameterizedTest
   @MethodSource("listFiles")
   void theCompleteFileFlagsThePatientOfATruncatedRecord(String extension, String text)
       throws IOException {
-    feed.importText("part." + extension, text.substring(0, text.length() - 2)).requireSuccess();
+    feed.importText("part." + extension, text.substring(0, text.length() - 3)).requireSuccess();
     Path complete = feed.writeFile("complete." + extension, text);
 
     assertThat(

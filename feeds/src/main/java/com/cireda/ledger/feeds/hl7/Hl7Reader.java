@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.hl7;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.Translation;
 import com.google.common.base.CharMatcher;
@@ -17,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits text into messages at each MSH. Segments may end in CR, LF or CRLF. */
@@ -38,7 +40,7 @@ public final class Hl7Reader implements FeedReader {
 
   private final MessageTranslator translator;
   private final boolean undecoded;
-  private final boolean mayBeTruncated;
+  private final TextEnd end;
 
   /**
    * Creates a reader for a source in {@code zone}.
@@ -47,12 +49,11 @@ public final class Hl7Reader implements FeedReader {
    *     decoded as its MSH-18 declares
    */
   public Hl7Reader(@Nullable ZoneId zone, boolean undecoded) {
-    this(zone, undecoded, false);
+    this(zone, undecoded, TextEnd.COMPLETE);
   }
 
-  /** With {@code mayBeTruncated}, the last segment of the text is not trusted. */
-  public Hl7Reader(@Nullable ZoneId zone, boolean undecoded, boolean mayBeTruncated) {
-    this.mayBeTruncated = mayBeTruncated;
+  public Hl7Reader(@Nullable ZoneId zone, boolean undecoded, TextEnd end) {
+    this.end = end;
     translator = new MessageTranslator(zone);
     this.undecoded = undecoded;
   }
@@ -142,7 +143,14 @@ public final class Hl7Reader implements FeedReader {
       throw new IOException("the file is empty");
     }
     boolean suspect =
-        mayBeTruncated && !message.isEmpty() && dependsOnLastSegment(message.toString());
+        !message.isEmpty()
+            && switch (end) {
+              case COMPLETE -> false;
+              case UNTERMINATED -> dependsOnLastValue(message.toString());
+              case UNTRUSTED ->
+                  dependsOnLastSegment(message.toString())
+                      || dependsOnLastValue(message.toString());
+            };
     emitMessage(
         firstLine,
         message,
@@ -156,14 +164,27 @@ public final class Hl7Reader implements FeedReader {
     if (start == 0) {
       return true;
     }
-    Translation whole = createRecord(1, message).translate();
-    Translation head = createRecord(1, message.substring(0, start)).translate();
-    return !whole.getErrors().isEmpty()
-        || !whole.getObservations().equals(head.getObservations())
-        || !whole.getInstructions().stream()
-            .filter(instruction -> !(instruction instanceof Instruction.Watermark))
-            .toList()
-            .equals(head.getInstructions());
+    return mayDiffer(message, message.substring(0, start));
+  }
+
+  /** Whether the value in which {@code message} ends is read, so that a longer one would differ. */
+  private boolean dependsOnLastValue(String message) {
+    return mayDiffer(message, message.substring(0, message.length() - 1) + "1\r");
+  }
+
+  private boolean mayDiffer(String message, String alternative) {
+    Translation translation = createRecord(1, message).translate();
+    return !translation.getErrors().isEmpty()
+        || !listEffects(translation).equals(listEffects(createRecord(1, alternative).translate()));
+  }
+
+  /** A watermark is left out, because an unterminated file never sets one. */
+  private static List<Object> listEffects(Translation translation) {
+    return Stream.<Object>concat(
+            translation.getObservations().stream(),
+            translation.getInstructions().stream()
+                .filter(instruction -> !(instruction instanceof Instruction.Watermark)))
+        .toList();
   }
 
   /** Joining a file without a final line break to another puts a header inside a line. */

@@ -3,9 +3,11 @@ package com.cireda.ledger.feeds.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.client.api.Json;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.RecordVersion;
+import com.cireda.ledger.feeds.fhir.StoredVersions;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
@@ -18,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,38 +103,69 @@ final class ArrivalOrder {
     sizeBytes = 0;
   }
 
-  /** Whether {@code replayed} would override a row that was loaded after {@code item} arrived. */
+  /**
+   * Whether {@code replayed} may override a version that was loaded after {@code item} arrived. If
+   * that arrival was not recorded under the resource, any stored version may have followed it.
+   */
   boolean isOutdated(QuarantineItem item, LoadItem replayed) {
     RecordVersion version = replayed.translation().getVersion();
     if (version == null || replayed.format() != Format.FHIR) {
       return false;
     }
-    String id = computeTargetId(version);
-    String digest = LoadItem.computeDigest(String.valueOf(item.content()));
-    return readHistories(List.of(id)).getOrDefault(id, History.EMPTY).arrivals().reversed().stream()
-        .takeWhile(arrival -> !arrival.id().startsWith(digest))
-        .anyMatch(later -> later.loaded() && later.version().dependsOnArrival(version));
+    List<Arrival> arrivals = readHistory(version).arrivals();
+    int laterIndex = arrivals.size();
+    while (laterIndex > 0 && !isArrivalOf(item, arrivals.get(laterIndex - 1))) {
+      laterIndex--;
+    }
+    return Stream.concat(
+            arrivals.stream().skip(laterIndex).filter(Arrival::loaded).map(Arrival::version),
+            laterIndex == 0 ? streamStoredVersions(replayed, version) : Stream.empty())
+        .anyMatch(version::dependsOnArrival);
   }
 
-  /** Marks the arrival of {@code item} as loaded, so that no earlier item overrides it. */
+  private Stream<RecordVersion> streamStoredVersions(LoadItem item, RecordVersion version) {
+    var stored = new StoredVersions(session.sourceApi(), session.sourceId());
+    return Stream.concat(
+            item.translation().listPatientIds().stream(),
+            item.translation().getObservations().stream().map(Observation::patientId))
+        .distinct()
+        .flatMap(patientId -> stored.streamVersions(patientId, version));
+  }
+
+  /**
+   * Marks the arrival of {@code item} as loaded, so that no earlier item overrides it. One that was
+   * not recorded may be the latest.
+   */
   void recordReplay(QuarantineItem item, LoadItem replayed) {
     RecordVersion version = replayed.translation().getVersion();
     if (version == null || replayed.format() != Format.FHIR) {
       return;
     }
-    String digest = LoadItem.computeDigest(String.valueOf(item.content()));
-    readHistories(List.of(computeTargetId(version)))
-        .forEach((id, history) -> {
-          var arrivals = new ArrayList<>(history.arrivals());
-          int index =
-              Iterables.indexOf(
-                  arrivals, arrival -> !arrival.loaded() && arrival.id().startsWith(digest));
-          if (index >= 0) {
-            arrivals.set(index, new Arrival(arrivals.get(index).id(), version, true));
-            dependencies.saveDependencies(
-                List.of(encodeHistory(id, new History(arrivals, history.fileIds()))));
-          }
-        });
+    History history = readHistory(version);
+    if (history.arrivals().isEmpty()) {
+      return;
+    }
+    var arrivals = new ArrayList<>(history.arrivals());
+    int index =
+        Iterables.indexOf(arrivals, arrival -> !arrival.loaded() && isArrivalOf(item, arrival));
+    if (index >= 0) {
+      arrivals.set(index, new Arrival(arrivals.get(index).id(), version, true));
+    } else {
+      arrivals.add(new Arrival("replay-" + item.quarantineId(), version, true));
+    }
+    dependencies.saveDependencies(
+        List.of(
+            encodeHistory(
+                computeTargetId(version), new History(selectLatest(arrivals), history.fileIds()))));
+  }
+
+  private static boolean isArrivalOf(QuarantineItem item, Arrival arrival) {
+    return arrival.id().startsWith(LoadItem.computeDigest(String.valueOf(item.content())));
+  }
+
+  private History readHistory(RecordVersion version) {
+    String id = computeTargetId(version);
+    return readHistories(List.of(id)).getOrDefault(id, History.EMPTY);
   }
 
   private static DependencyClient.Dependency encodeHistory(String id, History history) {

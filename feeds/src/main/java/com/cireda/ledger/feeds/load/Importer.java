@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.load;
 
+import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
@@ -179,7 +180,7 @@ public final class Importer {
   private void previewPatients(InputFile file, References references) {
     try (BufferedReader text = TextFiles.openText(file.path(), options.getCharset(file.format()))) {
       options
-          .createReader(file, session, references, false)
+          .createReader(file, session, references, TextEnd.COMPLETE)
           .readPatients(
               text,
               record ->
@@ -195,8 +196,10 @@ public final class Importer {
     Charset charset = options.getCharset(file.format());
     // What a writer appends from now on may end inside a record, so it is not read.
     long fileSize = Files.size(file.path());
-    boolean unterminated = file.isUnterminated(charset, fileSize);
-    boolean mayBeTruncated = unterminated && (setsWatermark || hasWatermarkSegment.get());
+    TextEnd end = TextEnd.COMPLETE;
+    if (file.isUnterminated(charset, fileSize)) {
+      end = setsWatermark || hasWatermarkSegment.get() ? TextEnd.UNTRUSTED : TextEnd.UNTERMINATED;
+    }
     fileRecordCount = 0;
     fileErrorCount = 0;
     lastItem = null;
@@ -213,19 +216,18 @@ public final class Importer {
                     recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
                   }
                 })) {
-      options
-          .createReader(file, session, references, mayBeTruncated)
-          .readRecords(text, queue::addRecord);
+      options.createReader(file, session, references, end).readRecords(text, queue::addRecord);
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
       throw new IOException("the file is empty");
     }
-    if (unterminated) {
+    if (end != TextEnd.COMPLETE) {
       String problem = "the last line has no line break, so the file may be truncated";
-      if (mayBeTruncated) {
+      if (end == TextEnd.UNTRUSTED) {
         throw new IOException(
-            problem + "; if it is complete, add one or send --watermark without files");
+            problem
+                + "; if it is complete, add one, import it again and resolve its last record's item");
       }
       messages.println(name + ": warning: " + problem);
       if (lastItem != null && file.format() != Format.FHIR) {

@@ -34,7 +34,7 @@ record LoadItem(
   private static final int PATIENT_COUNT_MAX = 10_000;
   private static final int PATIENT_ID_BYTES_MAX = 128;
   private static final int RECORD_ID_BYTES_MAX = 256;
-  private static final int CORRECTED_COUNT_MAX = 4;
+  private static final int CORRECTED_COUNT_MAX = 10_000;
 
   /** At three bytes a character, this is within the cluster's limit of 1 MiB. */
   private static final int CONTENT_LENGTH_MAX = 340_000;
@@ -66,9 +66,12 @@ record LoadItem(
     List<String> namedIds = translation.listPatientIds();
     List<String> patientIds = selectValidIds(namedIds);
     boolean namesPatients = !patientIds.isEmpty();
-    boolean isPartial = translation.hasUnknownPatients() || patientIds.size() < namedIds.size();
-    Observation.Namespace namespace = translation.getNamespace();
     List<QuarantineItem.CorrectedRecord> corrected = listCorrectedRecords();
+    boolean isPartial =
+        translation.hasUnknownPatients()
+            || patientIds.size() < namedIds.size()
+            || corrected.size() == CORRECTED_COUNT_MAX;
+    Observation.Namespace namespace = translation.getNamespace();
     // A truncated record could be replayed as a different one, so it is archived instead.
     return new QuarantineItem(
         assignedId != null ? assignedId : computeDigest(content),

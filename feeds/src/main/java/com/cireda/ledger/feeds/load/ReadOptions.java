@@ -1,6 +1,7 @@
 package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.feeds.FeedReader;
+import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
@@ -39,13 +40,12 @@ public record ReadOptions(
   }
 
   FeedReader createReader(
-      InputFile file, SourceSession session, References references, boolean mayBeTruncated) {
-    return new ClockedReader(
-        createFormatReader(file, session, references, mayBeTruncated), session.clock());
+      InputFile file, SourceSession session, References references, TextEnd end) {
+    return new ClockedReader(createFormatReader(file, session, references, end), session.clock());
   }
 
   private FeedReader createFormatReader(
-      InputFile file, SourceSession session, References references, boolean mayBeTruncated) {
+      InputFile file, SourceSession session, References references, TextEnd end) {
     BulkManifest manifest = file.manifest();
     return switch (file.format()) {
       case FHIR ->
@@ -56,10 +56,10 @@ public record ReadOptions(
               file.lineDelimited(),
               session.isClaims(),
               manifest == null ? null : manifest.transactionTime());
-      case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null, mayBeTruncated);
+      case HL7V2 -> new Hl7Reader(session.getZone(), encoding == null, end);
       case CSV ->
           new DelimitedReader(
-              mapping, dateFormat, session.getZone(), session.isClaims(), mayBeTruncated);
+              mapping, dateFormat, session.getZone(), session.isClaims(), end == TextEnd.UNTRUSTED);
     };
   }
 }

@@ -9,6 +9,7 @@ import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.FeedRecord;
+import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.Translation;
 import com.cireda.ledger.feeds.fhir.FhirReader;
@@ -132,9 +133,16 @@ public final class TextLoader {
       return errors;
     }
     var arrivalOrder = new ArrivalOrder(session, true);
-    if (items.stream().anyMatch(read -> arrivalOrder.isOutdated(item, read))) {
-      return List.of(
-          "another version was loaded after this one arrived, and neither meta.lastUpdated nor versionId orders them; import the current version if it differs, then resolve the item");
+    try {
+      if (items.stream().anyMatch(read -> arrivalOrder.isOutdated(item, read))) {
+        return List.of(
+            "another version may have been loaded after this one arrived, and neither meta.lastUpdated nor versionId orders them; import the current version if it differs, then resolve the item");
+      }
+    } catch (ApiException e) {
+      if (!SourceSession.isRefusal(e)) {
+        throw e;
+      }
+      return List.of("the stored version cannot be read: " + e.getMessage());
     }
     items.replaceAll(read -> markReplayed(read, item.quarantineId()));
     List<QuarantineItem> quarantined = commitItems(items, new LoadCounts());
@@ -216,7 +224,7 @@ public final class TextLoader {
             new ImportPlan.InputFile(Path.of(""), format, false, null),
             session,
             new References().addBaseUrl(namespace),
-            false)
+            TextEnd.COMPLETE)
         .readRecords(
             TextFiles.openText(
                 new ByteArrayInputStream(content), contentOptions.getCharset(format)),

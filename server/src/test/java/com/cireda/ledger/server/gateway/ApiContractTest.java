@@ -298,6 +298,20 @@ class ApiContractTest {
                 .getText("/patientIds/0"))
         .isEqualTo("duplicate");
     assertThat(node.get("/v1/identity/duplicates", ADMIN).json().get("duplicates")).isEmpty();
+    assertThat(
+            node.get(
+                    source + "/patients/duplicate/latest-revision?recordId=waiting",
+                    patient.labToken)
+                .getText("/record/revision"))
+        .isEqualTo("1");
+    node.post(
+        source + "/patients",
+        patient.labToken,
+        "{'patients': [{'patientId': 'updated', 'purpose': 'update', 'version': 2}]}");
+    assertThat(
+            node.get(source + "/patients/updated/latest-update", patient.labToken)
+                .getText("/update/hasVersion"))
+        .isEqualTo("true");
   }
 
   private void checkRules() {

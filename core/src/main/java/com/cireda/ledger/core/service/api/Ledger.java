@@ -15,6 +15,7 @@ import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
+import com.cireda.ledger.core.service.records.LatestVersionService;
 import com.cireda.ledger.core.service.records.RecordDirectory;
 import com.cireda.ledger.core.service.rules.RuleService;
 import com.cireda.ledger.core.service.rules.TerminologyService;
@@ -29,6 +30,7 @@ public final class Ledger {
   private final SyncService sync;
   private final IngestionService ingestion;
   private final DependencyService dependencies;
+  private final LatestVersionService latestVersions;
   private final SetupService setup;
   private final AccessService access;
   private final IdentityService identity;
@@ -44,6 +46,7 @@ public final class Ledger {
     sync = new SyncService(cluster, transactions);
     ingestion = new IngestionService(cluster, transactions);
     dependencies = new DependencyService(transactions);
+    latestVersions = new LatestVersionService(transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
     identity = new IdentityService(transactions);
@@ -118,6 +121,10 @@ public final class Ledger {
 
   public IngestionService getIngestion() {
     return ingestion;
+  }
+
+  public LatestVersionService getLatestVersions() {
+    return latestVersions;
   }
 
   public DependencyService getDependencies() {

@@ -9,6 +9,8 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A quarantined correction may move its record, so it also concerns the record's patients. */
@@ -34,16 +36,20 @@ public final class CorrectedRecords {
       QuarantineItem item, RecordEntries entries, boolean isClaims) {
     QuarantineItem.Builder result = item.toBuilder().clearCorrects();
     if (item.getPatientIdsCount() > 0 && !item.getContent().isEmpty()) {
-      item.getCorrectsList().stream()
-          .flatMap(record ->
-              isClaims
-                  ? streamClaimKeys(record)
-                      .flatMap(key -> streamClaimPatients(item, entries.getEntry(key)))
-                  : streamHolders(record, entries.getEntry(record.getRecordId())))
-          .distinct()
-          .limit(RecordLimits.MAX_PATIENT_COUNT)
-          .filter(patientId -> !item.getPatientIdsList().contains(patientId))
-          .forEach(result::addPatientIds);
+      List<String> addedIds =
+          item.getCorrectsList().stream()
+              .flatMap(record ->
+                  isClaims
+                      ? streamClaimKeys(record)
+                          .flatMap(key -> streamClaimPatients(item, entries.getEntry(key)))
+                      : streamHolders(record, entries.getEntry(record.getRecordId())))
+              .distinct()
+              .filter(Predicate.not(Set.copyOf(item.getPatientIdsList())::contains))
+              .toList();
+      addedIds.stream().limit(RecordLimits.MAX_PATIENT_COUNT).forEach(result::addPatientIds);
+      if (addedIds.size() > RecordLimits.MAX_PATIENT_COUNT) {
+        result.setHoldsWatermark(true);
+      }
     }
     return result.build();
   }

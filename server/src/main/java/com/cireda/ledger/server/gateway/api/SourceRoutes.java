@@ -6,6 +6,7 @@ import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.auth.Access;
@@ -34,6 +35,14 @@ public final class SourceRoutes {
     String source = "/v1/sources/{sourceId}";
     return List.of(
         Route.postBatch(source + "/observations", Access.of(Role.SOURCE), this::ingestBatch),
+        Route.get(
+            source + "/patients/{patientId}/latest-revision",
+            Access.of(Role.SOURCE),
+            this::getLatestRevision),
+        Route.get(
+            source + "/patients/{patientId}/latest-update",
+            Access.of(Role.SOURCE),
+            this::getLatestUpdate),
         Route.get("/v1/sources", Access.ANY_USER, this::listSources),
         Route.get(
             source,
@@ -77,6 +86,46 @@ public final class SourceRoutes {
                 (_, item) -> {
                   json.put("quarantineId", item.getQuarantineId());
                   json.put("cause", item.getCause());
+                });
+          }
+        });
+  }
+
+  private Reply getLatestRevision(Request request) {
+    var record =
+        new RecordKey(
+            request.getPathIdentifier("sourceId"),
+            request.getPathIdentifier("patientId"),
+            request.getQuery("recordId", Texts::checkNote));
+    return Replies.ofRead(
+        ledger.getLatestVersions().findLatestRevision(request.getCaller(), record),
+        (json, latest) -> {
+          if (latest.isPresent()) {
+            json.putObject(
+                "record",
+                fields -> {
+                  fields.put("revision", latest.get().revision());
+                  fields.put("retracted", latest.get().isRetracted());
+                });
+          }
+        });
+  }
+
+  private Reply getLatestUpdate(Request request) {
+    return Replies.ofRead(
+        ledger
+            .getLatestVersions()
+            .findLatestUpdate(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                request.getPathIdentifier("patientId")),
+        (json, latest) -> {
+          if (latest.isPresent()) {
+            json.putObject(
+                "update",
+                fields -> {
+                  fields.put("hasTime", latest.get().hasTime());
+                  fields.put("hasVersion", latest.get().hasVersion());
                 });
           }
         });

@@ -24,7 +24,7 @@ public final class ObservationJson {
   public static final int MAX_ROW_COUNT = 10_000;
   private static final int MAX_CONTENT_BYTES = 1 << 20;
   private static final int MAX_QUARANTINED_PATIENT_COUNT = 80_000;
-  private static final int MAX_CORRECTED_COUNT = 4;
+  private static final int MAX_CORRECTED_COUNT = 40_000;
 
   private ObservationJson() {}
 
@@ -74,6 +74,11 @@ public final class ObservationJson {
       reader.failField(
           "quarantine",
           "must have at most " + MAX_QUARANTINED_PATIENT_COUNT + " patientIds in all");
+    }
+    if (quarantined.stream().mapToInt(QuarantineItem::getCorrectsCount).sum()
+        > MAX_CORRECTED_COUNT) {
+      reader.failField(
+          "quarantine", "must have at most " + MAX_CORRECTED_COUNT + " corrects in all");
     }
     return new IngestionService.Batch(
         sourceId, facts, watermark, quarantined, resolvedIds, archived, checks);
@@ -142,8 +147,7 @@ public final class ObservationJson {
         case "format" -> item.setFormat(Texts.checkLabel(reader.getString()));
         case "patientIds" -> readPatientIds(reader, item::addPatientIds);
         case "corrects" ->
-            reader.readArray(
-                MAX_CORRECTED_COUNT, () -> readCorrected(reader, item.addCorrectsBuilder()));
+            reader.readArray(MAX_ROW_COUNT, () -> readCorrected(reader, item.addCorrectsBuilder()));
         case "holdsWatermark" -> item.setHoldsWatermark(reader.getBoolean());
         case "namespace" -> item.setNamespace(Texts.checkLabel(reader.getString()));
         case "types" ->

@@ -1,0 +1,86 @@
+package com.cireda.ledger.core.service.records;
+
+import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.view.AsOf;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
+
+/** Tells a source what orders the stored version that a late one would replace. */
+public final class LatestVersionService {
+  /**
+   * The stored versions of a record.
+   *
+   * @param revision the highest of the record and its parts
+   * @param isRetracted whether the record's own highest revision withdraws it
+   */
+  public record LatestRevision(long revision, boolean isRetracted) {}
+
+  /** Whether a patient's latest update had a {@code statedAt} and a {@code version}. */
+  public record LatestUpdate(boolean hasTime, boolean hasVersion) {}
+
+  private static final List<String> PART_SEPARATORS = List.of("#", "/");
+
+  private final Transactions transactions;
+
+  public LatestVersionService(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  public AsOf<Optional<LatestRevision>> findLatestRevision(Principal principal, RecordKey record) {
+    Snapshot snapshot = beginRead(principal, record.sourceId(), record.patientId());
+    var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
+    entries.loadEntries(List.of(record.recordId()));
+    var own = new ArrayList<>(entries.readRevisions(List.of(record.recordId())));
+    // The directory of a claims source lacks most records.
+    own.addAll(entries.readRecords(List.of(record)));
+    Stream<Fact> parts =
+        PART_SEPARATORS.stream()
+            .map(separator ->
+                new RecordKey(record.sourceId(), record.patientId(), record.recordId() + separator))
+            .flatMap(prefix -> entries.readPrefix(prefix).stream());
+    boolean isRetracted =
+        own.stream()
+            .max(
+                Comparator.comparingLong(Fact::getRevision).thenComparing(RecordContents::isActive))
+            .filter(latest -> !RecordContents.isActive(latest))
+            .isPresent();
+    return new AsOf<>(
+        snapshot.asOf(),
+        Stream.concat(own.stream(), parts)
+            .map(Fact::getRevision)
+            .max(Comparator.naturalOrder())
+            .map(revision -> new LatestRevision(revision, isRetracted)));
+  }
+
+  public AsOf<Optional<LatestUpdate>> findLatestUpdate(
+      Principal principal, String sourceId, String patientId) {
+    Snapshot snapshot = beginRead(principal, sourceId, patientId);
+    SourcePatient known =
+        snapshot.catalog().getDirectory().getSourcePatients().get(sourceId, patientId);
+    // The times 0 and 1 stand for no update and an undated one.
+    boolean hasTime = known.hasOrder() ? known.getOrder().getDated() : known.getUpdatedAt() > 1;
+    return new AsOf<>(
+        snapshot.asOf(),
+        known.getUpdatedAt() == 0
+            ? Optional.empty()
+            : Optional.of(new LatestUpdate(hasTime, known.getOrder().getVersion() != 0)));
+  }
+
+  private Snapshot beginRead(Principal principal, String sourceId, String patientId) {
+    Snapshot snapshot = transactions.beginRead(principal, OptionalLong.empty());
+    snapshot.getSource(sourceId);
+    transactions.auditMembers(
+        principal, "readLatestVersion", Stream.of(snapshot.getHolder(sourceId, patientId)));
+    return snapshot;
+  }
+}
