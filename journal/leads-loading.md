@@ -31,6 +31,9 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | Concurrent backups on one node share a directory | Three at once, on three nodes | They run one after another, and each restores. |
 | A removed node in `initialVoters` hinders a node with an empty disk | Three voters, one replaced | The restarted node's list no longer has it, and the node rebuilds. |
 | A revoked admin vouches for a waiting voter | One voter dead, one killed and restarted | It gets 503, and the voter waits until `adminToken` vouches. |
+| The same on a voter that has not restarted | Reading | The token is checked as for any request, which a node without a quorum refuses (K52). |
+| E1 with flushed stores | Its script, after a graceful stop of three nodes | Each node retries its read, and no fact or action is lost. |
+| Bulk Data manifests were only read | Scripts | Bugs E11, K26 and TA7 |
 | A Medication corrected in a later import; an en dash in a code | Tests | Bugs X1 and `R-lead-en-dash-in-code` |
 
 ## Files as people save them

@@ -11,6 +11,8 @@
 | The deletion of an allergy of 0.1.0 with a third triplet | Finds it (`TwoUpgradesImportTest`). |
 | A `reassigned` row redelivered during a wrong merge | Withdraws the other patient's record and opens an item (`RecordFilingTest.aMergeAloneWithdrawsNoRecordSilently`). |
 | After a retraction, the first restatement to arrive gives an allergy its start | By reading, it does. Both starts are in the past, so no bundled rule differs. Not changed. |
+| An update by IAM-7 of an allergy of 0.2.0; a merge after both versions of a claim | OB17, LC6 |
+| A rejected claim that closes another care gap | By reading, X4's fix covers it: a rejected claim of any type states nothing. |
 | Files as people save them | Of 71 variants of a CSV file, 38 gave the same facts, 31 a message with the cause, and 2 differed on purpose. |
 | Random histories across both upgrades | See below. |
 
@@ -37,11 +39,29 @@ Imported with `--enroll` and `--watermark`, beside a current source of every kin
 |---|---|---|---|---|---|
 | FHIR bundles | 1,414 | 0 | 0 | 1 of 3 | 1 of 3 |
 | FHIR Bulk Data | 2,485 | 0 | 0 | 0 of 13 | 0 of 13 |
-| HL7 v2 | 18 | 4 | 8 | 0 of 8 | 0 of 2 |
+| HL7 v2 | 18 | 4 | 8 | 0 of 5 | 0 of 2 |
+| HL7 v2, with the watermark sent afterwards | 18 | 4 | 4 | 0 of 5 | 0 of 5 |
 | RIF claims | 295 | 0 | 0 | 0 of 3 | 0 of 3 |
 
-The one member has a warfarin order that is over ten years old, and four messages are marked as test data. The four further ones are merges in files without a final line
-break, which an import that states a watermark takes for truncated (LA4). Their six members are then not enrolled.
+Merged members count once. The one flagged member has a warfarin order that is over ten years old, and four messages are marked as test data. The only increase is four merges in files
+without a final line break, which an import that states a watermark takes for truncated (LA4). Each ends in its MRG segment, where a cut could name another patient. Their patients are then not enrolled.
+
+## Files as people save them
+
+A tool rewrote small samples in 608 ways, and each went through its reader. The [earlier run](leads-loading.md#files-as-people-save-them) has manifests and rule bundles.
+
+| Reader | Variants | As expected | Refused with the cause | Changed on purpose | Other |
+|---|---|---|---|---|---|
+| Delimited: observations, a mapped file, two RIF files | 255 | 180 | 63 | 11 | 1 |
+| Mapping | 32 | 24 | 6 | 0 | 2 |
+| HL7 v2: results, an allergy, a fill, a merge | 100 | 90 | 9 | 0 | 1 |
+| FHIR Bundle | 62 | 46 | 15 | 1 | 0 |
+| FHIR NDJSON | 59 | 42 | 16 | 1 | 0 |
+| Code map | 46 | 36 | 9 | 1 | 0 |
+| RxNorm's three files | 54 | 49 | 5 | 0 | 0 |
+
+The others are kept as typed. A record id `7.001` may be grouped digits or an id with a point, and is not refused, unlike `7,001`. A mapping's system `NDC.`, or one in full-width letters, is a local system,
+which the import warns of and the rules flag. A display keeps its no-break spaces.
 
 ## Tests against the code before their fixes
 

@@ -12,4 +12,8 @@ quarantined, whenever it arrives.
 **Why it stays flagged:** If both messages have the same fast clock, the reversal is the older one, delivered late. If only the death's time was
 wrong, it is the newer. The messages and their arrivals are the same in both.
 
+**Second reading.** A second model, which did not write the fix, confirmed the ambiguity. The ledger knows only that the death was recorded before its
+arrival. A reversal whose time lies between that arrival and the death's stated time is older on the same fast clock and newer on a correct one. A
+backlog hides which, because its arrival is later in both cases.
+
 **Test.** `StatementOrderTest#reversalThatASlightlyFutureDeathOutranksNeedsASteward`.

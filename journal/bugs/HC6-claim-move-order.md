@@ -10,5 +10,8 @@
 
 **Why it stays flagged:** As for [RA1](RA1-claim-id-of-another-patient.md), the rows do not say whether they are one claim or two.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. A claim that was corrected twice, and two patients' claims
+with one number and interleaved revisions, are the same three rows. Withdrawing either could lose a patient's own claim.
+
 **Test:** `DisputedRecordTest.equalServicesOfTwoPatientsStayAndAreFlagged`.
 The tester's script still fails: it asks for `cannotAssess`, and no rule of its member depends on the disputed claim.

@@ -14,5 +14,8 @@ matters. A negated order that was never taken, such as one with `doNotPerform`, 
 
 **Why it stays flagged:** A stopped order without a date is the same resource whether it ended on its first day or yesterday.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. The status has no time of its own, `meta.lastUpdated` is
+used where it exists, and the arrival is only an upper bound. The rule still decides wherever both bounds give one outcome.
+
 **Test:** `RecordHistoriesTest`, "a request without repeats ends after its supply" and the two marked stops;
 `UncertainFactsTest.aCourseWithAnUndatedStopMayHaveLastedUntilItsArrival`.

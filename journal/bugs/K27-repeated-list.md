@@ -15,5 +15,11 @@ again. Procedures are not compared.
 
 **Why it stays flagged:** A snapshot that deletes an allergy and an addition that leaves it are the same message.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity, for other reasons. HL7's description of IAM does assign AL1
+to snapshot mode, and the action code `S` declares a snapshot. But neither gives the snapshot's scope: [one
+vendor](https://hl7.docs.careevolution.com/concepts/snapshot_action_mode.html) keys allergies by encounter, and a source can carry several facilities'
+lists. 0.2.0's manual also promised that an omitted item stays. The reading found a gap: a list with `S` was not compared at all, so its omission
+opened no item. It now is (`RecordHistoriesTest`, "an allergy that a later snapshot omits is disputed").
+
 **Test:** `RecordHistoriesTest`, the two repeated lists and the three omissions;
 `UncertainFactsTest.aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt`.

@@ -15,5 +15,9 @@ record, which flags the member until a steward confirms or splits.
 **Why it stays flagged:** A second spelling of the first authority, and a second authority whose number the first uses for someone else, send the same
 messages if the first stated no demographics. A wholly different name may likewise be a rename or another person.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. An assigning authority is a name that the sites agree on,
+and no message says that two names are one authority. Without demographics from the first, nothing can be compared. Equal birth dates under different
+names are twins or a rename.
+
 **Test:** `RecordFilingTest.aResultWithAWhollyDifferentNameIsQuarantined` and the test on records without a namespace;
 `DisputedRecordTest.aSecondAuthorityThatConfirmsAnUnverifiedNumberNeedsASteward`.

@@ -8,4 +8,7 @@
 
 **Fix:** It applies to any. The input is as ambiguous as there, so repeating an undated fill that an earlier release stored as cancelled opens an item too.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. "Paid, rejected; upgrade; paid again" and "paid, cancelled;
+upgrade; the first file repeated" have the same stored revisions and the same undated input. Only the first has a fill.
+
 **Test:** `TwoUpgradesImportTest`, "a paid claim after the rejection of an equal one".

@@ -8,4 +8,7 @@
 
 **Fix:** The first undated denial of any claim that an earlier release stored opens the item. The cost is one item per such line in a repeated import.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. 0.2.0 read neither `payment.type` nor `adjudication`, so
+"denied, paid" and "paid" each left one equal revision. The undated denial is a repeat in the first history and a reversal in the second.
+
 **Test:** `TwoUpgradesImportTest`, "a repeated denial retracts its reading as a fill", which has the same stored data.

@@ -13,4 +13,7 @@ from an older record. The cost is an item for each source whose repeated update 
 **Why it stays flagged:** 0.1.0 did not store the time of the record that gave the name, so the update may be older or newer. Repeating
 the source's files from the first determines it.
 
+**Second reading.** A second model, which did not write the fix, confirmed the ambiguity. The enrolment's system time bounds the age of the stored
+name only from above. An update dated before it is newer than a stale roster and older than a fresh one, and both rosters leave the same member.
+
 **Test.** `ReconciliationTest#nameThatMayHaveWaitedDuringTheUpgradeNeedsASteward`; `TwoUpgradesImportTest`, the new name.

@@ -12,4 +12,8 @@ cancellation, so the paid claim is quarantined.
 **Why it stays flagged:** 0.2.0 wrote the same retractions, with the same revision, for `outcome: error` and `status: cancelled`. An undated paid claim
 follows the first and precedes the second.
 
+**Second reading:** A second model, which did not write the fix, confirmed this in 0.2.0's `ClaimResources`: one flag selects the line and prefix
+retractions for both inputs, and no message is kept. Applying the paid claim would revive a cancelled fill on a repeated import, and ignoring it would
+lose a paid one.
+
 **Test:** `TwoUpgradesImportTest`, the undated rebill and the paid claim.

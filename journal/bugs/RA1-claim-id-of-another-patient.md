@@ -16,4 +16,8 @@ a steward.
 **Why it stays flagged:** A source that numbers claims per patient sends the same rows for two patients' equal services as another source sends for
 one corrected claim. Nothing else in the input tells which it is.
 
+**Second reading:** A second model, which did not write the fix, confirmed the ambiguity. 0.2.0's manual makes the patient part of a claim's key, so a
+source may number claims per patient. A FHIR id is unique only on its server, and files that name none may come from several. Each mark that does tell
+is already used.
+
 **Test:** `DisputedRecordTest`: equal services, equal resources, posted claims and the two tests of adjustments.

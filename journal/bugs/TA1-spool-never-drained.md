@@ -8,4 +8,4 @@
 
 **Fix:** The listeners of a source share one spool, under a file lock. By default it is named after the cluster's fingerprint (`GET /v1/fingerprint`). The CA file was tried as the identity, but a bundle serves several clusters; a token changes with a revocation, and a restored copy can share it. It costs two directory listings per message, and a listener that is paused during a commit delays the others.
 
-**Test:** `MllpDeliveryTest.aWatermarkFollowsTheUnsavedMessagesOfAnotherListener`, `SourceOptionsTest`.
+**Test:** `MllpDeliveryTest.aWatermarkFollowsTheUnsavedMessagesOfAnotherListener`, `SourceOptionsTest`. They fail with a spool per listener and with one named after the URL.
