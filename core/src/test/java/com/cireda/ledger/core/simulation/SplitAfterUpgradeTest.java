@@ -20,7 +20,9 @@ import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +63,6 @@ class SplitAfterUpgradeTest {
   }
 
   @Test
-  @KnownIssue("IC4")
   void splitRevertsBothUnrecordedCorrectionsOfTheMovedPatient() {
     renamePatient("b", "Mary Clark");
     renamePatient("b", "Mary Davis");
@@ -72,7 +73,6 @@ class SplitAfterUpgradeTest {
   }
 
   @Test
-  @KnownIssue("IC4")
   void splitMovesAnUnrecordedCorrectionThatTheKeptPatientOverwrote() {
     renamePatient("b", "Mary Clark");
     renamePatient("a", "Mary Davis");
@@ -80,6 +80,55 @@ class SplitAfterUpgradeTest {
     splitAfterUpgrade();
 
     assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Davis", "Mary Clark");
+  }
+
+  @Test
+  void splitKeepsAStewardsEditThatTheMovedPatientOnlySaw() {
+    editName("Mary Clark");
+    sendName("b", MARY.getName());
+
+    splitAfterUpgrade();
+
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Clark", "Mary Jones");
+  }
+
+  /** Release 0.2.0 stored the same rows as for two corrections of patient b. */
+  @Test
+  @KnownIssue("IC4")
+  void splitRestoresAStewardsEditThatTheMovedPatientOverwrote() {
+    editName("Mary Clark");
+    renamePatient("b", "Mary Davis");
+
+    splitAfterUpgrade();
+
+    assertThat(List.of(readName("a"), readName("b"))).containsExactly("Mary Clark", "Mary Davis");
+  }
+
+  @Test
+  void splitGivesEachPatientItsLastCorrectionInEverySequenceOfFour() throws IOException {
+    for (int bits = 0; bits < 16; bits++) {
+      var history = new SplitAfterUpgradeTest();
+      history.mergeMembers();
+      var expected = new TreeMap<>(Map.of("a", MARY.getName(), "b", MARY.getName()));
+      for (int index = 0; index < 4; index++) {
+        String name = "Mary " + List.of("Clark", "Davis", "Evans", "Foster").get(index);
+        String patientId = ((bits >> index) & 1) == 0 ? "a" : "b";
+        history.renamePatient(patientId, name);
+        expected.put(patientId, name);
+      }
+
+      history.splitAfterUpgrade();
+
+      assertThat(Map.of("a", history.readName("a"), "b", history.readName("b")))
+          .as("sequence %d", bits)
+          .isEqualTo(expected);
+    }
+  }
+
+  private void editName(String name) {
+    Member.Builder member = createMember("a").toBuilder();
+    member.getDemographicsBuilder().setName(name);
+    ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
   }
 
   /** Stores the {@code SourcePatient} as 0.2.0 did, without {@code corrections}. */

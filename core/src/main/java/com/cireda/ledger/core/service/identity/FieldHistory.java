@@ -20,10 +20,11 @@ record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> pati
   Demographics.Builder replayWrites() {
     Demographics.Builder person = Demographics.newBuilder();
     for (DemographicField field : DemographicField.values()) {
-      MemberVersion base = findLastRetainedWrite(field);
+      var unrecorded = new UnrecordedCorrections(snapshot, field);
+      MemberVersion base = findLastRetainedWrite(field, unrecorded);
       field.setValue(person, field.getValue(base.member().getDemographics()));
       patients.stream()
-          .flatMap(patient -> streamCorrections(patient, field, base.systemTime()))
+          .flatMap(patient -> streamCorrections(patient, field, base.systemTime(), unrecorded))
           .sorted(Comparator.comparingLong(SourcePatient.Correction::getSystemTime))
           .forEach(correction -> field.refineValue(person, field.getValue(correction.getValues())));
     }
@@ -39,22 +40,28 @@ record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> pati
   }
 
   private Stream<SourcePatient.Correction> streamCorrections(
-      SourcePatient patient, DemographicField field, long earliestTime) {
-    return patient.getCorrectionsList().stream()
+      SourcePatient patient,
+      DemographicField field,
+      long earliestTime,
+      UnrecordedCorrections unrecorded) {
+    return Stream.concat(
+            unrecorded.findLast(patient.getIdentifier()).stream(),
+            patient.getCorrectionsList().stream())
         .filter(correction ->
             correction.getSystemTime() >= earliestTime
                 && field.isStated(correction.getValues())
                 && correction.getSystemTime() >= lineage.findStartTime(patient.getIdentifier()));
   }
 
-  private MemberVersion findLastRetainedWrite(DemographicField field) {
+  private MemberVersion findLastRetainedWrite(
+      DemographicField field, UnrecordedCorrections unrecorded) {
     Iterator<MemberVersion> versions = lineage.iterateVersions();
     MemberVersion version = versions.next();
     while (versions.hasNext()) {
       MemberVersion previous = versions.next();
       if (!field.hasEqualValues(
               version.member().getDemographics(), previous.member().getDemographics())
-          && isRetainedWrite(field, version, previous)) {
+          && isRetainedWrite(field, version, previous, unrecorded)) {
         break;
       }
       version = previous;
@@ -63,7 +70,10 @@ record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> pati
   }
 
   private boolean isRetainedWrite(
-      DemographicField field, MemberVersion version, MemberVersion previous) {
+      DemographicField field,
+      MemberVersion version,
+      MemberVersion previous,
+      UnrecordedCorrections unrecorded) {
     Member member = version.member();
     Demographics written = member.getDemographics();
     List<SourcePatient> linked =
@@ -91,7 +101,9 @@ record FieldHistory(Snapshot snapshot, Lineage lineage, List<SourcePatient> pati
     if (authors.isEmpty() && !isStillStated) {
       authors =
           linked.stream()
-              .filter(patient -> isUnrecordedAuthor(patient, field, version, previous))
+              .filter(patient ->
+                  isUnrecordedAuthor(patient, field, version, previous)
+                      || unrecorded.isAuthor(patient.getIdentifier(), version, previous))
               .toList();
     }
     return authors.stream()

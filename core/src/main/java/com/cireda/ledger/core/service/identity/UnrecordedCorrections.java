@@ -1,0 +1,105 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.SourcePatient.Correction;
+import com.cireda.ledger.core.patient.DemographicField;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.storage.Keys;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Infers the corrections of one field that release 0.2.0 applied without recording them. A patient
+ * has accepted both the value that it replaced and the one that it wrote, and still stated its last
+ * one at the upgrade.
+ */
+final class UnrecordedCorrections {
+  private final Snapshot beforeUpgrade;
+  private final DemographicField field;
+  private final Map<Identifier, Optional<Correction>> lastCorrections = new HashMap<>();
+
+  UnrecordedCorrections(Snapshot snapshot, DemographicField field) {
+    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(3);
+    beforeUpgrade = snapshot.rewindTo(Math.min(snapshot.asOf(), Math.max(upgradeTime, 1) - 1));
+    this.field = field;
+  }
+
+  Optional<Correction> findLast(Identifier identifier) {
+    return lastCorrections.computeIfAbsent(identifier, this::inferLast);
+  }
+
+  /**
+   * Returns whether the patient may have written {@code version}. A steward's edit that the patient
+   * then overwrote left the same rows, and so counts too.
+   */
+  boolean isAuthor(Identifier identifier, MemberVersion version, MemberVersion previous) {
+    return findLast(identifier)
+            .filter(last -> last.getSystemTime() >= version.systemTime() - 1)
+            .isPresent()
+        && hasAccepted(getPatient(identifier), previous)
+        && hasAccepted(getPatient(identifier), version);
+  }
+
+  private Optional<Correction> inferLast(Identifier identifier) {
+    SourcePatient patient = getPatient(identifier);
+    if (patient.getAcceptedCount() < 2
+        || patient.getCorrectionsList().stream()
+            .anyMatch(other -> field.isStated(other.getValues()))) {
+      return Optional.empty();
+    }
+    Snapshot held = beforeUpgrade;
+    while (true) {
+      String holder = held.getHolder(identifier.getSourceId(), identifier.getPatientId());
+      if (!Keys.isMember(holder)) {
+        return Optional.empty();
+      }
+      var history = new MemberHistory(held, holder);
+      long linkTime = history.findLinkTime(List.of(identifier));
+      Iterator<MemberVersion> versions = history.streamVersions().iterator();
+      MemberVersion version = versions.next();
+      while (version.systemTime() > linkTime) {
+        MemberVersion previous = versions.next();
+        if (isCurrentWrite(patient, version, previous)) {
+          Demographics.Builder values = Demographics.newBuilder();
+          field.setValue(values, field.getValue(patient.getCurrent()));
+          return Optional.of(
+              Correction.newBuilder()
+                  .setValues(values)
+                  .setSystemTime(version.systemTime() - 1)
+                  .build());
+        }
+        version = previous;
+      }
+      held = beforeUpgrade.rewindTo(linkTime - 1);
+    }
+  }
+
+  private boolean isCurrentWrite(
+      SourcePatient patient, MemberVersion version, MemberVersion previous) {
+    Demographics replaced = previous.member().getDemographics();
+    return field.hasEqualValues(version.member().getDemographics(), patient.getCurrent())
+        && field.isStated(patient.getCurrent())
+        && field.isStated(replaced)
+        && !field.hasEqualValues(replaced, patient.getCurrent())
+        && hasAccepted(patient, previous);
+  }
+
+  private boolean hasAccepted(SourcePatient patient, MemberVersion version) {
+    return patient.getAcceptedList().stream()
+        .anyMatch(accepted -> field.hasEqualValues(accepted, version.member().getDemographics()));
+  }
+
+  private SourcePatient getPatient(Identifier identifier) {
+    return beforeUpgrade
+        .catalog()
+        .getDirectory()
+        .getSourcePatients()
+        .getVersion(identifier, beforeUpgrade.asOf());
+  }
+}
