@@ -17,7 +17,8 @@ rule version was tried only with non-expiring evidence, on which an overdue test
 - A new rule version keeps a recommendation whose rule is unknown if it fires on the cited facts at the time of their version.
 
 Retracting or correcting a cited fact that was not loaded raised no review, because its record seemed to begin with the change. Its history is now
-rebuilt from the citation and the later revisions. An inherited action cites only a record's id, so there a redelivery raises a review too.
+rebuilt from the citation and the later revisions. An inherited action cites only a record's id, so there a redelivery raised a review too.
+Now a further pass over the streamed facts finds the cited revision, when such a record has a new row.
 On a node upgraded from 0.1.0 with 120,000 weights, the retraction raised its review.
 
 **Test.** `OversizeChartUpgradeTest`, `EvaluationScenarioTest#newRuleVersionKeepsARecommendationThatItWouldHaveIssued` and

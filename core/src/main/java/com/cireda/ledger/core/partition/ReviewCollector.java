@@ -22,6 +22,7 @@ import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -34,6 +35,7 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the review items that one slice raises. */
@@ -180,12 +182,25 @@ final class ReviewCollector {
     listApplied(
             before, version -> isUndermined.test(version.getRuleId(), version.getSupportingList()))
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
+    Supplier<Map<RecordKey, Fact>> streamedRevisions =
+        Suppliers.memoize(() ->
+            UnreadEvidence.readStreamedRevisions(
+                reader, before.member().getMemberId(), timeline, evaluatedAt));
+    // Only a record that seems replaced is worth a further pass over the chart.
+    Function<Fact, Fact> completeCitation =
+        cited ->
+            mayLackEvidence && compareReplacement.apply(cited) != null
+                ? streamedRevisions.get().getOrDefault(RecordKey.of(cited), cited)
+                : cited;
     new AppliedActions(environment.engineVersion())
         .addInherited(
             reader,
             before.member().getMemberId(),
             Long.MAX_VALUE,
-            action -> isUndermined.test(action.getRuleId(), action.getSupportingList()))
+            action ->
+                isUndermined.test(
+                    action.getRuleId(),
+                    action.getSupportingList().stream().map(completeCitation).toList()))
         .toList()
         .forEach(action -> addApplied(before, ReviewItem.Cause.RETRACTION, action));
   }

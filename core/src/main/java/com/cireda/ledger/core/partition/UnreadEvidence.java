@@ -4,12 +4,18 @@ import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.ChartBlock;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.storage.KeyValueReader;
+import com.cireda.ledger.core.timeline.ChartHandle;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.cireda.ledger.core.timeline.Timeline;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +80,28 @@ final class UnreadEvidence {
     return Timeline.ofBlocks(List.of(block), _ -> true, engineVersion)
         .getRecords()
         .get(RecordKey.of(cited));
+  }
+
+  /**
+   * Reads the highest streamed revision of each record that has a row after {@code systemTime} in
+   * {@code timeline}. It stands for the citation of an inherited action, which has only ids.
+   */
+  static Map<RecordKey, Fact> readStreamedRevisions(
+      KeyValueReader reader, String memberId, Timeline timeline, long systemTime) {
+    var highestRevisions = new HashMap<RecordKey, Fact>();
+    Iterable<byte[]> streamed = ChartHandle.open(reader, memberId).loadChart().streamedSegments();
+    for (ChartBlock block : new StoredChart(streamed, List.of()).parseBlocks(systemTime)) {
+      for (Fact fact : block.getFactsList()) {
+        RecordHistory history = timeline.getRecords().get(RecordKey.of(fact));
+        if (history != null && history.getRevisions().getLast().getSystemTime() > systemTime) {
+          highestRevisions.merge(
+              RecordKey.of(fact),
+              fact,
+              BinaryOperator.maxBy(Comparator.comparingLong(Fact::getRevision)));
+        }
+      }
+    }
+    return highestRevisions;
   }
 
   private static boolean isTruncated(Fact fact, Timeline timeline) {

@@ -4,7 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.timeline.ChartLimits;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -79,7 +81,41 @@ class OversizeChartUpgradeTest {
     assertThat(scenario.listOpenReviews()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "retracted revision=2, 1",
+    "value=85 unit=kg revision=2, 1",
+    "value=84 unit=kg revision=2, 0",
+    "value=84 unit=kg, 0"
+  })
+  void changeOfInheritedEvidencePastTheLimitsRaisesAReview(String revision, int expectedCount)
+      throws IOException {
+    ScenarioLedger scenario = createAdvicePastTheLimits();
+    acceptAdvice(scenario);
+    scenario.enrollMember("survivor");
+    var merge =
+        IdentityChange.newBuilder()
+            .setChangeId("merge")
+            .setFromMemberId("m")
+            .setIntoMemberId("survivor");
+    scenario.ledger.getIdentity().commitChange(Principal.ROOT, merge.build());
+    BundleUpgradeTest.upgradeCluster(scenario);
+    var _ = scenario.createAcceptances("tablet");
+
+    scenario.ingestFacts("m", "b vital loinc:29463-7 1 " + revision);
+    var _ = scenario.createAcceptances("tablet");
+
+    assertThat(scenario.listOpenReviews()).hasSize(expectedCount);
+  }
+
   private static ScenarioLedger acceptAdvicePastTheLimits() throws IOException {
+    ScenarioLedger scenario = createAdvicePastTheLimits();
+    BundleUpgradeTest.upgradeCluster(scenario);
+    acceptAdvice(scenario);
+    return scenario;
+  }
+
+  private static ScenarioLedger createAdvicePastTheLimits() throws IOException {
     var scenario = new ScenarioLedger(1, BundleUpgradeTest.readRules("0.1.0"));
     scenario.enrollMember("m");
     scenario.ingestFacts("m", "h condition icd:I50.9 90");
@@ -87,14 +123,15 @@ class OversizeChartUpgradeTest {
     scenario.ingestFacts(
         "m", "a vital loinc:29463-7 2 value=80 unit=kg; b vital loinc:29463-7 1 value=84 unit=kg");
     checkState(scenario.formatStanding("m", "heart-failure-weight").contains("+b"));
-    BundleUpgradeTest.upgradeCluster(scenario);
+    return scenario;
+  }
+
+  private static void acceptAdvice(ScenarioLedger scenario) {
     var reply = scenario.syncDevice("tablet", scenario.createAcceptances("tablet"), 0);
     checkState(
         reply.results().stream()
             .anyMatch(
                 result -> result.action().getRecommendationId().endsWith("heart-failure-weight")));
-
-    return scenario;
   }
 
   private static void ingestOldWeights(ScenarioLedger scenario) {
