@@ -1,11 +1,14 @@
-# K75: Members seem to stay pending for minutes
+# K75: Members stayed pending for more than two minutes
 
-**Who found it.** A model developer, while investigating K75.
+**Who found it.** A model developer, while [investigating](../investigations-tests.md) a poll's result.
 
-**How it showed.** Two of 32 members seemed pending for 151 and 288 s.
+**How it showed.** Two of 32 members without a visit were pending for 151 and 288 s, in partitions that never fell quiet.
 
-**Cause.** Unknown. Polls can miss the moments when a member is current.
+**Cause.** Most of the original report was the poll's fault, but reading found two ways past the 2 minutes. Each change of a partition's driver,
+as when a node lags by 100 ms, restarted the deadline of its sweep, without bound. And a step whose proposal failed dropped its members
+until the next sweep. Which of them hit those two members was not recorded.
 
-**Fix.** None; the bug is open. See [the investigation](../investigations-tests.md).
+**Fix.** A deadline outlives a change of the driver, and a node sweeps a partition at once when it first drives it. A failed step's members
+return to the queue.
 
-**Test.** None yet.
+**Test.** `RecomputeQueueTest`.

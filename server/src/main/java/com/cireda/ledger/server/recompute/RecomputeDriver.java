@@ -56,7 +56,7 @@ public final class RecomputeDriver {
   private final LocalReplicas replicas;
   private final Reports reports;
   private final BackgroundBudget budget;
-  private final RecomputeQueue queue = new RecomputeQueue();
+  private final RecomputeQueue queue = new RecomputeQueue(System::nanoTime);
   private final BulkLoadDetector bulkLoad = new BulkLoadDetector(System.nanoTime());
 
   /**
@@ -101,7 +101,7 @@ public final class RecomputeDriver {
         sweepResumeNanos = startNanos + budget.scaleDuration(stepNanos);
       }
       // One entry in flight: a slow replica slows the steps down instead of queueing them.
-      completeStep(previous, previousApplied);
+      completeStep(previous, previousApplied, step);
       if (step.candidates().isEmpty()) {
         return;
       }
@@ -113,7 +113,7 @@ public final class RecomputeDriver {
             Math.min(sweepResumeNanos - System.nanoTime(), STEP_DURATION.toNanos()));
       }
     }
-    completeStep(previous, previousApplied);
+    completeStep(previous, previousApplied, Step.NONE);
   }
 
   private void applyStep(Step step) {
@@ -125,10 +125,13 @@ public final class RecomputeDriver {
     }
   }
 
-  private void completeStep(Step step, CompletableFuture<?> applied) {
+  /** If {@code step} failed, {@code next} is never submitted. */
+  private void completeStep(Step step, CompletableFuture<?> applied, Step next) {
     try {
       applied.join();
     } catch (CompletionException e) {
+      step.candidates().values().forEach(queue::restoreCandidate);
+      next.candidates().values().forEach(queue::restoreCandidate);
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     step.candidates().values().forEach(queue::completeCandidate);

@@ -9,6 +9,7 @@ import com.cireda.ledger.server.replica.PartitionReplica;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,28 +48,26 @@ final class RecomputeQueue {
   record Candidate(int partition, String memberId, long nextVisitStart) {}
 
   /** A driven partition's out-of-date members. */
-  private static final class Backlog {
+  private final class Backlog {
     final PartitionReplica replica;
     final PendingMembers pending;
     final MemberIdSet due = new MemberIdSet();
-    long markedNanos = System.nanoTime();
-    long sweepDeadlineNanos;
+    long markedNanos = nanoClock.getAsLong();
     long scannedAt;
 
     Backlog(PartitionReplica replica) {
       this.replica = replica;
       pending = replica.getPartition().getPendingMembers();
-      scheduleSweep();
-    }
-
-    /** Random deadlines keep the partitions' sweeps apart. */
-    void scheduleSweep() {
-      long intervalNanos = MAX_SWEEP_INTERVAL.toNanos();
-      sweepDeadlineNanos =
-          System.nanoTime()
-              + ThreadLocalRandom.current().nextLong(intervalNanos / 2, intervalNanos);
     }
   }
+
+  private final LongSupplier nanoClock;
+
+  /**
+   * By partition. A partition that this node has not swept yet is due, and a deadline outlives its
+   * backlog, so a change of the driver delays no sweep.
+   */
+  private final Map<Integer, Long> sweepDeadlineNanos = new HashMap<>();
 
   private final Map<Integer, Backlog> backlogs = new ConcurrentHashMap<>();
   private final NavigableSet<Candidate> visited =
@@ -83,7 +83,18 @@ final class RecomputeQueue {
   private int scanCursor;
   private long pollCount;
   private long markCount;
-  private long nextScanNanos = System.nanoTime();
+  private long nextScanNanos;
+
+  RecomputeQueue(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    nextScanNanos = nanoClock.getAsLong();
+  }
+
+  /** Random deadlines keep the partitions' sweeps apart. */
+  private static long drawSweepDeadline(long startNanos) {
+    long intervalNanos = MAX_SWEEP_INTERVAL.toNanos();
+    return startNanos + ThreadLocalRandom.current().nextLong(intervalNanos / 2, intervalNanos);
+  }
 
   /** Collects the members of {@code driven} that became out of date since the last call. */
   void updatePartitions(List<PartitionReplica> driven, Catalog catalog) {
@@ -99,7 +110,7 @@ final class RecomputeQueue {
       List<String> markedIds = backlog.pending.drainAddedIds();
       if (!markedIds.isEmpty()) {
         markCount += markedIds.size();
-        backlog.markedNanos = System.nanoTime();
+        backlog.markedNanos = nanoClock.getAsLong();
         prioritizeMembers(backlog, markedIds, catalog);
       }
     }
@@ -117,7 +128,11 @@ final class RecomputeQueue {
     }
   }
 
-  /** A candidate that is never completed is returned again by a later sweep. */
+  /** Takes back a candidate whose step failed. */
+  void restoreCandidate(Candidate candidate) {
+    (candidate.nextVisitStart() == Long.MAX_VALUE ? sweep : visited).add(candidate);
+  }
+
   void completeCandidate(Candidate candidate) {
     Backlog backlog = backlogs.get(candidate.partition());
     if (backlog != null) {
@@ -148,16 +163,16 @@ final class RecomputeQueue {
   /** Returns whether a sweep has candidates, after starting the next one if it may. */
   private boolean fillSweep() {
     while (sweep.isEmpty() && sweepableCount > 0) {
-      long nowNanos = System.nanoTime();
+      long nowNanos = nanoClock.getAsLong();
       sweepableCount--;
       Backlog backlog = rotation.get(++sweepCursor % rotation.size());
       sweepCursor %= rotation.size();
+      int partition = backlog.replica.getStoreId();
       if (nowNanos - backlog.markedNanos < QUIET_DURATION.toNanos()
-          && nowNanos - backlog.sweepDeadlineNanos < 0) {
+          && nowNanos - sweepDeadlineNanos.getOrDefault(partition, nowNanos) < 0) {
         continue;
       }
-      backlog.scheduleSweep();
-      int partition = backlog.replica.getStoreId();
+      sweepDeadlineNanos.put(partition, drawSweepDeadline(nowNanos));
       Stream.concat(backlog.pending.listMemberIds().stream(), backlog.due.toList().stream())
           .sorted()
           .distinct()
@@ -168,11 +183,11 @@ final class RecomputeQueue {
 
   /** Scans at once after a rule activation or a source's recovery, and otherwise on a budget. */
   private void scanForDueMembers(Catalog catalog) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanoClock.getAsLong();
     boolean hasBudget = startNanos - nextScanNanos >= 0;
     long invalidatedAt = catalog.getEnvironments().getInvalidatedAt();
     for (int count = 0;
-        count < rotation.size() && System.nanoTime() - startNanos < SCAN_SLICE.toNanos();
+        count < rotation.size() && nanoClock.getAsLong() - startNanos < SCAN_SLICE.toNanos();
         count++) {
       // Without budget the cursor keeps its position, so that every partition gets timer scans.
       int index = hasBudget ? ++scanCursor : count;
@@ -183,12 +198,12 @@ final class RecomputeQueue {
       if ((hasBudget || isInvalidated)
           && backlog.due.size() == 0
           && scanner.mayHaveDueMembers(catalog, appliedTime)) {
-        long scanStartNanos = System.nanoTime();
+        long scanStartNanos = nanoClock.getAsLong();
         List<String> memberIds = scanner.findDueMembers(catalog, appliedTime);
         if (!isInvalidated) {
           nextScanNanos =
               Math.max(nextScanNanos, startNanos)
-                  + SCAN_COST_FACTOR * (System.nanoTime() - scanStartNanos);
+                  + SCAN_COST_FACTOR * (nanoClock.getAsLong() - scanStartNanos);
         }
         backlog.scannedAt = appliedTime;
         memberIds.forEach(backlog.due::add);
