@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -83,6 +84,26 @@ final class DisputeModel {
     }
   }
 
+  /**
+   * Disputes the revisions that are effective on both sides of a split, for the first source that
+   * lacks such an item. Returns whether there was one.
+   */
+  boolean separateRecords(List<Fact> moved, List<Fact> kept) {
+    String sourceId = null;
+    for (Fact row : moved.stream().sorted(Comparator.comparing(Fact::getSourceId)).toList()) {
+      for (Fact other : kept) {
+        if ((sourceId == null || sourceId.equals(row.getSourceId()))
+            && other.getSourceId().equals(row.getSourceId())
+            && other.getRecordId().equals(row.getRecordId())
+            && other.getRevision() == row.getRevision()
+            && isOpenByItem.putIfAbsent(createItem(row, other), true) == null) {
+          sourceId = row.getSourceId();
+        }
+      }
+    }
+    return sourceId != null;
+  }
+
   boolean hasOpenItem(String sourceId) {
     return isOpenByItem.entrySet().stream()
         .anyMatch(item -> item.getValue() && item.getKey().sourceId.equals(sourceId));
@@ -106,13 +127,15 @@ final class DisputeModel {
   }
 
   private void openItem(Fact row, Fact other) {
-    isOpenByItem.put(
-        new Item(
-            row.getSourceId(),
-            row.getRecordId(),
-            row.getRevision(),
-            Set.copyOf(listPatients(row, other))),
-        true);
+    isOpenByItem.put(createItem(row, other), true);
+  }
+
+  private static Item createItem(Fact row, Fact other) {
+    return new Item(
+        row.getSourceId(),
+        row.getRecordId(),
+        row.getRevision(),
+        Set.copyOf(listPatients(row, other)));
   }
 
   private static List<Identifier> listPatients(Fact row, Fact other) {

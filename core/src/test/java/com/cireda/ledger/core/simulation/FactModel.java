@@ -72,6 +72,15 @@ final class FactModel {
     }
   }
 
+  /** See {@link DisputeModel#separateRecords}. A claim's key includes its patient. */
+  boolean separateRecords(List<Identifier> moved, Set<Identifier> linked) {
+    return disputes.separateRecords(
+        listEffective(moved).stream()
+            .filter(fact -> sources.get(fact.getSourceId()).getKind() != Source.Kind.CLAIMS)
+            .toList(),
+        listEffective(linked.stream().filter(id -> !moved.contains(id)).toList()));
+  }
+
   boolean hasOpenQuarantine(String sourceId) {
     return isOpenByQuarantineKey.entrySet().stream()
         .anyMatch(item -> item.getValue() && item.getKey().getFirst().equals(sourceId));

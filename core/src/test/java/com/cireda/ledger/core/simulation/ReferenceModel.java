@@ -55,6 +55,9 @@ final class ReferenceModel {
   RuleBundle bundle;
   long rulesActivatedAt;
 
+  /** Counts the entries that only opened the disputes of a split, which needs a further one. */
+  int preliminaryEntryCount;
+
   private final Map<List<Object>, String> packageIds;
 
   /** What each merged-away member brought to its merge, in the order of the merges. */
@@ -146,6 +149,10 @@ final class ReferenceModel {
     }
     boolean isMerge = request.getKind() == IdentityChange.Kind.MERGE;
     MemberModel from = members.get(request.getFromMemberId());
+    if (!isMerge && facts.separateRecords(request.getIdentifiersList(), from.identifiers)) {
+      preliminaryEntryCount++;
+      return;
+    }
     MemberModel into =
         members.computeIfAbsent(
             request.getIntoMemberId(), id -> new MemberModel(id, facts, patients));

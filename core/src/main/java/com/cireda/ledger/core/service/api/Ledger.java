@@ -49,7 +49,7 @@ public final class Ledger {
     latestVersions = new LatestVersionService(transactions);
     setup = new SetupService(transactions);
     access = new AccessService(transactions);
-    identity = new IdentityService(transactions);
+    identity = new IdentityService(transactions, IngestionService::planDisputes);
     patients = new PatientService(transactions, RecordDirectory::findSystemTime);
     reads = new ReadService(transactions);
     explanations = new ExplanationService(transactions);
@@ -86,7 +86,7 @@ public final class Ledger {
   public RepeatableServices getRepeatableServices(@Nullable String requestId) {
     var transactions = Transactions.ofRepeatable(cluster, requestId);
     return new RepeatableServices(
-        new IdentityService(transactions),
+        new IdentityService(transactions, IngestionService::planDisputes),
         new ReviewService(transactions),
         new IngestionService(cluster, transactions));
   }

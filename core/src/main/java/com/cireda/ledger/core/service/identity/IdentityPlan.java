@@ -103,11 +103,15 @@ public record IdentityPlan(
     }
   }
 
-  Proposal createProposal() {
-    var proposal = new Proposal();
+  void claimChange(Proposal proposal) {
     proposal.claimExclusive(ClaimKeys.hashChange(change.getChangeId()));
     proposal.claimExclusive(ClaimKeys.hashMember(from.getMemberId()));
     proposal.claimExclusive(ClaimKeys.hashMember(into.getMemberId()));
+  }
+
+  Proposal createProposal() {
+    var proposal = new Proposal();
+    claimChange(proposal);
     List<Identifier> moved = change.getIdentifiersList();
     boolean split = change.getKind() == IdentityChange.Kind.SPLIT;
     var sourceUpdate =

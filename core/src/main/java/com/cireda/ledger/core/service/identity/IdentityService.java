@@ -20,7 +20,9 @@ import com.cireda.ledger.core.view.Trace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -29,21 +31,39 @@ import java.util.stream.Stream;
 /** Merges, splits and their traces. */
 public final class IdentityService {
   private final Transactions transactions;
+  private final DisputePlanner disputes;
 
-  public IdentityService(Transactions transactions) {
-    this.transactions = transactions;
+  /** Plans the quarantine items for records that a change would leave with both members. */
+  public interface DisputePlanner {
+    Optional<Proposal> planDisputes(IdentityPlan plan);
   }
 
-  /** Applies a merge or split once, and returns its system time, also on a resend. */
+  public IdentityService(Transactions transactions, DisputePlanner disputes) {
+    this.transactions = transactions;
+    this.disputes = disputes;
+  }
+
+  /**
+   * Applies a merge or split once, and returns its system time, also on a resend. A split's
+   * disputes take earlier entries, so it never applies without them.
+   */
   public long commitChange(Principal user, IdentityChange requested) {
     var original = new AtomicLong();
+    var isPreliminary = new AtomicBoolean();
     Function<Snapshot, Proposal> planner =
         snapshot -> {
+          isPreliminary.set(false);
           IdentityChange saved =
               snapshot.catalog().getDirectory().getChange(requested.getChangeId(), snapshot.asOf());
           if (saved == null) {
             var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
-            return IdentityPlan.of(snapshot, attributed).createProposal();
+            IdentityPlan plan = IdentityPlan.of(snapshot, attributed);
+            // It checks the limits, which must refuse a change before its first item.
+            Proposal change = plan.createProposal();
+            Optional<Proposal> items = disputes.planDisputes(plan);
+            items.ifPresent(proposal -> plan.claimChange(proposal.markPreliminary()));
+            isPreliminary.set(items.isPresent());
+            return items.orElse(change);
           }
           if (!toRequest(saved).equals(toRequest(requested))) {
             throw new LedgerException(
@@ -54,6 +74,10 @@ public final class IdentityService {
           return new Proposal();
         };
     Position position = transactions.commitPlan(user, planner);
+    while (isPreliminary.getAndSet(false)) {
+      transactions.awaitSnapshot(position);
+      position = transactions.commitPlan(user, planner);
+    }
     return original.get() == 0 ? position.systemTime() : original.get();
   }
 

@@ -21,10 +21,12 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.identity.IdentityPlan;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.EarlierClaims;
 import com.cireda.ledger.core.service.records.MergedClaims;
 import com.cireda.ledger.core.service.records.RecordDirectory;
+import com.cireda.ledger.core.service.records.SeparatedRecords;
 import com.cireda.ledger.core.service.rules.UnclassifiedCodeLog;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -38,6 +40,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -223,15 +226,27 @@ public final class IngestionService {
               .setSourceId(sourceId)
               .addResolvedIds(quarantineId)
               .setResolution(resolution);
-          List<Fact> markers = QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
-          if (!markers.isEmpty()) {
-            addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, markers), proposal);
-          }
+          addRoutedMarkers(snapshot, proposal);
           String detail = sourceId + '/' + quarantineId + ": " + reason;
           return Transactions.addAudit(
               proposal, snapshot, principal, "resolveQuarantine", "", detail);
         };
     return transactions.commitPlan(principal, planner).systemTime();
+  }
+
+  /** Plans the next entry of the disputes that must precede {@code plan}, if it lacks any. */
+  public static Optional<Proposal> planDisputes(IdentityPlan plan) {
+    Optional<Proposal> disputes = SeparatedRecords.proposeItems(plan);
+    disputes.ifPresent(proposal -> addRoutedMarkers(plan.snapshot(), proposal));
+    return disputes;
+  }
+
+  private static void addRoutedMarkers(Snapshot snapshot, Proposal proposal) {
+    List<Fact> markers = QuarantineMarkers.addMarkers(snapshot, List.of(), proposal);
+    if (!markers.isEmpty()) {
+      addRoutedFacts(
+          snapshot, markers.getFirst().getSourceId(), routeFacts(snapshot, markers), proposal);
+    }
   }
 
   private static List<HolderFacts> routeFacts(Snapshot snapshot, List<Fact> facts) {

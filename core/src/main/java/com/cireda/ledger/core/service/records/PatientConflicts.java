@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecordHolders;
+import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
@@ -62,30 +63,41 @@ final class PatientConflicts {
   }
 
   private void checkSharedRevision(Fact row, RecordHolders.Holder other) {
-    // A merge that the source did not report may be undone, and a split compares no records.
-    boolean isSamePerson =
-        hasSameMember(row, other)
-            && (other.getPatientId().equals(row.getPatientId())
-                || !isMerged(row)
-                || MergedIds.listIds(snapshot, row, Long.MAX_VALUE).contains(other.getPatientId()));
-    List<Fact> affected = isSamePerson ? List.of() : listVariants(row, other);
-    if (!affected.isEmpty()) {
-      String itemId = formatItemId(row, row.getPatientId(), other);
-      proposedIds.add(itemId);
-      RecordConflicts.proposeItem(
-          RecordConflicts.createItem(
-                  itemId,
-                  row,
-                  affected,
-                  "record '"
-                      + row.getRecordId()
-                      + "' has one revision for two patients, and is effective for both. Send a higher revision for the right patient")
-              .toBuilder()
-              .addDisputedRecordIds(row.getRecordId())
-              .build(),
-          row,
-          proposal);
+    if (other.getPatientId().equals(row.getPatientId())) {
+      return;
     }
+    if (hasSameMember(row, other)
+        && (!isMerged(row)
+            || MergedIds.listIds(snapshot, row, Long.MAX_VALUE).contains(other.getPatientId()))) {
+      // The two are one person until a split, which must see this row to dispute it.
+      proposal.claimShared(
+          ClaimKeys.hashMember(snapshot.getHolder(row.getSourceId(), row.getPatientId())));
+      return;
+    }
+    List<Fact> affected = listVariants(row, other);
+    if (!affected.isEmpty()) {
+      QuarantineItem item = createSharedItem(row, affected);
+      proposedIds.add(item.getQuarantineId());
+      RecordConflicts.proposeItem(item, row, proposal);
+    }
+  }
+
+  /** {@code variants} are one other patient's facts with the revision of {@code row}. */
+  static QuarantineItem createSharedItem(Fact row, List<Fact> variants) {
+    var other =
+        RecordHolders.Holder.newBuilder()
+            .setPatientId(variants.getFirst().getPatientId())
+            .setHighestRevision(row.getRevision());
+    return RecordConflicts.createItem(
+            formatItemId(row, row.getPatientId(), other.build()),
+            row,
+            variants,
+            "record '"
+                + row.getRecordId()
+                + "' has one revision for two patients, and is effective for both. Send a higher revision for the right patient")
+        .toBuilder()
+        .addDisputedRecordIds(row.getRecordId())
+        .build();
   }
 
   private void resolveLowerRevisions(Fact row, RecordHolders entry) {
