@@ -8,4 +8,4 @@
 
 **Fix:** It lists a recalled package until the state is saved.
 
-**Test:** `TabletTest.aRecallIsNotConfirmedUntilItsDeletionIsStored`.
+**Test:** `TabletTest.aRecallIsNotConfirmedUntilItsDeletionIsStored`, and the test of that name in `RestoredClientTest`, on a real node.

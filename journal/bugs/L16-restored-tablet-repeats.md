@@ -8,4 +8,4 @@
 
 **Fix:** Both tablets try each used number, at one request and one write each.
 
-**Test:** `TabletTest.anActionThatWasSavedUnderALaterSequenceIsNotSavedAgain`.
+**Test:** `TabletTest.anActionThatWasSavedUnderALaterSequenceIsNotSavedAgain`; on a real node, `RestoredClientTest.aTabletThatIsRestoredTwiceRepeatsNoDecision`.

@@ -8,4 +8,4 @@
 
 **Fix:** The client has none.
 
-**Test:** `TabletTest.aLargeStateKeepsItsActions`.
+**Test:** `TabletTest.aLargeStateKeepsItsActions`; on a real node, `RestoredClientTest.theLargestDownloadKeepsADecisionAcrossARestart`.

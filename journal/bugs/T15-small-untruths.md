@@ -6,6 +6,6 @@
 
 **Cause:** The messages were never cleared. The service worker knew only `/tablet/`, and its default scope excludes `/tablet`.
 
-**Fix:** The messages clear, and a returning clinician sees missed verdicts. The worker's scope is `/tablet`, which the header `Service-Worker-Allowed` permits, and it redirects by itself.
+**Fix:** The messages clear, and a returning clinician sees missed verdicts. The warning about an unused sign-in link stays, but no longer says that the server cannot be reached. The worker's scope is `/tablet`, which the header `Service-Worker-Allowed` permits, and it redirects by itself.
 
-**Test:** `device-faults.test.ts` for the addresses, `handover-browser.test.ts` for the returning clinician, `screens-browser.test.ts` for the message about unsent decisions; none for the other message or the repeated summary.
+**Test:** `device-faults.test.ts` for the addresses, `handover-browser.test.ts` for the returning clinician and the repeated summary, `screens-browser.test.ts` for both messages.

@@ -8,4 +8,4 @@
 
 **Fix:** It does so only if edited, or to pin an existing target, and says what happens to visits.
 
-**Test:** `handover-browser.test.ts`.
+**Test:** `handover-browser.test.ts`, "a split to a new id leaves the demographics to the ledger", which checks the new member and her nurse's tablet.

@@ -156,6 +156,27 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
     );
   });
 
+  test("a decision can be rechecked after its visit", async (context) => {
+    const { tablet, card, sendEgfr, endVisit } = await openDecided(context);
+    await sendEgfr(2, 40);
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Recheck your decision");
+    await endVisit();
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "No visits are downloaded");
+    await clickButton(tablet, "Download the current advice");
+    await waitForText(card, "Review the dose");
+  });
+
+  test("a conflict does not repeat a summary that has not changed", async (context) => {
+    const { tablet, sendEgfr } = await openDecided(context, true);
+    await sendEgfr(2, 19);
+    await clickButton(tablet, "Go online");
+    const explanation = await tablet.getByText("Your decision is saved for review").innerText();
+    assert.equal(explanation.match(/Metformin is contraindicated/g)?.length, 1);
+    assert.match(explanation, /Version 2 \(critical\) has the same advice/);
+  });
+
   test("a returning clinician can download a replacement", async (context) => {
     const { tablet, card, signIn, sendEgfr, endVisit, id } = await openDecided(context, true);
     await sendEgfr(2, 19);
@@ -220,15 +241,35 @@ describe("a change of clinician, identity or advice", { concurrency: 4 }, () => 
   });
 
   test("a split to a new id leaves the demographics to the ledger", async (context) => {
-    const { id } = await openCaseload(context, browser);
-    const page = await openConsole(context, browser, "steward", `split/${id}`);
-    await page.getByLabel(`lab-${id}`).check();
+    const { tablet, card, callApi, id } = await openCaseload(context, browser);
+    const stranger = { memberId: `${id}-a`, name: "Al Roe", birthDate: "1960-01-01", sex: "male" };
+    await callApi("/v1/members", {
+      members: [{ ...stranger, identifiers: [{ sourceId: `lab-${id}`, patientId: "stranger" }] }],
+    });
+    await callApi("/v1/identity/merges", {
+      changeId: id,
+      fromMemberId: id,
+      intoMemberId: stranger.memberId,
+      reason: "The same person",
+    });
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet.getByRole("navigation"), stranger.name);
+    const page = await openConsole(context, browser, "steward", `split/${stranger.memberId}`);
+    for (const kind of ["lab", "pharmacy", "clinic"]) {
+      await page.getByLabel(`${kind}-${id}: ${id}`).check();
+    }
     await page.getByLabel("Target member id").fill(`${id}-b`);
     await page.getByLabel("Reason").fill("Another person");
     await clickButton(page, "Preview");
     const split = page.waitForRequest("**/splits");
     await clickButton(page, "Perform split");
+    await waitForText(page, "Trace of a split");
+    const { name, birthDate, sex } = await callApi<typeof stranger>(`/v1/members/${id}-b`);
+    assert.deepEqual([name, birthDate, sex], ["Ruth Berger", "1949-05-02", "female"]);
     assert.equal((await split).postDataJSON().member, undefined);
+    await clickButton(tablet, "Sync now");
+    await clickButton(tablet.getByRole("navigation"), "Ruth Berger");
+    await card.waitFor();
   });
 
   test("a visit far down the list opens at the member's name", async (context) => {

@@ -1,8 +1,9 @@
 // Runs against `cireda demo`, which DemoTest in the cli module starts.
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { after, describe, test } from "node:test";
 import { HOUR_MS, openCaseload } from "./caseload";
-import { launchBrowser, openConsole } from "./demo";
+import { callAsAdmin, launchBrowser, openConsole } from "./demo";
 import { clickButton, waitForText } from "./pages";
 
 const browser = await launchBrowser();
@@ -64,6 +65,42 @@ describe("what a screen states", { concurrency: 4 }, () => {
     });
     await clickButton(tablet, "Sync now");
     await waitForText(tablet, "Deceased 2026-01-05");
+  });
+
+  test("no message says that the server is unreachable after a sync", async (context) => {
+    const { tablet, link, registerDevice, id } = await openCaseload(context, browser);
+    const { token } = await registerDevice(id);
+    link.setConnected(false);
+    await tablet.goto(`${tablet.url()}#device=${id}&token=${token}`);
+    await waitForText(tablet, "The sign-in link was not used");
+    await clickButton(tablet, "Sync now");
+    await waitForText(tablet, "Not synced: The server cannot be reached");
+
+    link.setConnected(true);
+    await clickButton(tablet, "Sync now");
+    await tablet.getByText("Not synced").waitFor({ state: "detached" });
+    const text = await tablet.getByRole("main").innerText();
+    assert.doesNotMatch(text, /cannot be reached/);
+    assert.match(text, /The sign-in link was not used/);
+  });
+
+  test("each loaded page of a list is shown at once", async (context) => {
+    const page = await openConsole(context, browser, "steward", "members");
+    const prefix = randomUUID();
+    const members = Array.from({ length: 101 }, (_, index) => ({
+      ...MEMBER,
+      memberId: `${prefix}-${100 + index}`,
+      name: `Patient ${randomUUID()}`,
+      identifiers: [],
+    }));
+    await callAsAdmin(page, "/v1/members", { members });
+    await page.getByLabel("Member id starts with").fill(prefix);
+    await clickButton(page, "Search");
+    await waitForText(page, `${prefix}-100`);
+    for (const firstNumber of [125, 150, 175, 200]) {
+      await clickButton(page, "Load the next page");
+      await waitForText(page, `${prefix}-${firstNumber}`);
+    }
   });
 
   test("a refused sign-in link's warning ends with the next sign-in", async (context) => {

@@ -10,6 +10,7 @@ import { SignInForm } from "./SignInForm";
 import { SyncScheduler, type SyncStatus } from "./scheduler";
 import { loadState, subscribeToState, type TabletState } from "./storage";
 import { signIn, syncTablet } from "./sync";
+import { LinkError } from "./transport";
 import { Workspace } from "./Workspace";
 import "./tablet.css";
 
@@ -115,7 +116,12 @@ async function signInFromFragment(): Promise<void> {
   if (credentials) {
     await signInAndSync(credentials).catch((failure: Error) => {
       warnings.delete(linkWarning);
-      linkWarning = `The sign-in link was not used. ${failure.message}`;
+      // The warning outlasts an outage, because the earlier clinician is still signed in.
+      const cause =
+        failure instanceof LinkError
+          ? "The connection failed; open the link again."
+          : failure.message;
+      linkWarning = `The sign-in link was not used. ${cause}`;
       showWarning(linkWarning);
     });
   }

@@ -42,19 +42,25 @@ function eraseSummaries(
 }
 
 /** Brings back a member whose visit has left the schedule. The access is audited. */
-function ReplacementRequest(props: { state: TabletState; memberId?: string; onGranted(): void }) {
-  const { state, memberId } = props;
+function ReplacementRequest(props: {
+  state: TabletState;
+  memberId?: string;
+  label: string;
+  reason: string;
+  onGranted(): void;
+}) {
+  const { state, memberId, label, reason } = props;
   async function requestAccess() {
     await sendRequest(encodePath`/v1/devices/${state.deviceId}/access`, state.token, {
       memberId,
-      reason: "A recommendation was replaced after the visit",
+      reason,
     });
     props.onGranted();
   }
   return state.packages.some((held) => held.memberId === memberId) ? null : (
     <Form onSubmit={requestAccess}>
       <button type="submit" class="primary">
-        Download the new version
+        {label}
       </button>
     </Form>
   );
@@ -85,9 +91,9 @@ function listRecalls({ recalls }: TabletState): UnreadNotice[] {
   }));
 }
 
-function listUndermined({ notices }: TabletState): UnreadNotice[] {
+function listUndermined(current: TabletState, requestSync: () => void): UnreadNotice[] {
   const getKey = ({ sequence, systemTime }: StoredNotice) => `undermined ${sequence} ${systemTime}`;
-  return notices
+  return current.notices
     .filter(({ isRead }) => !isRead)
     .map((notice) => ({
       key: getKey(notice),
@@ -99,6 +105,13 @@ function listUndermined({ notices }: TabletState): UnreadNotice[] {
             You chose to {notice.kind} “{notice.summary}” {explainNotice(notice)}
           </p>
           <FactChanges {...notice} />
+          <ReplacementRequest
+            state={current}
+            memberId={notice.memberId}
+            label="Download the current advice"
+            reason="A decision needed a recheck after the visit"
+            onGranted={requestSync}
+          />
         </>
       ),
       markRead(state) {
@@ -139,6 +152,8 @@ function listUnapplied(current: TabletState, requestSync: () => void): UnreadNot
                   <ReplacementRequest
                     state={current}
                     memberId={action.memberId}
+                    label="Download the new version"
+                    reason="A recommendation was replaced after the visit"
                     onGranted={requestSync}
                   />
                 )}
@@ -158,7 +173,11 @@ function listUnapplied(current: TabletState, requestSync: () => void): UnreadNot
 
 /** Returns what is shown until the clinician confirms reading it. */
 export function listUnreadNotices(state: TabletState, requestSync: () => void): UnreadNotice[] {
-  return [...listRecalls(state), ...listUndermined(state), ...listUnapplied(state, requestSync)];
+  return [
+    ...listRecalls(state),
+    ...listUndermined(state, requestSync),
+    ...listUnapplied(state, requestSync),
+  ];
 }
 
 export function UnreadNotices({ notices }: { notices: UnreadNotice[] }) {

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.cli.acceptance.Facts;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
+import com.cireda.ledger.client.api.Member;
 import com.cireda.ledger.client.api.MemberPackage;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.ObservationBatch;
 import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.client.api.SyncReply;
@@ -19,13 +22,17 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Order;
@@ -154,25 +161,58 @@ class RestoredClientTest {
                         "2020-01-01T00:00:00Z"))));
     assertThat(tablet.sync().results().getFirst().changes()).isNotEmpty();
     assertThat(tablet.getPackages()).isEmpty();
-    cluster
-        .getAdmin()
-        .post(
-            "/v1/identity/splits",
-            Map.of(
-                "changeId",
-                "split",
-                "memberId",
-                "a",
-                "identifiers",
-                List.of(new Identifier("lab", "a")),
-                "intoMemberId",
-                "other",
-                "reason",
-                "Another person"));
+    splitMember();
 
     assertThat(syncTablet("first").getOutbox().getFirst().result())
         .extracting(SyncReply.Result::changes)
         .isEqualTo(List.of());
+  }
+
+  @Test
+  void aRecallIsNotConfirmedUntilItsDeletionIsStored() throws IOException {
+    Tablet tablet = syncTablet("first");
+    splitMember();
+    Files.move(directory.resolve("first"), directory.resolve("unwritable"));
+    assertThat(tablet.uploadActions().failure()).isNotNull();
+    assertThat(tablet.uploadActions().failure()).isNotNull();
+    assertThat(readUncorrectedDevices()).hasSize(1);
+
+    Files.move(directory.resolve("unwritable"), directory.resolve("first"));
+    assertThat(tablet.uploadActions().recalls()).hasSize(1);
+    assertThat(tablet.sync().failure()).isNull();
+    assertThat(tablet.sync().failure()).isNull();
+    assertThat(readUncorrectedDevices()).isEmpty();
+  }
+
+  @Test
+  void aTabletThatIsRestoredTwiceRepeatsNoDecision() throws IOException {
+    Tablet other = syncTablet("other");
+    recordDecision(syncTablet("first"), "restored");
+    PathUtils.copyDirectory(directory.resolve("first"), directory.resolve("copy"));
+    recordDecision(other, "before");
+    other.sync();
+    syncTablet("first");
+    recordDecision(other, "after");
+    other.sync();
+    syncTablet("copy");
+
+    assertThat(cluster.getAdmin().get("/v1/members/a/actions").findValuesAsText("note"))
+        .containsExactly("before", "restored", "after");
+  }
+
+  @Test
+  void theLargestDownloadKeepsADecisionAcrossARestart() {
+    for (int batchIndex = 0; batchIndex < 4; batchIndex++) {
+      scheduleLargeMembers("large-" + batchIndex + "-");
+    }
+    recordDecision(syncTablet("first"), "kept");
+    var storage = new FileTabletStorage(directory.resolve("first"));
+    assertThat(storage.loadState().bundle().length())
+        .isGreaterThan(StreamReadConstraints.DEFAULT_MAX_STRING_LEN);
+
+    assertThat(syncTablet("first").getOutbox().getFirst().result())
+        .extracting(SyncReply.Result::outcome)
+        .isEqualTo("applied");
   }
 
   @ParameterizedTest
@@ -251,6 +291,61 @@ class RestoredClientTest {
                     "import", "--dir", cluster.getDirectory(), "--source=lab", manifest)
                 .output())
         .contains("complete through 2026-03-01", "stated 2026-03-03");
+  }
+
+  private void scheduleLargeMembers(String idPrefix) {
+    Instant now = Instant.now();
+    var members = new ArrayList<Member>();
+    var observations = new ArrayList<Observation>();
+    var visits = new ArrayList<Map<String, Object>>();
+    for (int index = 0; index < 499; index++) {
+      String id = idPrefix + index;
+      members.add(
+          new Member(
+              id,
+              id + "n".repeat(1000),
+              "1950",
+              "female",
+              null,
+              List.of(new Identifier("lab", id))));
+      var facts = new Facts(id, now);
+      observations.add(facts.createOrder(Facts.METFORMIN));
+      observations.add(
+          facts
+              .createBuilder("egfr", 1, "lab", Facts.LOINC, "33914-3")
+              .value(24, "mL/min/{1.73_m2}")
+              .display("d".repeat(6500))
+              .build());
+      visits.add(Map.of("visitId", id, "clinicianId", "a", "memberId", id, "start", now));
+    }
+    cluster.getAdmin().enrollMembers(members);
+    createFeed("lab").sendBatch(ObservationBatch.of(observations, null));
+    cluster.getAdmin().post("/v1/visits", Map.of("visits", visits));
+  }
+
+  private void splitMember() {
+    cluster
+        .getAdmin()
+        .post(
+            "/v1/identity/splits",
+            Map.of(
+                "changeId",
+                "split",
+                "memberId",
+                "a",
+                "identifiers",
+                List.of(new Identifier("lab", "a")),
+                "intoMemberId",
+                "other",
+                "reason",
+                "Another person"));
+  }
+
+  private JsonNode readUncorrectedDevices() {
+    return cluster
+        .getAdmin()
+        .get("/v1/identity/changes/split/trace")
+        .required("uncorrectedDevices");
   }
 
   private String importPharmacyWatermark() {
