@@ -33,6 +33,9 @@ Model testers listed these without a reproduction. The bugs have their files in 
 | A revoked admin vouches for a waiting voter | One voter dead, one killed and restarted | It gets 503, and the voter waits until `adminToken` vouches. |
 | The same on a voter that has not restarted | Reading | The token is checked as for any request, which a node without a quorum refuses (K52). |
 | E1 with flushed stores | Its script, after a graceful stop of three nodes | Each node retries its read, and no fact or action is lost. |
+| `import --watermark` passes an MLLP spool | Test | Bug `import-watermark-passes-spool` |
+| An HL7 fragment gets `AA` | Test | Bug `fragment-loaded-as-whole` |
+| A notice to recheck offers no download after the visit | Test | Bug `recheck-after-visit` |
 | Bulk Data manifests were only read | Scripts | Bugs E11, K26 and TA7 |
 | A Medication corrected in a later import; an en dash in a code | Tests | Bugs X1 and `R-lead-en-dash-in-code` |
 

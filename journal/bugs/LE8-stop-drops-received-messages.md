@@ -8,4 +8,4 @@
 
 **Fix:** A shutdown hook stops listening, and then waits up to five minutes until every connection has queued what it has received. A kill still loses those bytes ([K8](K8-unanswered-message-lost.md)).
 
-**Test:** `MllpDeliveryTest.aBacklogSurvivesAStop`, for the listener without the hook.
+**Test:** `MllpDeliveryTest.aBacklogSurvivesAStop`, and `ListenerSpoolTest.aBacklogSurvivesSigterm` for the process.

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import com.cireda.ledger.feeds.hl7.MllpServer;
+import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -87,6 +89,26 @@ class MllpDeliveryTest {
   }
 
   @Test
+  void theMessagesOfWaitingConnectionsSurviveAStop() throws Exception {
+    List<String> expected =
+        IntStream.range(0, 10).mapToObj(index -> createMessage("result" + index, "NE|NE")).toList();
+    try (MllpServer server = startServer(new AtomicBoolean(true))) {
+      // Connections without acknowledgements never give way, so these use all the capacity.
+      for (int index = 0; index < 64; index++) {
+        writeFrames(openConnection(server), List.of(createMessage("open" + index, "NE|NE")));
+      }
+      for (String message : expected) {
+        try (Socket socket = openConnection(server)) {
+          writeFrames(socket, List.of(message));
+        }
+      }
+    }
+
+    exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(ANSWERED));
+    assertThat(saved).containsAll(expected);
+  }
+
+  @Test
   void aWatermarkFollowsAMessageThatWasNotSaved() throws Exception {
     String result = createMessage("1", "ER|NE");
     String heartbeat = ANSWERED + "ZWM|20260305\r";
@@ -137,6 +159,30 @@ class MllpDeliveryTest {
     assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
     expected.add(heartbeat);
     assertThat(saved).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"|", "NE|NE"})
+  void aHeartbeatFollowsALaterConnectionsResultsWithLowerWatermarks(String mode) throws Exception {
+    String heartbeat = createMessage("1", mode).replace("ORU^R01", "NMD^N02") + "ZWM|20260305\r";
+    var expected = new ArrayList<String>();
+    for (int index = 0; index < 30; index++) {
+      expected.add(
+          createMessage("result" + index, "NE|NE")
+              + "PID|1||p\rOBR|1||o|1|||20260304\rZWM|20260304\r");
+    }
+    MllpServer server = startServer(new AtomicBoolean(true));
+    Socket earlier = openConnection(server);
+    Socket later = openConnection(server);
+    // Connections are accepted in order, so this reply shows that both are served.
+    exchangeText(openConnection(server), toFrame(ANSWERED));
+    writeFrames(later, expected);
+    writeFrames(earlier, List.of(heartbeat));
+
+    new Polling(Duration.ofMillis(10), Duration.ofMinutes(1))
+        .waitUntil("the heartbeat is saved", () -> saved.contains(heartbeat));
+    expected.add(heartbeat);
+    assertThat(saved).containsSequence(expected);
   }
 
   @Test

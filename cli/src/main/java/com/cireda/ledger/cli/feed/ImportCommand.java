@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.feed;
 
+import com.cireda.ledger.feeds.hl7.SpoolDirectory;
 import com.cireda.ledger.feeds.load.ExportWatermark;
 import com.cireda.ledger.feeds.load.Format;
 import com.cireda.ledger.feeds.load.ImportPlan;
@@ -9,6 +10,7 @@ import com.cireda.ledger.feeds.load.SourceSession;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -99,9 +101,12 @@ public final class ImportCommand implements Callable<Integer> {
               + plan.files().size()
               + " files could not be read to the end, so the watermark is unchanged");
     }
-    Optional.ofNullable(completeThrough)
-        .or(importer::findWatermark)
-        .ifPresent(session.feed()::sendWatermark);
+    Optional<Instant> stated = Optional.ofNullable(completeThrough).or(importer::findWatermark);
+    if (stated.isPresent()) {
+      new SpoolDirectory(source.resolveSpoolDirectory(session))
+          .awaitFrames(Duration.ofSeconds(source.timeoutSeconds), messages);
+      session.feed().sendWatermark(stated.get());
+    }
     QuarantineCommand.printSourceStatus(session, output);
     return importer.hasQuarantined() ? 1 : 0;
   }

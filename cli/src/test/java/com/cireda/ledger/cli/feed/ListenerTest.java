@@ -20,6 +20,7 @@ class ListenerTest {
   private static final String RESULT =
       createMessage(
           "ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||202603050900\rOBX|1|NM|33914-3^^LN||24||||||F");
+  private static final String HEARTBEAT = createMessage("NMD^N02", 2, "ZWM|202603051000");
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
 
@@ -56,6 +57,35 @@ class ListenerTest {
         .asString()
         .contains("watermark");
     assertThat(feed.readFacts("@")).hasSize(1);
+  }
+
+  @Test
+  void aFragmentIsQuarantinedAndHoldsTheWatermark() throws IOException {
+    TextLoader loader = createLoader(feed, feed.createSource("lab"));
+
+    assertThat(commitFrame(feed, loader, RESULT + "DSC|next|F\r"))
+        .singleElement()
+        .asString()
+        .contains("DSC-1");
+    commitFrame(feed, loader, HEARTBEAT);
+    assertThat(feed.readWatermark()).isEqualTo("none");
+    assertThat(feed.readQuarantine().getFirst().required("patientIds")).hasSize(1);
+  }
+
+  @Test
+  void aMessageWithAnEmptyContinuationPointerIsLoaded() throws IOException {
+    assertThat(commitFrame(feed, createLoader(feed, feed.createSource("lab")), RESULT + "DSC|\r"))
+        .isEmpty();
+    assertThat(feed.readFacts("@")).hasSize(1);
+  }
+
+  @Test
+  void anInterruptedFrameHoldsTheWatermark() throws IOException {
+    TextLoader loader = createLoader(feed, feed.createSource("lab"));
+    commitFrame(feed, loader, "\u000b" + RESULT);
+    commitFrame(feed, loader, HEARTBEAT);
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
   }
 
   @Test

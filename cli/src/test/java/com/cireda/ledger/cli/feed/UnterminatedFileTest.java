@@ -46,6 +46,40 @@ class UnterminatedFileTest {
         .isEmpty();
   }
 
+  @Test
+  void aResultThatEndsInItsStatusIsLoaded() throws IOException {
+    String result =
+        createMessage(
+            "ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||202603050900\rOBX|1|NM|33914-3^^LN||24||||||F");
+    feed.importText("a.hl7", result.strip()).requireSuccess();
+
+    assertThat(feed.readFacts("@")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ADT^A60,'IAM|1|DA|7980^^RXNORM|||D\rIAM|2|DA|7052^^RXNORM|||A',7052",
+    "ORU^R01,'OBR|1||o|1|||20260305\rOBX|1|NM|2823-3^^LN||4\rOBX|2|NM|33914-3^^LN||24||||||F',33914-3"
+  })
+  void aMessageThatEndsInAnUnreadSegmentIsLoaded(String type, String segments, String expectedCode)
+      throws IOException {
+    feed.importText("a.hl7", createMessage(type, 1, "PID|1||@\r" + segments) + "ZPI|1|local");
+    feed.runCommand("import", "--watermark=2026-03-06T00:00:00Z");
+
+    assertThat(feed.readFactField("@", "code")).containsExactly(expectedCode);
+    assertThat(feed.readWatermark()).startsWith("2026-03-06");
+  }
+
+  @Test
+  void aResultThatIsCutBeforeItsStatusHoldsTheWatermark() throws IOException {
+    feed.importText(
+        "a.hl7",
+        createMessage("ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||20260305") + "OBX|1|NM|33914-3^^LN||2");
+    feed.runCommand("import", "--watermark=2026-03-06T00:00:00Z");
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
   @ParameterizedTest
   @CsvSource({"hl7,false", "hl7,true", "csv,true"})
   void aHeartbeatDoesNotPassATruncatedRecord(String extension, boolean statesWatermark)

@@ -58,8 +58,9 @@ final class FrameCommitter implements AutoCloseable {
   FrameCommitter(Path spoolDirectory, MllpServer.Handler handler) throws IOException {
     this.handler = handler;
     lockFile = spoolDirectory.resolve("lock");
-    queued = new FrameSpool(spoolDirectory.resolve("queued"));
-    rejected = new FrameSpool(spoolDirectory.resolve("rejected"));
+    var directory = new SpoolDirectory(spoolDirectory);
+    queued = new FrameSpool(directory.resolveQueued());
+    rejected = new FrameSpool(directory.resolveRejected());
     worker = Thread.startVirtualThread(this::runWorker);
   }
 

@@ -9,16 +9,20 @@ import com.cireda.ledger.feeds.Translation;
 import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits text into messages at each MSH. Segments may end in CR, LF or CRLF. */
@@ -35,6 +39,10 @@ public final class Hl7Reader implements FeedReader {
   private static final Pattern HEADER_START = Pattern.compile("(?=(?:MSH|[BF]HS)\\|\\^~\\\\&)");
 
   private static final Pattern WATERMARK_SEGMENT = Pattern.compile("(?m)^\\h*ZWM");
+
+  /** OBX-11 has one character, so a text that ends with it was not cut inside that value. */
+  private static final Pattern TRAILING_RESULT_STATUS =
+      Pattern.compile("\rOBX(?:\\|[^|\r]*+){10}\\|[A-Z]\r\\z");
 
   private static final String UTF_8_BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
 
@@ -60,6 +68,26 @@ public final class Hl7Reader implements FeedReader {
 
   public static boolean hasWatermark(String messages) {
     return WATERMARK_SEGMENT.matcher(messages).find();
+  }
+
+  /** Returns the highest watermark in {@code frame}, with local times read as UTC. */
+  static Instant readWatermark(String frame) {
+    var times = new TreeSet<>(Set.of(Instant.MIN));
+    try {
+      new Hl7Reader(ZoneOffset.UTC, false)
+          .readRecords(
+              new BufferedReader(new StringReader(frame)),
+              record -> {
+                for (Instruction instruction : record.translate().getInstructions()) {
+                  if (instruction instanceof Instruction.Watermark(Instant time)) {
+                    times.add(time);
+                  }
+                }
+              });
+    } catch (IOException _) {
+      return Instant.MIN; // The frame is quarantined, and sets none.
+    }
+    return times.last();
   }
 
   /**
@@ -160,31 +188,46 @@ public final class Hl7Reader implements FeedReader {
   }
 
   private boolean dependsOnLastSegment(String message) {
-    int start = message.lastIndexOf('\r', message.length() - 2) + 1;
-    if (start == 0) {
-      return true;
-    }
-    return mayDiffer(message, message.substring(0, start));
+    String head = removeLastSegment(message);
+    Translation whole = translateText(message);
+    return head.isEmpty()
+        || !whole.getErrors().isEmpty()
+        || !listEffects(whole).equals(listEffects(translateText(head)));
   }
 
-  /** Whether the value in which {@code message} ends is read, so that a longer one would differ. */
+  /** Whether the last segment causes an error, or a longer last value would read differently. */
   private boolean dependsOnLastValue(String message) {
-    return mayDiffer(message, message.substring(0, message.length() - 1) + "1\r");
+    if (TRAILING_RESULT_STATUS.matcher(message).find()) {
+      return false;
+    }
+    String head = removeLastSegment(message);
+    Translation whole = translateText(message);
+    Translation longer = translateText(message.substring(0, message.length() - 1) + "1\r");
+    return head.isEmpty()
+        || !Set.copyOf(translateText(head).getErrors()).containsAll(whole.getErrors())
+        || !whole.getErrors().equals(longer.getErrors())
+        || !listEffects(whole).equals(listEffects(longer));
   }
 
-  private boolean mayDiffer(String message, String alternative) {
-    Translation translation = createRecord(1, message).translate();
-    return !translation.getErrors().isEmpty()
-        || !listEffects(translation).equals(listEffects(createRecord(1, alternative).translate()));
+  private static String removeLastSegment(String message) {
+    return message.substring(0, message.lastIndexOf('\r', message.length() - 2) + 1);
   }
 
-  /** A watermark is left out, because an unterminated file never sets one. */
+  private Translation translateText(String message) {
+    return createRecord(1, message).translate();
+  }
+
+  /** Returns comparable values. An unterminated file never sets its watermark. */
   private static List<Object> listEffects(Translation translation) {
-    return Stream.<Object>concat(
-            translation.getObservations().stream(),
-            translation.getInstructions().stream()
-                .filter(instruction -> !(instruction instanceof Instruction.Watermark)))
-        .toList();
+    var effects = new ArrayList<Object>(translation.getObservations());
+    for (Instruction instruction : translation.getInstructions()) {
+      if (instruction instanceof Instruction.MergedIdRetraction retraction) {
+        effects.add(retraction.createRetraction(retraction.patientId()));
+      } else if (!(instruction instanceof Instruction.Watermark)) {
+        effects.add(instruction);
+      }
+    }
+    return effects;
   }
 
   /** Joining a file without a final line break to another puts a header inside a line. */

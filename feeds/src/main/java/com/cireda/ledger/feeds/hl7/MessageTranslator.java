@@ -163,6 +163,13 @@ final class MessageTranslator {
       }
       return;
     }
+    if (segments.stream()
+        .anyMatch(segment -> segment.name().equals("DSC") && !segment.getText(1).isEmpty())) {
+      // The next fragment may qualify these segments, or have any other patient's.
+      context.translation.markUnknownPatients();
+      throw new InvalidRecordException(
+          "DSC-1 says that the message continues in another one; join the fragments");
+    }
     String requiredSegment = REQUIRED_SEGMENTS.get(type);
     if (requiredSegment == null) {
       throw new InvalidRecordException(

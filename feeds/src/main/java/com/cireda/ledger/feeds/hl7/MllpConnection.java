@@ -7,10 +7,13 @@ import ca.uhn.hl7v2.llp.MinLLPWriter;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,14 @@ final class MllpConnection {
   private static final int KEEPALIVE_SECONDS = 30;
 
   static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
+
+  /** A frame with a watermark. Of two with the same one, the longer may also have facts. */
+  private record WaitingFrame(Instant watermark, int length, long sequence) {
+    static final Comparator<WaitingFrame> COMMIT_ORDER =
+        Comparator.comparing(WaitingFrame::watermark)
+            .thenComparing(WaitingFrame::length, Comparator.reverseOrder())
+            .thenComparingLong(WaitingFrame::sequence);
+  }
 
   private final Socket socket;
   private final BacklogInputStream input;
@@ -33,7 +44,7 @@ final class MllpConnection {
   private volatile long readStartNanos = System.nanoTime();
   private volatile boolean isClosable = true;
   private volatile boolean isAcknowledging;
-  private volatile boolean isAwaitingBacklogs;
+  private volatile @Nullable WaitingFrame waitingFrame;
 
   MllpConnection(Socket socket, long sequence) throws IOException {
     this.socket = socket;
@@ -63,7 +74,7 @@ final class MllpConnection {
         boolean resends = new Acknowledgements(frame).isSuccessAnswered();
         isAcknowledging = resends;
         if (Hl7Reader.hasWatermark(frame)) {
-          awaitBacklogs(connections);
+          awaitBacklogs(frame, connections);
         }
         // Such a sender repeats a frame that was interrupted, unless its size is the cause.
         if (!resends
@@ -85,17 +96,23 @@ final class MllpConnection {
     }
   }
 
-  /**
-   * Lets no watermark pass another connection's backlog. Of two that wait, the earlier goes first.
-   */
-  private void awaitBacklogs(Collection<MllpConnection> connections) throws InterruptedException {
-    isAwaitingBacklogs = true;
+  /** Lets the watermark in {@code frame} pass no other connection's backlog. */
+  private void awaitBacklogs(String frame, Collection<MllpConnection> connections)
+      throws InterruptedException {
+    var own = new WaitingFrame(Hl7Reader.readWatermark(frame), frame.length(), sequence);
+    waitingFrame = own;
     for (MllpConnection other : List.copyOf(connections)) {
-      while (!(other.isAwaitingBacklogs && other.sequence >= sequence) && other.hasBacklog()) {
+      // No connection waits for one that is acknowledging, so that one cannot cause a deadlock.
+      while ((isAcknowledging || !other.isWaitingFor(own)) && other.hasBacklog()) {
         Thread.sleep(BACKLOG_POLL_INTERVAL);
       }
     }
-    isAwaitingBacklogs = false;
+    waitingFrame = null;
+  }
+
+  private boolean isWaitingFor(WaitingFrame frame) {
+    WaitingFrame own = waitingFrame;
+    return own != null && WaitingFrame.COMMIT_ORDER.compare(own, frame) >= 0;
   }
 
   void close() throws IOException {

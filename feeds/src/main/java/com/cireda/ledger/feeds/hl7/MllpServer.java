@@ -5,6 +5,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,10 @@ import org.slf4j.LoggerFactory;
 public final class MllpServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
   private static final int CONNECTION_COUNT_MAX = 64;
+  private static final int ACCEPT_TIMEOUT_MILLIS = 100;
+
+  /** Ends a close during which a sender connects without pause. */
+  private static final int CLOSING_CONNECTION_COUNT_MAX = 8 * CONNECTION_COUNT_MAX;
 
   /** After this time without a frame, a connection gives way to a new one. */
   private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
@@ -38,6 +45,11 @@ public final class MllpServer implements AutoCloseable {
   private final FrameCommitter committer;
   private final Set<MllpConnection> connections = ConcurrentHashMap.newKeySet();
 
+  /** Held until the connections that wait in the kernel's backlog are accepted. */
+  private final Object acceptLock = new Object();
+
+  private volatile boolean isClosing;
+
   /** {@code spoolDirectory} keeps the frames that are not yet saved, across restarts. */
   public MllpServer(InetSocketAddress address, Path spoolDirectory, Handler handler)
       throws IOException {
@@ -51,9 +63,14 @@ public final class MllpServer implements AutoCloseable {
 
   /** Accepts connections until {@link #close}. */
   public void serveConnections() throws IOException {
-    try {
+    synchronized (acceptLock) {
       for (long sequence = 0; ; sequence++) {
-        var connection = new MllpConnection(serverSocket.accept(), sequence);
+        Socket socket = acceptSocket();
+        if (socket == null) {
+          serverSocket.close();
+          return;
+        }
+        var connection = new MllpConnection(socket, sequence);
         awaitCapacity();
         connections.add(connection);
         Thread.startVirtualThread(() -> {
@@ -64,16 +81,29 @@ public final class MllpServer implements AutoCloseable {
           }
         });
       }
-    } catch (IOException e) {
-      if (!serverSocket.isClosed()) {
-        throw e;
+    }
+  }
+
+  /** Returns null once the server is closing and no connection is waiting. */
+  private @Nullable Socket acceptSocket() throws IOException {
+    while (!serverSocket.isClosed() && connections.size() < CLOSING_CONNECTION_COUNT_MAX) {
+      boolean wasClosing = isClosing;
+      serverSocket.setSoTimeout(wasClosing ? 1 : ACCEPT_TIMEOUT_MILLIS);
+      try {
+        return serverSocket.accept();
+      } catch (SocketTimeoutException _) {
+        if (wasClosing) {
+          break;
+        }
       }
     }
+    return null;
   }
 
   /** Waits instead of refusing, because a sender that asks for no reply may have sent already. */
   private void awaitCapacity() throws IOException {
-    while (connections.size() >= CONNECTION_COUNT_MAX && !serverSocket.isClosed()) {
+    var stopwatch = Stopwatch.createStarted();
+    while (connections.size() >= CONNECTION_COUNT_MAX && !isClosing) {
       Optional<MllpConnection> idlest =
           connections.stream()
               .max(Comparator.comparing(MllpConnection::getIdleTime))
@@ -81,9 +111,11 @@ public final class MllpServer implements AutoCloseable {
       if (idlest.isPresent()) {
         idlest.get().close();
         connections.remove(idlest.get());
-      } else {
+      } else if (stopwatch.elapsed().compareTo(IDLE_TIME_MIN) >= 0) {
         LOGGER.warn("A connection is waiting: {} are in use", CONNECTION_COUNT_MAX);
-        Uninterruptibles.sleepUninterruptibly(IDLE_TIME_MIN);
+        stopwatch.reset().start();
+      } else {
+        Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
       }
     }
   }
@@ -91,7 +123,10 @@ public final class MllpServer implements AutoCloseable {
   /** First queues the frames that have arrived, whose senders may never resend them. */
   @Override
   public synchronized void close() throws IOException {
-    serverSocket.close();
+    isClosing = true;
+    synchronized (acceptLock) {
+      serverSocket.close();
+    }
     var stopwatch = Stopwatch.createStarted();
     for (MllpConnection connection : connections) {
       while (connection.hasBacklog() && stopwatch.elapsed().compareTo(DRAIN_TIMEOUT) < 0) {

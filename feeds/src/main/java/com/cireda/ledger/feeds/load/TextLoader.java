@@ -67,11 +67,15 @@ public final class TextLoader {
   private List<QuarantineItem> saveFrame(byte[] frame, LoadCounts counts) {
     // ISO 8859-1 keeps every byte.
     String text = new String(frame, ISO_8859_1);
-    String cause;
+    var reader = new Hl7Reader(session.getZone(), false);
+    FeedRecord record;
     if (MllpFrames.isIncomplete(text)) {
-      text = text.substring(1);
-      cause = "the frame has no end mark or exceeds 16 MiB, so it " + Translation.TRUNCATION_MARK;
+      record =
+          reader
+              .createUnreadRecord(1, text.substring(1))
+              .markTruncated("the frame has no end mark or exceeds 16 MiB, so it");
     } else {
+      String cause;
       try {
         List<QuarantineItem> quarantined =
             commitItems(readItems("mllp", null, Format.HL7V2, frame, options), counts);
@@ -86,9 +90,8 @@ public final class TextLoader {
         }
         cause = "refused by the cluster: " + e.getMessage();
       }
+      record = reader.createUnreadRecord(1, text).withRefusal(cause);
     }
-    FeedRecord record =
-        new Hl7Reader(session.getZone(), false).createUnreadRecord(1, text).withRefusal(cause);
     return commitItems(List.of(LoadItem.translateRecord("mllp", Format.HL7V2, record)), counts);
   }
 
