@@ -7,7 +7,8 @@
 **Cause.** The demographics were compared before the device and its caseload were checked.
 
 **Fix.** The device is checked first, all its refusals are identical, and the look-up is in the member's audit trail. A call costs
-one more log entry. If one patient id names two members, and the device has a visit with one, the answer still shows whether the
-guess excludes the other.
+one more log entry. If one patient id names two members and the call names no source, a device must send the whole birth date of the one in its caseload,
+so it cannot vary its guess. A refusal still shows that the other member has that same birth date, and the same sex if one was sent. That refusal
+is what keeps one patient's cards from being shown for the other.
 
-**Test.** `CdsHooksTest#deviceLearnsNothingAboutAMemberOutsideItsCaseload`.
+**Test.** `CdsHooksTest#deviceLearnsNothingAboutAMemberOutsideItsCaseload` and `#deviceCannotProbeAMemberThatSharesAnIdWithOneInItsCaseload`.

@@ -195,6 +195,25 @@ class CdsHooksTest {
   }
 
   @Test
+  void deviceCannotProbeAMemberThatSharesAnIdWithOneInItsCaseload() {
+    new TestPatient(node, "shared");
+    node.putSource("other-ehr", "clinic");
+    node.post(
+        "/v1/members",
+        ADMIN,
+        "{'members': [{'memberId': 'outside', 'name': 'Bo Poe', 'birthDate': '1948-07-01', 'sex': 'male', 'identifiers': [{'sourceId': 'other-ehr', 'patientId': 'shared'}]}]}");
+    String token = node.putDevice("cds-shared", "shared");
+
+    for (String patient :
+        List.of("{'birthDate': '1948'}", "{'birthDate': '1948-03'}", "{'gender': 'female'}")) {
+      node.tryPost(SERVICE, token, formatCall("shared", patient))
+          .assertProblem(412, "patientUnavailable");
+    }
+    node.post(SERVICE, token, formatCall("shared", "{'birthDate': '1948-03-05'}"));
+    node.post("/cds/shared-lab" + SERVICE, token, formatCall("shared"));
+  }
+
+  @Test
   void comparesAPatientThatIsPrefetchedInABundle() {
     new TestPatient(node, "bundled");
     String entry = "{'resource': {'resourceType': 'Patient', 'birthDate': '%s'}}";

@@ -92,16 +92,17 @@ public final class CdsHooksRoutes {
     Principal caller = isDevice ? getDevice(request) : request.getCaller();
     Call call = request.decodeBody(CdsHooksRoutes::readCall);
     Map<String, Member> candidates = ledger.getPatients().findMembers(caller, call.patientId());
-    Supplier<Member> resolver =
-        () -> PatientResolver.resolveMember(candidates, sourceId, call.patient());
     if (!isDevice) {
-      Member member = resolver.get();
+      Member member = PatientResolver.resolveMember(candidates, sourceId, call.patient());
       Advice advice =
           ledger.getReads().getAdvice(caller, member.getMemberId(), OptionalLong.empty()).value();
       PatientResolver.checkSameIdentity(member, advice.member());
       return Reply.ofJson(json -> Cards.writeCards(json, advice, null));
     }
-    PackageView issued = issuePackage(caller, resolver);
+    PackageView issued =
+        issuePackage(
+            caller,
+            () -> PatientResolver.resolveMemberForDevice(candidates, sourceId, call.patient()));
     return Reply.ofJson(
         json -> Cards.writeCards(json, issued.advice(), issued.issued().getPackageId()));
   }

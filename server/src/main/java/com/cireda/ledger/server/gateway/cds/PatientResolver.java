@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** Finds the member that a caller's patient id names, or refuses with a 412 problem. */
 final class PatientResolver {
   private static final int MAX_ENTRY_COUNT = 1000;
+  private static final String AMBIGUITY_DETAIL =
+      "context.patientId is ambiguous; name its source with the base URL /cds/SOURCE";
 
   private PatientResolver() {}
 
@@ -45,13 +47,28 @@ final class PatientResolver {
       return candidates.getFirst();
     }
     if (!candidates.isEmpty()) {
-      throw Problem.PATIENT_UNAVAILABLE.toException(
-          "context.patientId is ambiguous; name its source with the base URL /cds/SOURCE");
+      throw Problem.PATIENT_UNAVAILABLE.toException(AMBIGUITY_DETAIL);
     }
     throw Problem.PATIENT_UNAVAILABLE.toException(
         named == null
             ? "context.patientId names no member"
             : "prefetch.patient contradicts the member that context.patientId names");
+  }
+
+  /**
+   * Like {@link #resolveMember}, but if the id names several members, {@code described} must have
+   * the result's whole birth date. Otherwise a device could vary it, and learn from the refusals
+   * which values exclude a member outside its caseload.
+   */
+  static Member resolveMemberForDevice(
+      Map<String, Member> membersBySource, @Nullable String sourceId, Demographics described) {
+    Member member = resolveMember(membersBySource, sourceId, described);
+    if (sourceId == null
+        && !membersBySource.values().stream().allMatch(member::equals)
+        && !DemographicMatch.of(described, member.getDemographics()).isConfirmation()) {
+      throw Problem.PATIENT_UNAVAILABLE.toException(AMBIGUITY_DETAIL);
+    }
+    return member;
   }
 
   /** Refuses if a merge or split came between the look-up and the read of the recommendations. */
