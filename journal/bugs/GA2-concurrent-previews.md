@@ -7,6 +7,6 @@
 **Cause.** A request's reservation only grew, so the first preview kept the only permit for large requests until its end.
 
 **Fix.** A preview releases its memory after each batch of 500 members. Other scans still keep theirs, and a large read that waits
-5 s for one is refused.
+5 s for one is refused and can be repeated, as under any overload.
 
 **Test.** `LargeRowTest#previewStreamsEventsAndReleasesEachBatch`.

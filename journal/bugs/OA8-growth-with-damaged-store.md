@@ -6,6 +6,6 @@
 
 **Cause.** The old history ends from the voter's stores alone.
 
-**Fix.** `nodes add` first calls `POST /v1/admin/growth`, which verifies them while a copy is possible. Damage between that and the restart is not covered.
+**Fix.** `nodes add` first calls `POST /v1/admin/growth`, which verifies them while a copy is possible. Damage between that and the restart is not covered: assumption A2 requires a sole voter to keep its own disk.
 
 **Test.** `GrowthTest.soleVoterRepairsItsStoresAndEndsItsHistoryBeforeTheRestart`.

@@ -19,6 +19,7 @@ import com.cireda.ledger.log.Receipt;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.log.Slice;
 import com.cireda.ledger.log.Update;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -49,6 +50,18 @@ class ReplicatedLogTest {
   @AfterAll
   static void stopCluster() {
     cluster.close();
+  }
+
+  /** Each retained entry takes heap, and no entry is discarded while a partition lacks replicas. */
+  @Test
+  @KnownIssue("S10")
+  void idleLogDoesNotGrowWithoutTruncation() throws InterruptedException {
+    ReplicatedLog log = cluster.getLog(0);
+    long maxIndex = log.getStatus().committedIndex() + 10;
+    for (int pollCount = 0; pollCount < 600; pollCount++) {
+      assertThat(log.getStatus().committedIndex()).isLessThanOrEqualTo(maxIndex);
+      Thread.sleep(100);
+    }
   }
 
   @Test
