@@ -8,4 +8,4 @@
 
 **Fix.** The files have checksums. The identity is written again, and each history file from the other. A start that fails on a full disk is repeated.
 
-**Test.** `DamagedFileTest.emptyMetadataFilesOnEveryVoterLoseNothing`. `FileFaultTest` has the history files. The repeated start has no test.
+**Test.** `DamagedFileTest.emptyMetadataFilesOnEveryVoterLoseNothing`. `FileFaultTest` has the history files, and `startThatFailsOnAFullDiskIsRepeated`.

@@ -38,15 +38,24 @@ final class EmbeddedCluster implements AutoCloseable {
     this.directory = directory;
   }
 
-  /** Runs {@code cluster ARGUMENTS} with this directory and the hosts of n1 to nodeCount. */
+  /** Runs the result of {@link #createCommand}. */
   void configureCluster(int nodeCount, Object... arguments) throws IOException {
+    runCommand(createCommand(nodeCount, arguments)).requireSuccess();
+    openTransport();
+  }
+
+  /** Returns {@code cluster ARGUMENTS} with this directory and the hosts of n1 to nodeCount. */
+  Object[] createCommand(int nodeCount, Object... arguments) {
     var command = new ArrayList<Object>(List.of("cluster"));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--dir", directory));
     for (int i = 0; i < nodeCount; i++) {
       command.add("127.0.0.1:" + (ports.getBasePort() + 3 * i));
     }
-    runCommand(command.toArray()).requireSuccess();
+    return command.toArray();
+  }
+
+  void openTransport() throws IOException {
     if (transport == null) {
       transport = new Transport(ClusterFile.read(directory).toTransportOptions());
     }

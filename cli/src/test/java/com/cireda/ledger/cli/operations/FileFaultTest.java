@@ -1,8 +1,8 @@
 package com.cireda.ledger.cli.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
-import com.cireda.ledger.cli.Executables;
 import com.cireda.ledger.cli.JavaProcesses;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.server.replica.StoreDirectory;
@@ -68,6 +68,7 @@ class FileFaultTest {
 
   @TempDir Path directory;
   private EmbeddedCluster cluster;
+  private FaultInjector injector;
   private FactWriter writer;
   private Random random;
   private List<String> nodeIds;
@@ -107,7 +108,7 @@ class FileFaultTest {
 
     // The fault ends when the store's directory is replaced.
     startNodes(
-        createFaultEnvironment(
+        injector.createEnvironment(
             FileFault.FAIL_READS,
             "/n2/data/stores/partition-0/",
             Files.createFile(store.resolve("trigger"))));
@@ -115,6 +116,26 @@ class FileFaultTest {
     cluster.waitForStatus("n2", FileFaultTest::isHealthy);
     assertThat(store.resolve("trigger")).doesNotExist();
     writer.assertFacts(cluster, "n2", asOf);
+  }
+
+  @Test
+  void startThatFailsOnAFullDiskIsRepeated() throws Exception {
+    startCluster(1);
+    Instant asOf = writer.writeBatch();
+    killNodes();
+    Path trigger = Files.createFile(directory.resolve("trigger"));
+    var environment =
+        new HashMap<>(injector.createEnvironment(FileFault.FAIL_WRITES, "/n1/data/", trigger));
+    environment.put("FAULT_DISK_FULL", "1");
+
+    startNodes(environment);
+    EmbeddedCluster.POLLING.waitUntil(
+        "n1 repeats its start",
+        () -> contentOf(directory.resolve("n1.log").toFile()).contains("The start is repeated"));
+    Files.delete(trigger);
+
+    cluster.waitForStatus("n1", FileFaultTest::isHealthy);
+    writer.assertFacts(cluster, "n1", asOf);
   }
 
   @AfterEach
@@ -125,7 +146,7 @@ class FileFaultTest {
   }
 
   private void startCluster(int nodeCount) throws Exception {
-    compileInjector();
+    injector = FaultInjector.compileLibrary(directory);
     random = new Random(new SplittableRandom(SEED * 3 + nodeCount).nextLong());
     nodeIds = IntStream.rangeClosed(1, nodeCount).mapToObj(number -> "n" + number).toList();
     cluster = new EmbeddedCluster(directory.resolve("cluster"));
@@ -137,19 +158,6 @@ class FileFaultTest {
         "--set=flushIntervalMiB=1");
     startNodes(Map.of());
     writer = new FactWriter(cluster.getTransport(), cluster.readConfig("n1").adminToken());
-  }
-
-  private Map<String, String> createFaultEnvironment(
-      FileFault fault, String pathRegex, Path trigger) {
-    return Map.of(
-        "LD_PRELOAD",
-        directory.resolve("failing_io.so").toString(),
-        "FAULT_TRIGGER",
-        trigger.toString(),
-        "FAULT_CALL",
-        fault.name(),
-        "FAULT_REGEX",
-        pathRegex);
   }
 
   private void runRound(Round round) throws Exception {
@@ -212,7 +220,7 @@ class FileFaultTest {
 
   private void startWithFailingCalls(FileFault fault, String pathRegex) throws Exception {
     Path trigger = Files.createFile(directory.resolve("trigger"));
-    startNodes(createFaultEnvironment(fault, pathRegex, trigger));
+    startNodes(injector.createEnvironment(fault, pathRegex, trigger));
     for (String nodeId : nodeIds) {
       Process process = processes.get(nodeId);
       EmbeddedCluster.POLLING.waitUntil(
@@ -238,19 +246,6 @@ class FileFaultTest {
 
   private static boolean isHealthy(JsonNode status) {
     return status.path("ready").asBoolean() && status.path("waitingFor").isEmpty();
-  }
-
-  private void compileInjector() throws Exception {
-    Process compiler =
-        new ProcessBuilder(
-                Executables.findOrSkipTest("gcc", "cc").toString(),
-                "-shared",
-                "-fPIC",
-                "-o",
-                directory.resolve("failing_io.so").toString(),
-                Path.of(FileFaultTest.class.getResource("failing_io.c").toURI()).toString())
-            .start();
-    assertThat(compiler.waitFor()).as("the compiler's exit status").isZero();
   }
 
   private void startNodes(Map<String, String> environment) throws IOException {
