@@ -26,6 +26,19 @@ public interface Cluster {
    */
   Commit submitProposal(Proposal proposal);
 
+  /**
+   * As {@link #submitProposal}, for a proposal without conditions or claims. Throws {@code
+   * UNAVAILABLE} if a replacement of the cluster's secret has voided the entry.
+   */
+  default Position commitUnconditional(Proposal proposal) {
+    Commit commit = submitProposal(proposal);
+    if (!commit.admitted()) {
+      throw new LedgerException(
+          LedgerException.Code.UNAVAILABLE, "a replacement of clusterSecret voided the entry");
+    }
+    return commit.position();
+  }
+
   /** As {@link #submitProposal}, without blocking, and with the rows that replicas push. */
   CompletableFuture<SyncCommit> submitSync(Proposal proposal);
 

@@ -96,7 +96,7 @@ final class NoticeReader {
           .addDevicesBuilder()
           .setDeviceId(deviceId)
           .addAllReferences(remaining);
-      var _ = snapshot.cluster().submitProposal(proposal);
+      var _ = snapshot.cluster().commitUnconditional(proposal);
     }
     notices.sort(Comparator.comparingLong(ReviewView::systemTime));
     return notices;

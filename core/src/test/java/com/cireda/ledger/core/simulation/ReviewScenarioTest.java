@@ -245,12 +245,7 @@ class ReviewScenarioTest {
 
   @Test
   void noticesPastOneReplyArriveWithTheNextSync() {
-    for (int revision = 2; revision < 2 + 510; revision++) {
-      acceptAlerts();
-      scenario.ingestFacts("m", "d fill rx:860975 5 revision=" + revision);
-    }
-    long afterTime = scenario.getTime();
-    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+    long afterTime = undermineActions(510);
 
     SyncReply first = scenario.syncDevice("tablet", List.of(), afterTime);
     SyncReply second = scenario.syncDevice("tablet", List.of(), first.systemTime());
@@ -261,6 +256,32 @@ class ReviewScenarioTest {
         .doesNotHaveDuplicates()
         .hasSize(510);
     assertThat(scenario.syncDevice("tablet", List.of(), second.systemTime()).notices()).isEmpty();
+  }
+
+  @Test
+  void syncFailsIfTheEntryWithItsRemainingNoticesIsVoid() {
+    long afterTime = undermineActions(510);
+    SimulatedLog log = scenario.cluster.getLog();
+    log.setGatewayCondition(proposal -> proposal.countSlices() > 0);
+
+    assertThatThrownBy(() -> scenario.syncDevice("tablet", List.of(), afterTime))
+        .hasMessageContaining("not ready");
+
+    log.setGatewayCondition(_ -> true);
+    SyncReply resent = scenario.syncDevice("tablet", List.of(), afterTime);
+    assertThat(resent.notices()).hasSize(500);
+    assertThat(scenario.syncDevice("tablet", List.of(), resent.systemTime()).notices()).hasSize(10);
+  }
+
+  /** Returns a system time before the first notice. */
+  private long undermineActions(int actionCount) {
+    for (int revision = 2; revision < 2 + actionCount; revision++) {
+      acceptAlerts();
+      scenario.ingestFacts("m", "d fill rx:860975 5 revision=" + revision);
+    }
+    long afterTime = scenario.getTime();
+    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+    return afterTime;
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The log's contract without replication: order, system time and conditional admission. */
 final class SimulatedLog {
@@ -21,6 +22,7 @@ final class SimulatedLog {
   private final Map<String, Long> registers = new HashMap<>();
   private final Map<Long, Long> exclusiveIndexes = new HashMap<>();
   private final Map<Long, Long> sharedIndexes = new HashMap<>();
+  private Predicate<Proposal> gatewayCondition = _ -> true;
 
   SimulatedLog(long startTime) {
     entries.add(new Entry(new Position(0, startTime), Map.of(), null));
@@ -33,9 +35,16 @@ final class SimulatedLog {
     appendProposal(proposal, 1);
   }
 
+  /** Models the condition on the cluster's secret that a gateway adds to every entry. */
+  void setGatewayCondition(Predicate<Proposal> condition) {
+    gatewayCondition = condition;
+  }
+
   Cluster.Commit appendProposal(Proposal proposal, long elapsedMicros) {
     boolean admitted =
-        grantClaims(proposal) && proposal.getConditions().stream().allMatch(this::isMet);
+        grantClaims(proposal)
+            && proposal.getConditions().stream().allMatch(this::isMet)
+            && gatewayCondition.test(proposal);
     long systemTime = getLastPosition().systemTime() + elapsedMicros;
     var position =
         new Position(

@@ -117,7 +117,7 @@ public final class RecomputeDriver {
   }
 
   private void applyStep(Step step) {
-    long index = cluster.submitProposal(step.proposal()).position().index();
+    long index = cluster.commitUnconditional(step.proposal()).index();
     try {
       PartitionReplica.awaitAll(step.targets(), index, System.nanoTime() + APPLY_TIMEOUT.toNanos());
     } catch (InterruptedException _) {
