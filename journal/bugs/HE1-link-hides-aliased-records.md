@@ -8,7 +8,9 @@ the records that were stored under the first.
 **Cause.** The number's link outranked its alias even if both numbers had only ever had one member.
 
 **Fix.** The alias holds until the two numbers have had different members. A number that is already linked to the member gets no alias.
-Once they have had different members, the records under the first number stay there, and changes under the second do not reach those
-whose ids contain the patient id.
 
-**Test.** `NumberAliasTest#aliasHoldsUntilItsNumberHasHadAnotherMember`.
+**Still open.** Once they have had different members, the records under the first number stay there, and changes under the second do not reach those
+whose ids contain the patient id. A fact does not store the number under which it was sent, so no split can select them. Storing them under that number
+instead is what caused this bug.
+
+**Test.** `NumberAliasTest#aliasHoldsUntilItsNumberHasHadAnotherMember`. `#splitMovesTheRecordsThatWereSentUnderAnAlias` is expected to fail.

@@ -53,6 +53,8 @@ final class AppliedActions {
 
   private record DeviceVersion(String deviceId, VersionId version) {}
 
+  private record ActionKey(String deviceId, long actionTime, long sequence) {}
+
   AppliedActions(int engineVersion) {
     this.engineVersion = engineVersion;
     maxBytes =
@@ -109,6 +111,8 @@ final class AppliedActions {
             Keys.encode(memberId, beforeTime),
             true);
     long scannedBytes = 0;
+    // Each repeat of a merge passes the same actions on again.
+    var selectedKeys = new HashSet<ActionKey>();
     for (Row row : rows) {
       scannedBytes += row.value().length;
       if (scannedBytes > maxScannedBytes) {
@@ -116,13 +120,22 @@ final class AppliedActions {
       }
       InheritedActions inherited = Messages.parse(InheritedActions.parser(), row.value());
       for (AppliedAction applied : inherited.getActionsList().reversed()) {
-        if (filter.test(applied)) {
+        var key =
+            new ActionKey(
+                applied.getDeviceId(),
+                applied.getActionTime(),
+                applied.getAction().getAction().getSequence());
+        if (!selectedKeys.contains(key) && filter.test(applied)) {
+          int selectedCount = newestFirst.size();
           Action action = applied.getAction().getAction();
           offerAction(
               VersionId.of(action.getMemberId(), action),
               applied.getDeviceId(),
               1 + applied.getOmittedCount(),
               () -> applied);
+          if (engineVersion >= 3 && newestFirst.size() > selectedCount) {
+            selectedKeys.add(key);
+          }
         }
       }
     }

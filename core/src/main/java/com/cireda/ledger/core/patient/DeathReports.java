@@ -37,6 +37,13 @@ public final class DeathReports {
         .mapToLong(SourcePatient::getConfirmedDeceasedAt);
   }
 
+  /** Returns {@code patient} as it is after a steward has stated the death in {@code stated}. */
+  public static SourcePatient confirmReport(SourcePatient patient, Demographics stated) {
+    return isStanding(patient) && hasEqualDeaths(patient.getCurrent(), stated)
+        ? patient.toBuilder().setConfirmedDeceasedAt(stated.getDeceasedAt()).build()
+        : patient;
+  }
+
   /** Returns {@code patient} as it is after a steward has removed its member's death. */
   public static SourcePatient overruleReport(SourcePatient patient) {
     SourcePatient.Builder overruled = patient.toBuilder().clearConfirmedDeceasedAt();
@@ -56,7 +63,7 @@ public final class DeathReports {
   }
 
   /** Returns whether the member's death rests on this report, alone or with others. */
-  static boolean isEffective(SourcePatientOrBuilder patient) {
+  public static boolean isEffective(SourcePatientOrBuilder patient) {
     return isStanding(patient) && patient.getDeathStatus() == DeathStatus.EFFECTIVE;
   }
 }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.patient.PatientStatement;
@@ -22,6 +23,7 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -54,6 +56,53 @@ class DemographicsTest {
     ledger.putMember("c", DECEASED);
 
     assertThat(ledger.sendUpdate("ehr", "c", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+  }
+
+  @Test
+  void stewardsDeathWithTheDateOfAnOverruledReportSurvivesAnUndoneMerge() {
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.removeDeath("b");
+    ledger.editMember("b", DECEASED);
+    ledger.sendUpdate("ehr", "b", MARY);
+    ledger.mergeMember("b", "a");
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void correctedDateReplacesAConfirmedOneInEverySplit(boolean isReportReversed) {
+    Demographics corrected = addDeath(MARY, 5);
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.editMember("b", DECEASED);
+    ledger.sendUpdate("ehr", "b", isReportReversed ? MARY : DECEASED);
+    ledger.editMember("b", corrected);
+    ledger.mergeMember("b", "a");
+
+    ledger.splitMember("a", IdentityLedger.listIdentifiers("a").subList(0, 1), "c");
+    assertThat(ledger.readDemographics("a")).isEqualTo(corrected);
+
+    ledger.restoreMember("b");
+    assertThat(ledger.readDemographics("b")).isEqualTo(corrected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, b", "b, new", "c, c"})
+  void sourceCannotRemoveADeathThatASplitRestated(String reporterId, String targetId) {
+    ledger.putMember("c", MARY);
+    ledger.mergeMember("b", "a");
+    ledger.sendUpdate("ehr", reporterId, DECEASED);
+    ledger.commitChange(
+        IdentityChange.newBuilder()
+            .setKind(IdentityChange.Kind.SPLIT)
+            .addAllIdentifiers(IdentityLedger.listIdentifiers("b"))
+            .setDemographics(DECEASED),
+        "a",
+        targetId);
+
+    assertThat(ledger.sendUpdate("ehr", reporterId, MARY)).isEqualTo(Status.DEATH_DISPUTED);
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.PatientStatement;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
@@ -37,6 +38,19 @@ class NumberAliasTest {
 
     ledger.splitMember("c", listIdentifiers("b"), "b");
     assertThat(resolveNumbers(MARY, "b^west")).isEqualTo("b");
+  }
+
+  @Test
+  @KnownIssue("HE1")
+  void splitMovesTheRecordsThatWereSentUnderAnAlias() {
+    ledger.putMember("a", MARY);
+    resolveNumbers(MARY, "a^east", "b^west");
+    String recordPatientId = resolveNumbers(MARY, "b^west");
+    linkNumber("b", "a");
+
+    ledger.splitMember("a", listIdentifiers("b"), "b");
+
+    assertThat(ledger.readHolder(recordPatientId)).isEqualTo("b");
   }
 
   @Test

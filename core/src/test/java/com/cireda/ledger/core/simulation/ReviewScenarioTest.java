@@ -244,6 +244,26 @@ class ReviewScenarioTest {
   }
 
   @Test
+  void repeatedMergesCountNoActionAsOmitted() {
+    Action action =
+        scenario.createAcceptances("tablet").getFirst().toBuilder()
+            .setNote("n".repeat(200))
+            .build();
+    scenario.syncDevice("tablet", Collections.nCopies(900, action), 0);
+    scenario.enrollMember("survivor");
+    commitMerge("m", "survivor");
+    for (int round = 0; round < 20; round++) {
+      splitMember("survivor", "m", "lab", "pharmacy", "clinic", "claims", "adt", "home");
+      commitMerge("m", "survivor");
+    }
+
+    scenario.ingestFacts("m", EGFR + "retracted revision=2");
+
+    assertThat(scenario.syncDevice("tablet", List.of(), scenario.getTime()).notices()).isNotEmpty();
+    assertThat(scenario.listOpenReviews()).allMatch(review -> review.review().omittedCount() == 0);
+  }
+
+  @Test
   void noticesPastOneReplyArriveWithTheNextSync() {
     long afterTime = undermineActions(510);
 
@@ -370,20 +390,22 @@ class ReviewScenarioTest {
         .commitChange(
             ROOT,
             IdentityChange.newBuilder()
-                .setChangeId("merge-" + memberId)
+                .setChangeId("merge-" + scenario.getTime())
                 .setFromMemberId(memberId)
                 .setIntoMemberId(survivorId)
                 .build());
   }
 
-  private void splitMember(String memberId, String targetId, String movedSourceId) {
+  private void splitMember(String memberId, String targetId, String... movedSourceIds) {
     var split =
         IdentityChange.newBuilder()
-            .setChangeId("split")
+            .setChangeId("split-" + scenario.getTime())
             .setKind(IdentityChange.Kind.SPLIT)
             .setFromMemberId(memberId)
             .setIntoMemberId(targetId);
-    split.addIdentifiersBuilder().setSourceId(movedSourceId).setPatientId("m");
+    for (String sourceId : movedSourceIds) {
+      split.addIdentifiersBuilder().setSourceId(sourceId).setPatientId("m");
+    }
     scenario.ledger.getIdentity().commitChange(ROOT, split.build());
   }
 

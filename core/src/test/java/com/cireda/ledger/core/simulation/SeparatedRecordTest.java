@@ -5,19 +5,25 @@ import static com.cireda.ledger.core.simulation.IdentityLedger.NOW;
 import static com.cireda.ledger.core.simulation.IdentityLedger.SOURCE_IDS;
 import static com.cireda.ledger.core.simulation.IdentityLedger.listIdentifiers;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both sources have merged patient b into a, and a steward splits them. */
 class SeparatedRecordTest {
@@ -65,11 +71,100 @@ class SeparatedRecordTest {
   @Test
   void splitDisputesARowThatArrivesAfterItsSnapshot() {
     sendRecords("lab", "b", 1, 1);
-    var isSent = new AtomicBoolean();
+
+    splitWithRival(0, () -> sendRecords("lab", "a", 1, 1));
+
+    assertThat(listOpenItems("lab")).hasSize(1);
+  }
+
+  @Test
+  void splitReopensAResolvedDisputeUntilAHigherRevision() {
+    sendSharedRevision();
+    for (int round = 0; round < 2; round++) {
+      ledger.restoreMember("b");
+      ledger.mergeMember("b", "a");
+      assertThat(listOpenItems("lab")).hasSize(1);
+      ledger
+          .ledger
+          .getIngestion()
+          .resolveQuarantined(
+              ROOT, "lab", listOpenItems("lab").getFirst().getQuarantineId(), "one person");
+    }
+
+    ledger.restoreMember("b");
+    assertThat(listOpenItems("lab")).hasSize(1);
+
+    sendRecords("lab", "b", 2, 1);
+    assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, false", "b, true", "linked, false", "linked, true"})
+  void withdrawalUnderAnotherIdOfTheMemberOpensOneItem(String otherId, boolean isWithdrawnFirst) {
+    String wrongId = otherId.equals("b") ? "a" : "c";
+    var member =
+        Member.newBuilder()
+            .setMemberId("c")
+            .addAllIdentifiers(listIdentifiers("c"))
+            .addAllIdentifiers(listIdentifiers("linked"));
+    ledger
+        .ledger
+        .getSetup()
+        .enrollMembers(ROOT, List.of(member.setDemographics(IdentityLedger.MARY).build()));
+
+    sendWithdrawnRevision(wrongId, otherId, isWithdrawnFirst);
+
+    assertThat(listOpenItems("lab"))
+        .singleElement()
+        .satisfies(item -> assertThat(item.getPatientIdsList()).contains(otherId));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void revisionThatIsWithdrawnFromOneMemberIsNotDisputed(boolean isWithdrawnFirst) {
+    ledger.restoreMember("b");
+
+    sendWithdrawnRevision("a", "b", isWithdrawnFirst);
+
+    assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void derivedRevisionClosesADispute(boolean isReissue) {
+    ledger.restoreMember("b");
+    sendSharedRevision();
+    sendRows("lab", List.of(createRow("lab", "a", 2).setStatus(Fact.Status.RETRACTED).build()));
+    Fact.Builder row = createRow("lab", "b", 1);
+    if (isReissue) {
+      row.setValidFrom(NOW - IdentityLedger.HOUR).setReissueRevision(3);
+    } else {
+      row.getFilingBuilder().setRestatementRevision(3);
+    }
+
+    sendRows("lab", List.of(row.build()));
+
+    assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("HF7")
+  void splitThatAConcurrentMergeRefusesOpensNoItem() {
+    ledger.putMember("c", IdentityLedger.MARY);
+    sendSharedRevision();
+
+    var _ = catchThrowable(() -> splitWithRival(1, () -> ledger.mergeMember("a", "c")));
+
+    assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  /** Runs {@code rival} once, before the first submission with {@code itemCount} open items. */
+  private void splitWithRival(int itemCount, Runnable rival) {
+    var hasRun = new AtomicBoolean();
     Runnable rivalWrite =
         () -> {
-          if (!isSent.getAndSet(true)) {
-            sendRecords("lab", "a", 1, 1);
+          if (listOpenItems("lab").size() == itemCount && !hasRun.getAndSet(true)) {
+            rival.run();
           }
         };
     var split =
@@ -83,22 +178,43 @@ class SeparatedRecordTest {
     new Ledger(ledger.cluster.connectGateway(_ -> {}, rivalWrite))
         .getIdentity()
         .commitChange(ROOT, split.build());
+  }
 
-    assertThat(listOpenItems("lab")).hasSize(1);
+  private void sendSharedRevision() {
+    sendRecords("lab", "a", 1, 1);
+    sendRecords("lab", "b", 1, 1);
+  }
+
+  private void sendWithdrawnRevision(String wrongId, String otherId, boolean isWithdrawnFirst) {
+    sendRecords("lab", wrongId, 1, 1);
+    if (!isWithdrawnFirst) {
+      sendRecords("lab", otherId, 1, 1);
+    }
+    sendRows(
+        "lab", List.of(createRow("lab", wrongId, 2).setStatus(Fact.Status.REASSIGNED).build()));
+    sendRecords("lab", otherId, 1, 1);
+  }
+
+  private static Fact.Builder createRow(String sourceId, String patientId, int revision) {
+    return Fact.newBuilder()
+        .setSourceId(sourceId)
+        .setPatientId(patientId)
+        .setRecordId("record0")
+        .setRevision(revision)
+        .setType(Fact.Type.LAB)
+        .setValidFrom(NOW);
   }
 
   private void sendRecords(String sourceId, String patientId, int revision, int recordCount) {
-    var row =
-        Fact.newBuilder()
-            .setSourceId(sourceId)
-            .setPatientId(patientId)
-            .setRevision(revision)
-            .setType(Fact.Type.LAB)
-            .setValidFrom(NOW);
-    List<Fact> rows =
+    Fact.Builder row = createRow(sourceId, patientId, revision);
+    sendRows(
+        sourceId,
         IntStream.range(0, recordCount)
             .mapToObj(index -> row.setRecordId("record" + index).build())
-            .toList();
+            .toList());
+  }
+
+  private void sendRows(String sourceId, List<Fact> rows) {
     ledger
         .ledger
         .getIngestion()

@@ -172,10 +172,12 @@ final class EnrolmentPlan {
     var restated = new ArrayList<>(added);
     if (existing != null && !DeathReports.hasEqualDeaths(existing.getDemographics(), stated)) {
       for (SourcePatient patient : listStored(snapshot, existing.getIdentifiersList())) {
+        SourcePatient.Builder superseded = patient.toBuilder().clearConfirmedDeceasedAt();
         if (patient.getCurrent().hasDeceasedAt()) {
-          putPatient(
-              patient.toBuilder().setDeathStatus(SourcePatient.DeathStatus.REDUNDANT).build(),
-              proposal);
+          superseded.setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
+        }
+        if (patient.getCurrent().hasDeceasedAt() || patient.hasConfirmedDeceasedAt()) {
+          putPatient(superseded.build(), proposal);
         }
       }
     } else if (existing != null
@@ -185,10 +187,9 @@ final class EnrolmentPlan {
     }
     // The member's versions attribute such a death to its report, so the report keeps the mark.
     for (SourcePatient patient : listStored(snapshot, restated)) {
-      if (DeathReports.isStanding(patient)
-          && DeathReports.hasEqualDeaths(patient.getCurrent(), stated)) {
-        putPatient(
-            patient.toBuilder().setConfirmedDeceasedAt(stated.getDeceasedAt()).build(), proposal);
+      SourcePatient confirmed = DeathReports.confirmReport(patient, stated);
+      if (!confirmed.equals(patient)) {
+        putPatient(confirmed, proposal);
       }
     }
   }

@@ -208,10 +208,17 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
           previous == null || previous.getIdentifiersCount() < written.getIdentifiersCount();
       boolean isReversal =
           !isEnrolment
-              && changed.stream().anyMatch(patient -> !patient.getCurrent().hasDeceasedAt());
+              && changed.stream()
+                  .anyMatch(patient ->
+                      !patient.getCurrent().hasDeceasedAt()
+                          && patients
+                              .getVersion(patient.getIdentifier(), writtenAt - 1)
+                              .getCurrent()
+                              .hasDeceasedAt());
+      // A steward's edit makes every report redundant, also one of the same date.
       return isReversal
           || ((isEnrolment || !changed.isEmpty())
-              && linked.stream().anyMatch(statesDeath.and(DeathReports::isStanding)));
+              && linked.stream().anyMatch(statesDeath.and(DeathReports::isEffective)));
     }
     // Earlier releases kept no versions of a patient.
     return patients.listStored(written.getIdentifiersList(), snapshot.asOf()).stream()

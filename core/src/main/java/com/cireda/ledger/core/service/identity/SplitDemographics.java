@@ -79,7 +79,7 @@ final class SplitDemographics {
     return change.hasDemographics() ? "" : Objects.requireNonNullElse(origin, from).getMemberId();
   }
 
-  /** Lists every moved patient, and the kept ones that change, as they will be. */
+  /** Lists every moved patient, and the others that change, as they will be. */
   List<SourcePatient> listPatients() {
     var patients = new ArrayList<SourcePatient>();
     SetMultimap<Identifier, Demographics> formerDescriptions = collectFormerDescriptions();
@@ -98,7 +98,16 @@ final class SplitDemographics {
                       formerDescriptions.get(patient.getIdentifier()).stream())
                   .anyMatch(description ->
                       !DemographicMatch.of(patient.getCurrent(), description).isContradiction());
-      patients.add((isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build());
+      patients.add(
+          confirmReport(
+              (isChecked ? updated.setMemberId(change.getIntoMemberId()) : updated).build()));
+    }
+    Member target = snapshot.findMember(change.getIntoMemberId());
+    for (SourcePatient patient :
+        listStored(target == null ? List.of() : target.getIdentifiersList())) {
+      if (!confirmReport(patient).equals(patient)) {
+        patients.add(confirmReport(patient));
+      }
     }
     for (SourcePatient patient : kept) {
       SourcePatient.Builder staying = removeAccepted(patient, targetDemographics, keptDemographics);
@@ -114,6 +123,13 @@ final class SplitDemographics {
       }
     }
     return patients;
+  }
+
+  /** A death that the split states is a steward's. */
+  private SourcePatient confirmReport(SourcePatient patient) {
+    return DeathReports.hasEqualDeaths(change.getDemographics(), targetDemographics)
+        ? DeathReports.confirmReport(patient, targetDemographics)
+        : patient;
   }
 
   /**
@@ -189,7 +205,7 @@ final class SplitDemographics {
       streamStewardDeaths(true).min().ifPresent(target::setDeceasedAt);
     }
     selectReportedDate(target, base, new DeathHistory(snapshot, lineage, patients));
-    applyConfirmedDeath(target, base, patients);
+    applyConfirmedDeath(target, base, patients, streamStewardDeaths(true));
     return target.build();
   }
 
@@ -211,20 +227,29 @@ final class SplitDemographics {
       applyReports(remaining, kept.stream().filter(this::isValidReport), shared);
     }
     selectReportedDate(remaining, from, new DeathHistory(snapshot, lineage, kept));
-    applyConfirmedDeath(remaining, from, kept);
+    applyConfirmedDeath(remaining, from, kept, streamStewardDeaths(false));
     return remaining.build();
   }
 
-  /** A confirmed report outranks the others, but not a date that a steward gave {@code member}. */
+  /**
+   * A confirmed report outranks the others, but not a date that a steward gave {@code member} or
+   * one merged into it.
+   */
   private void applyConfirmedDeath(
-      Demographics.Builder person, Member member, List<SourcePatient> patients) {
+      Demographics.Builder person,
+      Member member,
+      List<SourcePatient> patients,
+      LongStream mergedDeaths) {
+    OptionalLong confirmed = DeathReports.streamConfirmed(patients).min();
+    if (confirmed.isEmpty()) {
+      return;
+    }
     boolean isStewardDeath =
         person.hasDeceasedAt()
-            && getHistory(member)
-                .findStewardDeath()
-                .equals(OptionalLong.of(person.getDeceasedAt()));
+            && LongStream.concat(getHistory(member).findStewardDeath().stream(), mergedDeaths)
+                .anyMatch(time -> time == person.getDeceasedAt());
     if (!isStewardDeath) {
-      DeathReports.streamConfirmed(patients).min().ifPresent(person::setDeceasedAt);
+      person.setDeceasedAt(confirmed.getAsLong());
     }
   }
 

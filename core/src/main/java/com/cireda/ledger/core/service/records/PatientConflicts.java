@@ -42,6 +42,9 @@ final class PatientConflicts {
   /** The record's entry must not include {@code row} yet. */
   void checkRow(Fact row) {
     RecordHolders entry = entries.getEntry(row.getRecordId());
+    if (RecordContents.isActive(row) && entry.getWrongPatientsCount() > 0) {
+      checkEarlierWithdrawals(row, entry);
+    }
     if (entry.getHoldersList().stream()
         .allMatch(holder -> holder.getPatientId().equals(row.getPatientId()))) {
       return;
@@ -52,14 +55,42 @@ final class PatientConflicts {
             .filter(holder -> holder.getHighestRevision() == highestRevision)
             .toList();
     if (row.getStatus() == Fact.Status.REASSIGNED) {
-      entry.getHoldersList().forEach(other -> checkWithdrawal(row, other));
+      entry.getHoldersList().forEach(other -> checkWithdrawal(row, other, entry));
+      latest.stream()
+          .filter(other -> other.getHighestRevision() < row.getRevision())
+          .forEach(other -> resolveItem(formatItemId(row, row.getPatientId(), other), row));
     } else if (RecordContents.isActive(row)) {
       // A retraction also withdraws the record from the right patient, so it leaves the item open.
       resolveLowerRevisions(row, entry);
-      if (row.getRevision() == highestRevision) {
-        latest.forEach(other -> checkSharedRevision(row, other));
+      if (row.getRevision() == highestRevision
+          && !isWithdrawn(entry, row.getPatientId(), highestRevision)) {
+        latest.stream()
+            .filter(other -> !isWithdrawn(entry, other.getPatientId(), highestRevision))
+            .forEach(other -> checkSharedRevision(row, other));
       }
     }
+  }
+
+  /** Closes the items that {@code derived}, a reissue or a restatement, decides. */
+  void checkDerivedRow(Fact derived) {
+    if (RecordContents.isActive(derived)) {
+      RecordHolders entry = entries.getEntry(derived.getRecordId());
+      if (entry.getHoldersCount() > 1) {
+        resolveLowerRevisions(derived, entry);
+      }
+    }
+  }
+
+  private static boolean isWithdrawn(RecordHolders entry, String patientId, long revision) {
+    return entry.getWrongPatientsList().stream()
+        .anyMatch(wrong ->
+            wrong.getPatientId().equals(patientId) && wrong.getHighestRevision() > revision);
+  }
+
+  private static boolean hasRevision(RecordHolders entry, String patientId, long minRevision) {
+    return entry.getHoldersList().stream()
+        .anyMatch(holder ->
+            holder.getPatientId().equals(patientId) && holder.getHighestRevision() >= minRevision);
   }
 
   private void checkSharedRevision(Fact row, RecordHolders.Holder other) {
@@ -134,11 +165,28 @@ final class PatientConflicts {
   private void resolveSharedRevision(Fact row, List<RecordHolders.Holder> holders) {
     for (int index = 1; index < holders.size(); index++) {
       for (RecordHolders.Holder other : holders.subList(0, index)) {
-        String itemId = formatItemId(row, holders.get(index).getPatientId(), other);
-        if (isOpen(row.getSourceId(), itemId)) {
-          RecordConflicts.proposeResolution(itemId, row, proposal);
-        }
+        resolveItem(formatItemId(row, holders.get(index).getPatientId(), other), row);
       }
+    }
+  }
+
+  private void resolveItem(String firstId, Fact row) {
+    String itemId = findUnresolvedId(snapshot, row.getSourceId(), firstId);
+    if (isOpen(row.getSourceId(), itemId)) {
+      RecordConflicts.proposeResolution(itemId, row, proposal);
+    }
+  }
+
+  /** Returns the id of a dispute's open item, or else the id under which a split opens it. */
+  static String findUnresolvedId(Snapshot snapshot, String sourceId, String firstId) {
+    String itemId = firstId;
+    for (int number = 2; ; number++) {
+      QuarantineItem stored =
+          snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf());
+      if (stored == null || stored.getResolution().isEmpty()) {
+        return itemId;
+      }
+      itemId = firstId + '-' + number;
     }
   }
 
@@ -149,11 +197,32 @@ final class PatientConflicts {
     return stored == null ? proposedIds.contains(itemId) : stored.getResolution().isEmpty();
   }
 
-  private void checkWithdrawal(Fact row, RecordHolders.Holder other) {
+  /** A withdrawal also reaches a lower revision that arrives after it. */
+  private void checkEarlierWithdrawals(Fact row, RecordHolders entry) {
+    if (hasRevision(entry, row.getPatientId(), row.getRevision())
+        || isWithdrawn(entry, row.getPatientId(), row.getRevision())
+        || entry.getHoldersList().stream()
+            .anyMatch(holder -> holder.getHighestRevision() > row.getRevision())) {
+      return;
+    }
+    var holder =
+        RecordHolders.Holder.newBuilder()
+            .setPatientId(row.getPatientId())
+            .setHighestRevision(row.getRevision())
+            .build();
+    for (RecordHolders.Holder wrong : entry.getWrongPatientsList()) {
+      checkWithdrawal(
+          RecordDirectory.createMarker(row, wrong.getPatientId(), wrong.getHighestRevision()),
+          holder,
+          entry);
+    }
+  }
+
+  private void checkWithdrawal(Fact row, RecordHolders.Holder other, RecordHolders entry) {
     if (!other.getPatientId().equals(row.getPatientId())
         && hasSameMember(row, other)
         && other.getHighestRevision() < row.getRevision()
-        && isMerged(row)
+        && (isMerged(row) || hasRevision(entry, row.getPatientId(), 0))
         && !listVariants(row, other).isEmpty()) {
       RecordConflicts.proposeQuarantine(
           row,

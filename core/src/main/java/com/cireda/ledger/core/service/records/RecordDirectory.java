@@ -74,8 +74,10 @@ public final class RecordDirectory {
     }
     for (Fact restatement : Restatements.listDue(entries, finder)) {
       result.add(restatement);
+      patientConflicts.checkDerivedRow(restatement);
       trackFact(snapshot, finder, restatement, entries, derived);
     }
+    derived.forEach(patientConflicts::checkDerivedRow);
     entries.proposeChanges();
     AmbiguousReports.proposeQuarantine(snapshot, entries, proposal);
     AmbiguousReports.repeatItems(snapshot, accepted, entries, proposal);
@@ -219,7 +221,7 @@ public final class RecordDirectory {
         .build();
   }
 
-  private static Fact createMarker(Fact fact, String patientId, long revision) {
+  static Fact createMarker(Fact fact, String patientId, long revision) {
     return Fact.newBuilder()
         .setSourceId(fact.getSourceId())
         .setPatientId(patientId)

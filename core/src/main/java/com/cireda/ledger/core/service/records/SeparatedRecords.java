@@ -97,14 +97,13 @@ public final class SeparatedRecords {
       for (List<Fact> variants : keptVariants.getOrDefault(RevisionKey.of(row), List.of())) {
         QuarantineItem item =
             PatientConflicts.createSharedItem(row.toBuilder().clearSystemTime().build(), variants);
-        if (snapshot
-                .catalog()
-                .getQuarantine()
-                .get(sourceId, item.getQuarantineId(), snapshot.asOf())
-            == null) {
+        String itemId =
+            PatientConflicts.findUnresolvedId(snapshot, sourceId, item.getQuarantineId());
+        if (snapshot.catalog().getQuarantine().get(sourceId, itemId, snapshot.asOf()) == null) {
           // A concurrent higher revision would not close the item.
           proposal.claimExclusive(ClaimKeys.hashRecord(sourceId, row.getRecordId()));
-          RecordConflicts.proposeItem(item, row, proposal);
+          RecordConflicts.proposeItem(
+              item.toBuilder().setQuarantineId(itemId).build(), row, proposal);
           byteCount += item.getSerializedSize();
         }
       }
