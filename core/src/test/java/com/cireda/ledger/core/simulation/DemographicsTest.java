@@ -106,6 +106,39 @@ class DemographicsTest {
   }
 
   @Test
+  void undoneMergeKeepsTheStewardsDateOfANestedMember() {
+    ledger.putMember("c", MARY);
+    ledger.editMember("a", DECEASED);
+    ledger.mergeMember("a", "b");
+    ledger.sendUpdate("ehr", "a", addDeath(MARY, 90));
+    var identifiers = ledger.readSnapshot().getMember("b").getIdentifiersList();
+    ledger.mergeMember("b", "c");
+
+    ledger.splitMember("c", identifiers, "b");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+  }
+
+  @Test
+  void undoneMergeReturnsADeathThatAnEarlierSplitLeftWithoutItsReport() {
+    var earlierSplit = new Proposal();
+    earlierSplit
+        .editCatalog()
+        .addMembers(
+            ledger.readSnapshot().getMember("b").toBuilder()
+                .setDemographics(DECEASED)
+                .setIdentityVersion(2));
+    ledger.cluster.getLog().appendProposal(earlierSplit, 1);
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+    ledger.mergeMember("b", "a");
+
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+  }
+
+  @Test
   void deathRestatedDuringAMergeLeavesWithItsIdentifier() {
     ledger.mergeMember("b", "a");
     ledger.sendUpdate("ehr", "b", DECEASED);

@@ -189,7 +189,7 @@ final class SplitDemographics {
       target = new FieldHistory(snapshot, lineage, patients).replayWrites();
       moveUnrecordedWrites(target);
       // A merged member's reported death is decided again below.
-      if (origin == null ? existing != null : getHistory(origin).findStewardDeath().isPresent()) {
+      if (origin == null ? existing != null : retainsDeath(origin)) {
         copyDeath(base.getDemographics(), target);
       }
     }
@@ -219,6 +219,7 @@ final class SplitDemographics {
         && getHistory(from).findStewardDeath().isEmpty()
         && streamStewardDeaths(false).noneMatch(isSharedDeath)
         && (streamStewardDeaths(true).anyMatch(isSharedDeath)
+            || hasUnattributedOriginDeath()
             || DeathReports.streamConfirmed(moved).anyMatch(isSharedDeath)
             || moved.stream()
                 .anyMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared)))) {
@@ -229,6 +230,34 @@ final class SplitDemographics {
     selectReportedDate(remaining, from, new DeathHistory(snapshot, lineage, kept));
     applyConfirmedDeath(remaining, from, kept, streamStewardDeaths(false));
     return remaining.build();
+  }
+
+  private boolean retainsDeath(Member merged) {
+    Demographics former = merged.getDemographics();
+    return former.hasDeceasedAt()
+        && (getHistory(merged).findStewardDeath().isPresent()
+            || streamStewardDeaths(true).anyMatch(time -> time == former.getDeceasedAt())
+            || hasUnattributedOriginDeath());
+  }
+
+  /**
+   * Returns whether {@code origin} brought a death without a report or a steward's write, as a
+   * split of release 0.2.0 left it.
+   */
+  private boolean hasUnattributedOriginDeath() {
+    Demographics shared = from.getDemographics();
+    if (origin == null
+        || !shared.hasDeceasedAt()
+        || !DeathReports.hasEqualDeaths(origin.getDemographics(), shared)) {
+      return false;
+    }
+    Member beforeMerge =
+        snapshot.rewindTo(getHistory(origin).findMergeTime() - 1).findMember(from.getMemberId());
+    return beforeMerge != null
+        && !beforeMerge.getDemographics().hasDeceasedAt()
+        && Stream.concat(moved.stream(), kept.stream())
+            .noneMatch(patient -> DeathReports.hasEqualDeaths(patient.getCurrent(), shared))
+        && !getHistory(from).hasStewardDeath(shared.getDeceasedAt());
   }
 
   /**
