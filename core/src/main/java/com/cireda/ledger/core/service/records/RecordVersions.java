@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -244,6 +246,44 @@ final class RecordVersions {
         && !isRedelivery(row);
   }
 
+  /**
+   * The {@code cancellation} of a visit outranks the later updates of its admission, but not a
+   * later admission. One that equals the first, or is the only one, may be a resend.
+   */
+  private Relation compareWithAdmissions(Fact cancellation, LatestVersion current) {
+    Filing filing = cancellation.getFiling();
+    long sentAt = filing.getOrder().getSentAt();
+    long recordedBefore = TimeUnit.SECONDS.toMicros(filing.getClock().getSecond() + 1);
+    if (sentAt == 0
+        || !filing.hasClock()
+        || !filing.hasInstance()
+        || current.getOrder().getCurrentAt() < recordedBefore
+        || listRevisions().stream().noneMatch(stored -> stored.getType() == Fact.Type.ENCOUNTER)) {
+      return Relation.NEWER;
+    }
+    List<RecordInstance> instances = RecordInstances.listFiledInstances(cancellation, entries);
+    LongSummaryStatistics admissionTimes =
+        instances.stream()
+            .filter(known -> known.getRole() == RecordInstance.Role.ORIGINAL)
+            .mapToLong(RecordInstance::getSentAt)
+            .summaryStatistics();
+    if (admissionTimes.getMax() > sentAt) {
+      return admissionTimes.getMin() <= sentAt ? Relation.OLDER : Relation.UNKNOWN;
+    }
+    // Equal admissions share one instance. Without an update, current is one of them.
+    boolean precedesEqualAdmission =
+        current.getOrder().getSentAt() > sentAt
+            && instances.stream()
+                .allMatch(known ->
+                    known.getRole() == RecordInstance.Role.ORIGINAL
+                        || known.getContentDigest() == 0);
+    boolean isRecordedBetweenAdmissions =
+        admissionTimes.getMin() < recordedBefore && admissionTimes.getMax() >= recordedBefore;
+    return precedesEqualAdmission || isRecordedBetweenAdmissions
+        ? Relation.UNKNOWN
+        : Relation.NEWER;
+  }
+
   /** A start may be inherited, and an earlier release may have read other content. */
   private boolean isRedelivery(Fact row) {
     return listRevisions().stream()
@@ -377,6 +417,9 @@ final class RecordVersions {
 
     if (isIncomparable) {
       return compareSendings(row, current, relation);
+    }
+    if (relation == Relation.NEWER && !isActive(row)) {
+      return compareWithAdmissions(row, current);
     }
     // Earlier releases accepted revisions from future times, which no correction can outrank.
     if (relation != Relation.OLDER || !isCorrectionOfUnorderedVersion(row, current)) {
