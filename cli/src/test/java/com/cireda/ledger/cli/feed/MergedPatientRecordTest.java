@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Collections2;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,6 +51,30 @@ class MergedPatientRecordTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, b, [drug]", "2, a, []"})
+  void aCancellationReachesAMergedIdOnlyThroughAVersionOfItsClaim(
+      int survivorVersion, String cancelledId, String expected) throws IOException {
+    feed.createSource("claims");
+    for (int mergeIndex = 0; mergeIndex < 4; mergeIndex++) {
+      var records =
+          new ArrayList<>(
+              List.of(
+                  "ExplanationOfBenefit b 'meta':{'versionId':'1'}",
+                  "ExplanationOfBenefit a 'meta':{'versionId':'" + survivorVersion + "'}",
+                  "ExplanationOfBenefit "
+                      + cancelledId
+                      + " 'meta':{'versionId':'3'},'status':'cancelled'"));
+      records.add(mergeIndex, MERGE);
+      String caseId = "@" + mergeIndex;
+      for (String record : records) {
+        feed.importText("record.ndjson", RecordHistoryCase.formatRecord(record, caseId));
+      }
+
+      assertThat(feed.readFactField(caseId + "a", "code")).as("%s", records).hasToString(expected);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"cancelled, []", "active, [other]"})
   void aVersionReplacesTheClaimOfAMergedIdInAnyOrder(String status, String expected)
       throws IOException {
@@ -83,6 +108,10 @@ class MergedPatientRecordTest {
           @b,1,2026-03-02,O,x @a,1,2026-03-03,O,y                     | [x, y]
           @b,1,2026-03-04,O,x @a,1,2026-03-03,C,x                     | [x]
           @b,1,2026-03-02,O,x @c,1,2026-03-02,O,z @a,1,2026-03-03,A,y | [x, y]
+          @b,1,2026-03-02,O,x @a,1,2026-03-03,A,y @a,1,2026-03-04,C,y | []
+          @b,1,2026-03-02,O,x @b,1,2026-03-04,C,x @a,1,2026-03-04,O,x | [x]
+          @b,1,2026-03-02,O,x @a,1,2026-03-03,O,x @b,1,2026-03-04,C,x | [x]
+          @a,1,2026-03-02,O,x @b,1,2026-03-03,O,x @b,1,2026-03-04,C,x | [x]
           """)
   void aMergeComparesTheStoredClaimsOfItsPatients(String rows, String expected) throws IOException {
     feed.createSource("claims");

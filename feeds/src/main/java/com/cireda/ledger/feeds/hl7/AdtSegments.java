@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -189,6 +190,21 @@ final class AdtSegments {
               clock));
     }
     Observation.Instance instance = createInstance(segment, context, type, coding, action);
+    if (segment.name().equals("IAM") && segment.getCode(6).equals("S")) {
+      // A snapshot may list an ended entry beside the active one of its allergen, in any order.
+      Predicate<Observation> isSameItem =
+          earlier ->
+              earlier.recordId().equals(recordId)
+                  && mayBeSameItem(Objects.requireNonNull(earlier.instance()), instance);
+      Predicate<Observation> isEnded =
+          earlier -> earlier.status() != null || earlier.validTo() != null;
+      if (!inactive && !action.equals("D")) {
+        context.translation.getObservations().removeIf(isSameItem.and(isEnded));
+      } else if (context.translation.getObservations().stream()
+          .anyMatch(isSameItem.and(isEnded.negate()))) {
+        return;
+      }
+    }
     if (action.equals("D")) {
       long revision = context.toRevision(1, recordedAt, 1);
       context.addFact(
@@ -236,6 +252,12 @@ final class AdtSegments {
       fact.groupPrefix(listPrefix + scopeOfPatient.apply(context.getPatientId()) + "/");
     }
     context.addFact(fact.clock(clock).instance(instance), revision, false);
+  }
+
+  private static boolean mayBeSameItem(Observation.Instance first, Observation.Instance second) {
+    return (first.id() != null && second.id() != null)
+        ? first.id().equals(second.id())
+        : Objects.equals(first.label(), second.label());
   }
 
   /**

@@ -79,7 +79,10 @@ final class MergedPatients {
     List<Fact> shared = rows.stream().filter(row -> !listOtherIds(row).isEmpty()).toList();
     entries.selectRecords(
         shared.stream().flatMap(row -> Stream.of(row.getRecordId(), row.getGroupPrefix())).toList(),
-        shared.stream().filter(Fact::getPrefix).map(Fact::getRecordId).toList());
+        shared.stream()
+            .map(row -> row.getPrefix() ? row.getRecordId() : row.getGroupPrefix())
+            .filter(prefix -> !prefix.isEmpty())
+            .toList());
     Map<RecordKey, List<Fact>> batch =
         shared.stream().collect(Collectors.groupingBy(RecordKey::of));
     var withdrawals = new LinkedHashSet<Fact>();
@@ -90,7 +93,7 @@ final class MergedPatients {
             new ArrayList<>(
                 row.getPrefix() ? entries.readPrefix(key) : entries.readRecords(List.of(key)));
         others.addAll(batch.getOrDefault(key, List.of()));
-        findWithdrawal(row, others).ifPresent(withdrawals::add);
+        findWithdrawal(row, others, shared).ifPresent(withdrawals::add);
         if (!row.getGroupPrefix().isEmpty()) {
           // A later version of the whole claim retracts its prefix, whichever lines it has.
           var group = new RecordKey(row.getSourceId(), otherId, row.getGroupPrefix());
@@ -100,7 +103,8 @@ final class MergedPatients {
                           entries.readRecords(List.of(group)).stream(),
                           batch.getOrDefault(group, List.of()).stream())
                       .filter(other -> other.getRevision() > row.getRevision())
-                      .toList())
+                      .toList(),
+                  shared)
               .ifPresent(withdrawals::add);
         }
       }
@@ -108,7 +112,7 @@ final class MergedPatients {
     return List.copyOf(withdrawals);
   }
 
-  private Optional<Fact> findWithdrawal(Fact row, List<Fact> others) {
+  private Optional<Fact> findWithdrawal(Fact row, List<Fact> others, List<Fact> batch) {
     Fact other = others.stream().max(Comparator.comparingLong(Fact::getRevision)).orElse(null);
     if (other == null
         || other.getRevision() == row.getRevision()
@@ -127,7 +131,39 @@ final class MergedPatients {
                 .setPrefix(row.getPrefix())
                 .setFiling(Filing.newBuilder().setNamespace(row.getFiling().getNamespace()))
                 .build())
-        .filter(_ -> replacesEarlierVersions(isLater ? row : other));
+        .filter(_ -> isLater ? replacesClaim(row, other, batch) : replacesClaim(other, row, batch));
+  }
+
+  /**
+   * A change of a claim that its own patient has concerns only that claim, unless the claim's first
+   * version already replaced {@code earlier}.
+   */
+  private boolean replacesClaim(Fact later, Fact earlier, List<Fact> batch) {
+    if (!replacesEarlierVersions(later)) {
+      return false;
+    }
+    RecordKey key = RecordKey.of(later);
+    List<Fact> ownVersions =
+        Stream.concat(
+                (later.getPrefix() ? entries.readPrefix(key) : entries.readRecords(List.of(key)))
+                    .stream(),
+                batch.stream()
+                    .filter(row ->
+                        row.getPatientId().equals(key.patientId())
+                            && (later.getPrefix()
+                                ? row.getRecordId().startsWith(key.recordId())
+                                : row.getRecordId().equals(key.recordId()))))
+            .toList();
+    long firstRevision =
+        ownVersions.stream()
+            .filter(RecordContents::isActive)
+            .mapToLong(Fact::getRevision)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return ownVersions.stream()
+        .filter(
+            own -> earlier.getRevision() < own.getRevision() && own.getRevision() <= firstRevision)
+        .anyMatch(this::replacesEarlierVersions);
   }
 
   private boolean replacesEarlierVersions(Fact version) {

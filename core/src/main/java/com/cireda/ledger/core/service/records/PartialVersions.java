@@ -95,6 +95,30 @@ final class PartialVersions {
         : completeStored(ending, row);
   }
 
+  /**
+   * Whether one of the {@code revisions} between {@code row} and {@code changeRevision} is a new
+   * order, from which that change inherits instead.
+   */
+  static boolean precedesNewOrder(
+      Fact row, long changeRevision, List<Fact> revisions, ToLongFunction<Fact> getSentRevision) {
+    long rank = Math.max(row.getReissueRevision(), row.getRevision());
+    long endRevision =
+        revisions.stream()
+            .filter(stored ->
+                stored.getReissueRevision() == 0
+                    && (stored.hasValidTo() || isPlainRetraction(stored)))
+            .mapToLong(getSentRevision)
+            .filter(revision -> revision > rank)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return revisions.stream()
+        .filter(stored ->
+            rank < stored.getReissueRevision() && stored.getReissueRevision() <= changeRevision)
+        .anyMatch(original ->
+            original.getReissueRevision() > endRevision
+                || (!isChange(row) && !original.getCode().equals(row.getCode())));
+  }
+
   private static boolean isPlainRetraction(Fact fact) {
     return fact.getStatus() == Fact.Status.RETRACTED && !fact.hasValidTo();
   }

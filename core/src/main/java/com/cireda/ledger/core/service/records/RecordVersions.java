@@ -178,11 +178,20 @@ final class RecordVersions {
                     new EarlierOrders(releases, listRevisions()).restoreStarts(sent.getPatientId()),
                     stored -> getSentRevision(stored, sent)));
     Relation relation = compareVersions(row, current);
+    if (relation == Relation.OLDER && followsCancelledDischarge(row, current)) {
+      updateReopenedVisit(row, current);
+      return;
+    }
     // The message that cancels an order may repeat its results.
     if (prefixRevision > current.getSentRevision()
-        ? isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(prefixRevision).build())
+        ? (isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(prefixRevision).build())
+                || (isActive(row)
+                    && filing.getOrder().getSentAt() != 0
+                    && row.getRevision() < prefixRevision
+                    && covers(filing.getOrder(), prefixRevision)))
             && !isRepeat(row)
-        : relation == Relation.OLDER && isTiedWithChange(row, current)) {
+        : relation == Relation.OLDER
+            && (isTiedWithChange(row, current) || isListedAfterEnding(row, current))) {
       relation = Relation.UNKNOWN;
     }
     switch (relation) {
@@ -232,6 +241,60 @@ final class RecordVersions {
         && listRevisions().stream()
             .anyMatch(
                 stored -> isActive(stored) && stored.getRevision() != change.getStoredRevision());
+  }
+
+  /** As {@link #isTiedWithChange}, for a list item that {@link Restatements} would not apply. */
+  private boolean isListedAfterEnding(Fact row, LatestVersion change) {
+    long revision = row.getFiling().getRestatementRevision();
+    return revision != 0
+        && row.getFiling().hasClock()
+        && revision / SourceZones.REVISIONS_PER_SECOND
+            == change.getSentRevision() / SourceZones.REVISIONS_PER_SECOND
+        && listRevisions().stream()
+            .filter(stored -> stored.getRevision() == change.getStoredRevision())
+            .anyMatch(stored ->
+                isActive(stored) ? stored.hasValidTo() : revision <= change.getSentRevision())
+        && !isRedelivery(row);
+  }
+
+  /**
+   * A cancelled discharge has the scale of discharges, far above that of the later messages about
+   * the open visit.
+   */
+  private boolean followsCancelledDischarge(Fact row, LatestVersion current) {
+    VersionOrder order = row.getFiling().getOrder();
+    if (row.getType() != Fact.Type.ENCOUNTER
+        || !isActive(row)
+        || row.hasValidTo()
+        || !row.getFiling().hasClock()
+        || order.getSentAt() == 0
+        || row.getRevision() >= current.getSentRevision() / 2) {
+      return false;
+    }
+    return listRevisions().stream()
+        .filter(stored ->
+            stored.getRevision() == current.getStoredRevision()
+                && isActive(stored)
+                && !stored.hasValidTo())
+        // An earlier release stored no order, but the arrival is the upper bound of its time.
+        .mapToLong(stored ->
+            current.hasOrder() ? current.getOrder().getCurrentAt() : stored.getSystemTime())
+        .anyMatch(time ->
+            time != 0
+                && (order.getCurrentAt() > time
+                    || (order.getCurrentAt() == time && !isRepeat(row))));
+  }
+
+  /** Keeps the sent revision of {@code current}, so that the cancelled discharge stays older. */
+  private void updateReopenedVisit(Fact row, LatestVersion current) {
+    boolean isUnchanged = hasContent(row, stored -> stored.getRevision() == highestRevision);
+    addFact(renumberRow(row, isUnchanged ? highestRevision : highestRevision + 1));
+    setLatest(
+        current.toBuilder()
+            .setStoredRevision(highestRevision)
+            .setOrder(row.getFiling().getOrder())
+            .setRenumbered(true)
+            .build());
   }
 
   /** Whether {@code row} starts a cancelled visit again. An update of that visit does not. */
@@ -581,6 +644,7 @@ final class RecordVersions {
   }
 
   private void addOlder(Fact row, LatestVersion current) {
+    boolean mayComplete = mayCompleteChange(row, current);
     boolean isTracked =
         row.getReissueRevision() != 0 || row.getFiling().getRestatementRevision() != 0;
     boolean mayDiffer =
@@ -601,8 +665,7 @@ final class RecordVersions {
               row,
               Math.min(storedRevision.orElse(row.getRevision()), current.getStoredRevision() - 1)));
     }
-    if (current.getInherits() != Inheritance.INHERITANCE_UNSPECIFIED
-        && row.getReissueRevision() <= current.getSentRevision()) {
+    if (mayComplete) {
       listRevisions().reversed().stream()
           .filter(stored ->
               stored.getRevision() == highestRevision
@@ -624,6 +687,19 @@ final class RecordVersions {
                 current.toBuilder().setStoredRevision(highestRevision).setRenumbered(true).build());
           });
     }
+  }
+
+  /** A redelivery adds nothing to {@code change}, unless an earlier release stored the record. */
+  private boolean mayCompleteChange(Fact row, LatestVersion change) {
+    if (change.getInherits() == Inheritance.INHERITANCE_UNSPECIFIED
+        || row.getReissueRevision() > change.getSentRevision()) {
+      return false;
+    }
+    boolean isKnown =
+        isRedelivery(row) && listRevisions().stream().noneMatch(releases::isFromEarlierRelease);
+    return !isKnown
+        && !PartialVersions.precedesNewOrder(
+            row, change.getSentRevision(), listRevisions(), stored -> getSentRevision(stored, row));
   }
 
   private void addLatest(Fact row, long revision, VersionOrder order) {

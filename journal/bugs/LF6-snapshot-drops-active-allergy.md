@@ -1,0 +1,11 @@
+# LF6: A snapshot dropped an active allergy
+
+**Who found it:** a model tester.
+
+**How it showed:** A snapshot (IAM-6 `S`) listed an inactive and an active entry of one allergen, and the critical alert disappeared without an item.
+
+**Cause:** With the fix of LE2, a snapshot's entries became list items, which never outrank an ending of their own second.
+
+**Fix:** Within a snapshot, the active entry stands, in either order, unless IAM-7 tells the entries apart. A list item that arrives after an ending of its second is quarantined.
+
+**Test:** `RecordHistoriesTest`, the cases "a snapshot keeps" and "is listed in the second of".
