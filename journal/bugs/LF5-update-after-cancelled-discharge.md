@@ -6,7 +6,9 @@
 
 **Cause:** An A13 ranks with the discharges, above every message about the open visit.
 
-**Fix:** A message that was recorded after the A13 replaces its content and keeps its rank, so a late or repeated discharge stays older. An update that arrives between the discharge and
-a late A13 takes effect only when it is delivered again.
+**Fix:** A message that was recorded after the A13 replaces its content and keeps its rank, so a late or repeated discharge stays older.
+
+**Open:** an update that overtakes the A13, or the admission after an A11, has no effect. The chart does not have its recorded time, and deriving that from its revision is wrong for
+the shifted revisions of 0.1.0. Expected to fail: `RecordHistoriesTest#anUpdateThatOvertakesItsReadmissionTakesEffect`.
 
 **Test:** `RecordHistoriesTest`, the cases with "a cancelled discharge".

@@ -8,4 +8,7 @@
 
 **Fix:** Within a snapshot, the active entry stands, in either order, unless IAM-7 tells the entries apart. A list item that arrives after an ending of its second is quarantined.
 
+**Open:** of two differing lists of one second that restore an ended item, the first to arrive stands, without an item. The tester's generator showed this before and after the fix; no
+fix was tried. Expected to fail: `RecordHistoriesTest#differingListsOfOneSecondAfterADeletionAreFlagged`.
+
 **Test:** `RecordHistoriesTest`, the cases "a snapshot keeps" and "is listed in the second of".

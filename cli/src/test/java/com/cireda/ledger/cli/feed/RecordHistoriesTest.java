@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Predicate;
@@ -43,6 +44,32 @@ class RecordHistoriesTest {
     histories.importSteps(histories.listSteps());
 
     assertThat(histories.findDifferences()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("LF5")
+  void anUpdateThatOvertakesItsReadmissionTakesEffect() throws IOException {
+    RecordHistories.importRecords(
+        feed,
+        "01 ADT^A01 a PV1 2=E 19=% 44=20260301",
+        "02 ADT^A11 a PV1 2=E 19=% 44=20260301",
+        "04 ADT^A08 a PV1 2=I 19=% 44=20260303",
+        "03 ADT^A01 a PV1 2=E 19=% 44=20260303");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactly("IMP");
+  }
+
+  @Test
+  @KnownIssue("LF6")
+  void differingListsOfOneSecondAfterADeletionAreFlagged() throws IOException {
+    RecordHistories.importRecords(
+        feed,
+        "01 ADT^A60 a IAM 3=pen 6=S",
+        "02 ADT^A60 a IAM 3=pen 6=S 17=E",
+        "03 ADT^A60 a IAM 2=FA 3=pen 6=S",
+        "03 ADT^A60 a IAM 2=DA 3=pen 6=S");
+
+    assertThat(feed.readQuarantine()).isNotEmpty();
   }
 
   @Test

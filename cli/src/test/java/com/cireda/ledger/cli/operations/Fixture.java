@@ -1,6 +1,5 @@
 package com.cireda.ledger.cli.operations;
 
-import com.cireda.ledger.client.api.Json;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -97,9 +96,7 @@ record Fixture(Path directory) {
   }
 
   void writeAnswers(AnswerFile file, List<FixtureAnswer> answers) throws IOException {
-    Files.write(
-        directory.resolve(file.getFileName()),
-        answers.stream().map(answer -> Json.MAPPER.valueToTree(answer).toString()).toList());
+    FixtureAnswer.writeAll(directory.resolve(file.getFileName()), answers);
   }
 
   List<FixtureAnswer> readAnswers(AnswerFile file) throws IOException {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +33,11 @@ record FixtureAnswer(
         .readerFor(FixtureAnswer.class)
         .<FixtureAnswer>readValues(file.toFile())
         .readAll();
+  }
+
+  static void writeAll(Path file, List<FixtureAnswer> answers) throws IOException {
+    Files.write(
+        file, answers.stream().map(answer -> Json.MAPPER.valueToTree(answer).toString()).toList());
   }
 
   /** The SDK's transport cannot repeat the {@code Idempotency-Key} of an earlier call. */

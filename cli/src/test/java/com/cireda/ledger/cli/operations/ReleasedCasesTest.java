@@ -6,19 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
-import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.github.luben.zstd.ZstdInputStream;
 import java.io.IOException;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
@@ -36,39 +31,41 @@ class ReleasedCasesTest {
   @TempDir static Path casesDirectory;
   @TempDir Path directory;
 
-  static List<Named<Path>> extractCases() throws IOException {
-    try (var archive =
-        new ZipInputStream(
-            new ZstdInputStream(Files.newInputStream(Fixture.ROOT.resolve("cases.zip.zst"))))) {
-      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
-        Path file = casesDirectory.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(archive, file);
-      }
-    }
-    try (Stream<Path> cases = Files.list(casesDirectory)) {
-      return cases.sorted().map(path -> Named.of(path.getFileName().toString(), path)).toList();
-    }
+  static Stream<Named<ReleasedCase>> extractLogCases() throws IOException {
+    return extractCases(ReleasedCase.LOG_ARCHIVE);
+  }
+
+  static Stream<Named<ReleasedCase>> extractKilledCases() throws IOException {
+    return extractCases(ReleasedCase.KILLED_ARCHIVE);
+  }
+
+  private static Stream<Named<ReleasedCase>> extractCases(Path archiveFile) throws IOException {
+    return ReleasedCase.extractAll(archiveFile, casesDirectory.resolve(archiveFile.getFileName()))
+        .stream()
+        .map(released -> Named.of(released.getName(), released));
   }
 
   @ParameterizedTest
-  @MethodSource("extractCases")
-  void logReplaysToTheRecordedAnswers(Path caseDirectory) throws IOException {
-    List<FixtureAnswer> answers = FixtureAnswer.readAll(caseDirectory.resolve("answers.jsonl"));
+  @MethodSource("extractLogCases")
+  void logReplaysToTheRecordedAnswers(ReleasedCase released) throws IOException {
+    checkAnswers(released);
+  }
+
+  @ParameterizedTest
+  @MethodSource("extractKilledCases")
+  void dataKilledUnderLoadGivesTheRecordedAnswers(ReleasedCase released) throws IOException {
+    checkAnswers(released);
+  }
+
+  private void checkAnswers(ReleasedCase released) throws IOException {
+    List<FixtureAnswer> answers = FixtureAnswer.readAll(released.getAnswerFile());
     assertThat(answers).isNotEmpty();
     try (var cluster = new EmbeddedCluster(directory)) {
-      Path dataDirectory = Files.createDirectories(Fixture.configureNode(cluster, "configure"));
-      Files.move(caseDirectory.resolve("log"), dataDirectory.resolve("log"));
-      var config = cluster.readConfig(Fixture.NODE_ID);
-      JsonNode settings = Json.MAPPER.readTree(caseDirectory.resolve("settings.json").toFile());
-      for (var setting : settings.properties()) {
-        config = config.withSetting(setting.getKey(), setting.getValue().asText());
-      }
-      Files.writeString(directory.resolve(Fixture.NODE_ID, "node.json"), config.toJson());
+      released.configureNode(cluster);
       cluster.startNodes(Fixture.NODE_ID);
       cluster.waitUntilHealthy();
 
-      String caseName = caseDirectory.getFileName().toString();
+      String caseName = released.getName();
       if (caseName.contains("rule-version-not-superseded")) {
         // That case edited its rules, so they are not upgraded at the start.
         assertThat(cluster.waitForStatus(Fixture.NODE_ID, _ -> true).path("warnings").toString())
@@ -80,11 +77,11 @@ class ReleasedCasesTest {
       }
       ClusterFile clusterFile = ClusterFile.read(directory);
       try (HttpClient http = FixtureAnswer.createHttpClient(clusterFile)) {
-        for (FixtureAnswer answer : answers) {
-          assertThat(answer.fetchActual(http, clusterFile))
-              .as("%s: %s", caseName, answer.path())
-              .isEqualTo(answer.expected());
-        }
+        answers.parallelStream()
+            .forEach(answer ->
+                assertThat(answer.fetchActual(http, clusterFile))
+                    .as("%s: %s", caseName, answer.path())
+                    .isEqualTo(answer.expected()));
       }
       if (caseName.contains("snomed-drug-reads-as-no-medication")) {
         assertEvaluatedAgain(cluster, clusterFile);

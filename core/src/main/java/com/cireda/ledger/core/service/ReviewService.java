@@ -47,7 +47,9 @@ public final class ReviewService {
         review ->
             (!openOnly || review.isOpen())
                 && (memberId.isEmpty() || review.row().getMemberId().equals(memberId));
-    for (int limit = Math.min(page.limit(), MAX_PAGE_SIZE); ; ) {
+    // The items of release 0.1.0 have no changes, so its longer pages read no charts.
+    boolean hasChanges = !snapshot.catalog().getEnvironments().hasFirstReleaseForm(snapshot.asOf());
+    for (int limit = hasChanges ? Math.min(page.limit(), MAX_PAGE_SIZE) : page.limit(); ; ) {
       Page<StoredReview> stored =
           (memberId.isEmpty() ? pager : pager.restrictTo(memberId))
               .readPage(
@@ -58,9 +60,9 @@ public final class ReviewService {
                           .map(reviews -> reviews.stream().filter(filter).toList())
                           .toList());
       // A chart grows after asOf, so a limit on the bytes read would change the page later.
-      var explainer = new Explainer(snapshot, Long.MAX_VALUE);
+      var explainer = new Explainer(snapshot, hasChanges ? Long.MAX_VALUE : 0);
       List<QueueItem> items = explainItems(snapshot, explainer, stored.items());
-      if (explainer.getAbbreviatedCount() == 0) {
+      if (!hasChanges || explainer.getAbbreviatedCount() == 0) {
         if (memberId.isEmpty()) {
           transactions.auditMembers(
               user,

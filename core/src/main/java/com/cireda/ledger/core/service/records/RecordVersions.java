@@ -468,7 +468,11 @@ final class RecordVersions {
     }
     if (relation != Relation.OLDER
         && row.getRevision() < highestRevision
-        && hasContent(row, stored -> stored.getRevision() == row.getRevision())
+        && hasContent(
+            row,
+            stored ->
+                stored.getRevision() == row.getRevision()
+                    && (getShift(row) == 0 || !releases.isFromFirstRelease(stored)))
         && (relation == Relation.NEWER
             || !hasContent(row, stored -> stored.getRevision() == current.getStoredRevision()))) {
       // A later version was already stored above this one.
