@@ -15,3 +15,8 @@
 | An undone merge changes the date of death | IB6 |
 | Two abandoned syncs confirm a recall | IB8 |
 | `duplicates` omits the 49th identifier with one Medicare number | By reading, it does. The number is still listed, with 48 holders; it is a placeholder. |
+| The brief's split has no test | `LargeSplitTest` has it, with late requests in place of the paused node. |
+| A sync ignores a void entry | IE1 |
+| After 400 merges and splits of one pair, a restarted node was not ready in 134 s | Not reproduced at that length, on three nodes that shared four cores. With 20 facts per member, a node that had missed them all replayed in 30 s what had taken 61 s. With 200 facts and every node killed, the replay took 62 s for 255 s. One run each. Each change takes longer than the one before, and flushes follow the log's size, not the time to apply it, so a longer history replays for longer. Unchanged. Reading showed IE2. |
+| An import over a slow link repeats without limit | H5 |
+| I5 and I11 with the default heap, with concurrent enrolments of large charts, or in a backup's replay; recalls in compact syncs | No run is recorded. |

@@ -23,6 +23,7 @@ import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Trace;
+import com.cireda.ledger.testing.KnownIssue;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -344,6 +345,24 @@ class SplitTest {
 
     syncDevice(device, new HeldPackage("a", trace.packages().getFirst().packageId()));
     syncDevice(device);
+    assertThat(readTrace(changeId).listUncorrectedDevices()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("TG4")
+  void emptyTabletConfirmsWithACursorAfterItsPackage() {
+    addVisit("a");
+    ledger.mergeMember("b", "a");
+    Principal device = ledger.ledger.getAccess().putDevice(ROOT, "tablet", "nurse").principal();
+    syncDevice(device);
+    String changeId = ledger.restoreMember("b");
+    long noticesAfter = ledger.readSnapshot().asOf();
+
+    ledger
+        .ledger
+        .getSync()
+        .syncDevice(device, new SyncService.Request(List.of(), List.of(), true, noticesAfter));
+
     assertThat(readTrace(changeId).listUncorrectedDevices()).isEmpty();
   }
 
