@@ -151,6 +151,8 @@ paths:
       operationId: saveDependencies
       summary: Replace what each record was read from, such as a FHIR Medication
       security: [token: [source]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/DependencyBatch"}}}

@@ -30,6 +30,7 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.RowScanner;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.RecordKey;
 import com.cireda.ledger.core.view.ExplainedReview;
 import com.cireda.ledger.core.view.Explanation;
 import com.cireda.ledger.core.view.HeldPackage;
@@ -74,6 +75,8 @@ class LargeRowTest {
           (_, method, arguments) -> {
             Object result = method.invoke(gateway, arguments);
             this.releaseCount += method.getName().equals("releaseMemory") ? 1 : 0;
+            this.reservedBytes +=
+                method.getName().equals("reserveMemory") ? (long) arguments[0] : 0;
             if (method.getName().equals("readRows")) {
               recordAnswers((List<?>) result);
             }
@@ -85,6 +88,7 @@ class LargeRowTest {
   private List<PackageView> packages;
   private long maxReadBytes;
   private int releaseCount;
+  private long reservedBytes;
 
   @BeforeEach
   void setUp() {
@@ -218,6 +222,22 @@ class LargeRowTest {
       cursor = page.nextCursor();
     }
     assertThat(reviewCount).isEqualTo(MEMBER_COUNT);
+  }
+
+  @Test
+  void revisionsThatOutliveTheirChartAreReservedOnce() {
+    for (int revision = 2; revision <= 13; revision++) {
+      ingestFact("m0", Fact.Type.ALLERGY, revision, MEGABYTE);
+    }
+    reservedBytes = 0;
+
+    var latest =
+        ledger
+            .getLatestVersions()
+            .findLatestRevision(clinic, new RecordKey("clinic", "m0", "m0" + Fact.Type.ALLERGY));
+
+    assertThat(latest.value().orElseThrow().revision()).isEqualTo(13);
+    assertThat(reservedBytes).isBetween(12L << 20, 13L << 20);
   }
 
   @Test

@@ -30,6 +30,25 @@ class ResentStatementTest {
   }
 
   @Test
+  void delayedDependencyDoesNotReplaceALaterOne(TestNode node) {
+    String token = node.putSource("resent-dependency", "clinic");
+    String path = "/v1/sources/resent-dependency/dependencies";
+    String body =
+        """
+        {"dependencies": [{"recordId": "order", "targetId": "%s", "targetVersion": "1", "content": "c"}]}
+        """;
+    node.postWithKey(path, token, body.formatted("earlier"), "first");
+    node.postWithKey(path, token, body.formatted("later"), "second");
+
+    node.postWithKey(path, token, body.formatted("earlier"), "first");
+
+    var outdated =
+        node.post(
+            path + "/lookups", token, "{'targets': [{'targetId': 'later', 'targetVersion': '2'}]}");
+    assertThat(outdated.json().findValuesAsText("recordId")).containsExactly("order");
+  }
+
+  @Test
   void delayedAttemptOfARefusedMergeIsNotApplied(TestNode node) {
     new TestPatient(node, "refused-from");
     String path = "/v1/identity/merges";

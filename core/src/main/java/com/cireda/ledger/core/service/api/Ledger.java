@@ -62,7 +62,11 @@ public final class Ledger {
    * later writes, unless its request has an id.
    */
   public record RequestServices(
-      SetupService setup, AccessService access, RuleService rules, PatientService patients) {}
+      SetupService setup,
+      AccessService access,
+      RuleService rules,
+      PatientService patients,
+      DependencyService dependencies) {}
 
   /**
    * Returns services for one write, which is applied at most once if {@code requestId} is given.
@@ -73,7 +77,8 @@ public final class Ledger {
         new SetupService(transactions),
         new AccessService(transactions),
         new RuleService(transactions),
-        new PatientService(transactions, RecordDirectory::findSystemTime));
+        new PatientService(transactions, RecordDirectory::findSystemTime),
+        new DependencyService(transactions));
   }
 
   /** The services whose writes are idempotent by their content. */

@@ -40,13 +40,15 @@ public final class LatestVersionService {
     Snapshot snapshot = beginRead(principal, record.sourceId(), record.patientId());
     var entries = new RecordEntries(snapshot, record.sourceId(), new Proposal());
     entries.loadEntries(List.of(record.recordId()));
+    List<String> prefixes = PART_SEPARATORS.stream().map(record.recordId()::concat).toList();
+    // Selected before the first read, so that each chart is read and counted once.
+    entries.selectRecords(List.of(), prefixes);
     var own = new ArrayList<>(entries.readRevisions(List.of(record.recordId())));
     // The directory of a claims source lacks most records.
     own.addAll(entries.readRecords(List.of(record)));
     Stream<Fact> parts =
-        PART_SEPARATORS.stream()
-            .map(separator ->
-                new RecordKey(record.sourceId(), record.patientId(), record.recordId() + separator))
+        prefixes.stream()
+            .map(prefix -> new RecordKey(record.sourceId(), record.patientId(), prefix))
             .flatMap(prefix -> entries.readPrefix(prefix).stream());
     boolean isRetracted =
         own.stream()

@@ -15,6 +15,7 @@ import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.ChartRecords;
 import com.cireda.ledger.core.timeline.RecordHistory;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.timeline.StoredChart;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -42,10 +43,14 @@ final class RecordEntries {
   private static final int LARGE_ENTRIES_PER_READ = 8;
   private static final int MAX_COMPARED_REVISION_COUNT = 5_000_000;
   private static final int MAX_LOADED_BYTES = 32 << 20;
+  private static final int MAX_UNRESERVED_BYTES = 512 << 10;
   private static final Comparator<RecordKey> KEY_ORDER =
       Comparator.comparing(RecordKey::sourceId)
           .thenComparing(RecordKey::patientId)
           .thenComparing(RecordKey::recordId);
+
+  private record Selection(
+      SortedMap<RecordKey, List<Fact>> revisions, int comparedCount, long byteCount) {}
 
   private final Snapshot snapshot;
   private final String sourceId;
@@ -227,23 +232,37 @@ final class RecordEntries {
   private SortedMap<RecordKey, List<Fact>> readChart(String holder, Set<RecordKey> keys) {
     Predicate<Fact> isKept =
         fact -> keys.contains(RecordKey.of(fact)) || isLoaded(RecordKey.of(fact));
-    return snapshot.readChart(
-        holder,
-        chart -> {
-          var kept = new TreeMap<RecordKey, List<Fact>>(KEY_ORDER);
-          for (RecordHistory history :
-              new ChartRecords(
-                      chart.narrowToFacts(isKept), snapshot.getEnvironment().engineVersion())
-                  .iterateRecords(snapshot.asOf())) {
-            List<Fact> revisions = history.getRevisions();
-            countComparedRevisions(revisions.size());
-            if (isKept.test(revisions.getFirst())) {
-              countLoadedBytes(revisions.stream().mapToLong(Fact::getSerializedSize).sum());
-              kept.put(RecordKey.of(revisions.getFirst()), revisions);
-            }
-          }
-          return kept;
-        });
+    Selection selection =
+        snapshot.readChart(holder, chart -> selectRevisions(chart, isKept, MAX_UNRESERVED_BYTES));
+    countComparedRevisions(selection.comparedCount());
+    countLoadedBytes(selection.byteCount());
+    // The revisions outlive the chart's permit. Large ones are not held during this wait.
+    snapshot.cluster().reserveMemory(selection.byteCount());
+    return selection.byteCount() <= MAX_UNRESERVED_BYTES
+        ? selection.revisions()
+        : snapshot
+            .readChart(holder, chart -> selectRevisions(chart, isKept, Long.MAX_VALUE))
+            .revisions();
+  }
+
+  /** The result's revisions are incomplete if its {@code byteCount} exceeds {@code maxBytes}. */
+  private Selection selectRevisions(StoredChart chart, Predicate<Fact> isKept, long maxBytes) {
+    var kept = new TreeMap<RecordKey, List<Fact>>(KEY_ORDER);
+    int comparedCount = 0;
+    long byteCount = 0;
+    for (RecordHistory history :
+        new ChartRecords(chart.narrowToFacts(isKept), snapshot.getEnvironment().engineVersion())
+            .iterateRecords(snapshot.asOf())) {
+      List<Fact> revisions = history.getRevisions();
+      comparedCount += revisions.size();
+      if (isKept.test(revisions.getFirst())) {
+        byteCount += revisions.stream().mapToLong(Fact::getSerializedSize).sum();
+        if (byteCount <= maxBytes) {
+          kept.put(RecordKey.of(revisions.getFirst()), revisions);
+        }
+      }
+    }
+    return new Selection(kept, comparedCount, byteCount);
   }
 
   private boolean isLoaded(RecordKey record) {

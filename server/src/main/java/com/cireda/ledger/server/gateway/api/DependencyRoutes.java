@@ -41,7 +41,10 @@ public final class DependencyRoutes {
             body.getObjects(
                 "dependencies", MAX_ITEM_COUNT, fields -> readDependency(fields, sourceId)));
     return Replies.ofCommit(
-        ledger.getDependencies().saveDependencies(request.getCaller(), sourceId, dependencies));
+        ledger
+            .getRequestServices(request.computeRequestId())
+            .dependencies()
+            .saveDependencies(request.getCaller(), sourceId, dependencies));
   }
 
   private Reply listOutdated(Request request) {
