@@ -1,7 +1,11 @@
 # Faults of files: the leads that were followed
 
 `FileFaultTest` kills one, two or three nodes and starts them with one of six faults on one of 17 kinds of file. By default it runs four
-seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 303 of the 306 pairs, in parts (`-Dfaults.firstRound`), showed no failure; the last 3 for two nodes and the files `stores/digests` and `tables`, which have a test method of their own, were not in it. `BackupFaultTest` empties, shortens and corrupts every file of a backup.
+seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 303 of the 306 pairs, in parts (`-Dfaults.firstRound`), showed no failure; the last 3 for two nodes and the files `stores/digests` and `tables`, which have a test method of their own, were not in it.
+That run did not fail the JDK's positional, vectored and copying calls. With those, the 18 pairs that fail reads or writes of the segments and `commit-mark` pass too.
+
+`BackupFaultTest` empties, shortens and corrupts every file of a backup. `BackupIoErrorTest` fails the reads, writes or syncs of one of ten kinds of file during a backup
+and its restore, on one node. Of its 30 pairs, each run once, one failed: [SL10](bugs/SL10-unreadable-backup-is-kept.md).
 
 | Lead | Result |
 |---|---|
@@ -9,7 +13,7 @@ seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 30
 | An empty MD5 file blocks later truncations | Ratis's listing, which failed on it, is no longer used ([S2](bugs/S2-snapshot-checksum-on-full-disk.md)) |
 | `EMFILE` or another I/O error at a start counts as damage | No exception does any more ([E1](bugs/E1-read-error-truncates-log.md)) |
 | A permanent `EIO` in a store is never repaired | Confirmed as [SA3](bugs/SA3-unreadable-table-file.md) |
-| A node without a catalog retries a copy that no node can give | By reading, true. After a failed copy it now replays the log. No test |
+| A node without a catalog retries a copy that no node can give | By reading, true. After a failed copy it now replays the log. Three nodes whose catalogs were all deleted served the same answers again (one run) |
 | `remove` of two nodes changes the first; `--set clusterId` is accepted | [OA9](bugs/OA9-remove-misreports.md) and [OA10](bugs/OA10-cluster-id-changed.md) |
 | `waitingFor` is empty while a node is not ready | It now names the start. No test |
 | Two clusters share a backup's temporary directory | Its name now has the history ([E9](bugs/E9-backup-of-another-cluster.md)) |
@@ -32,6 +36,8 @@ seeded pairs per cluster size; `-Dfaults.roundCount=102` runs all. One run of 30
 | After a restore, a package that shows a lost merge is recalled only if the merge is repeated | The backup cannot know of that merge. `RestoreTest` shows that an action on a lost package goes to review, and that a merge recalls it |
 | S9 can lose data | Confirmed as [E19](bugs/E19-frozen-voters-lose-write.md) |
 | A deletion misses a diagnosis that 0.1.0 stored with two codings | Confirmed as [E18](bugs/E18-deletion-misses-stored-diagnosis.md) |
-| A replay after 580 merges and splits took 59 s | That case was not run again. Replaying splits was quadratic, and no longer is ([I11](bugs/I11-replayed-splits.md)) |
-
-Not tried: tablets of 0.1.0, changes of nodes on more than eight, and backups at the standard population.
+| A replay after 580 merges and splits took 59 s | A node that had missed 580 of them, on 12 members, was ready 28 s after its start on a saturated machine, with the same answers (one run). Replaying splits was quadratic, and no longer is ([I11](bugs/I11-replayed-splits.md)) |
+| Java tablets of 0.1.0 and 0.2.0 | Across the cluster's upgrade and then their own, each of five actions was saved once with the expected verdict, and a split recalled its package (one run each) |
+| Changes of more than eight nodes | Nine grew to twelve, and three voters were removed, one of them dead. Every node had all 289 batches, of which the slowest took 0.9 s (one run) |
+| A backup of the standard population | On one node with a 1 GiB heap and no load, it took 47 s and its restore 37 s. 300 sampled members had the same facts and recommendations (one run) |
+| A revoked admin vouches on a voter that has not restarted | A voter that was paused across the revocation, and resumed without a quorum, answered 503 to five attempts |

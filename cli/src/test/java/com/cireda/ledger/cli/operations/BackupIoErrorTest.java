@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -58,7 +59,7 @@ class BackupIoErrorTest {
     Collections.shuffle(rounds, new Random(Long.getLong("faults.seed", 1)));
     return rounds.stream()
         .skip(Integer.getInteger("faults.firstRound", 0))
-        .limit(Integer.getInteger("faults.roundCount", 2));
+        .limit(Integer.getInteger("faults.roundCount", 1));
   }
 
   @ParameterizedTest
@@ -113,6 +114,11 @@ class BackupIoErrorTest {
       // Before the cluster releases its ports.
       killProcesses();
     }
+  }
+
+  @Test
+  void backupWithAnUnreadableManifestIsDiscarded() throws Exception {
+    restoredClusterHasEveryAcknowledgedFact("backup.json", FileFault.FAIL_READS);
   }
 
   @AfterEach

@@ -184,7 +184,8 @@ public final class Backups implements AutoCloseable {
             BackupFiles.computeChecksums(directory, config.partitionCount()),
             null);
     manifest.write(directory);
-    return manifest;
+    // Read back like the other files, so that an unreadable backup is never moved into place.
+    return BackupManifest.read(directory);
   }
 
   private static Status describeComplete(Path directory, BackupManifest manifest) {
