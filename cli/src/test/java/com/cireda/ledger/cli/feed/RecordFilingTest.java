@@ -164,6 +164,23 @@ class RecordFilingTest {
   }
 
   @Test
+  void aFillIsCancelledInTheBatchThatMovesIt() throws IOException {
+    feed.createSource("pharmacy");
+    String rows =
+        "@,11,2026-03-03,B1,10,60\n@2,11,2026-03-04,B3,20,60\n@2,11,2026-03-05,B2,20,60\n";
+    feed.runCommand(
+            "import",
+            "--enroll",
+            "--mapping",
+            feed.writeFile("mapping.yaml", MAPPING),
+            feed.writeFile("fills.csv", FILLS_HEADER + rows))
+        .requireSuccess();
+
+    assertThat(feed.readFacts("@")).isEmpty();
+    assertThat(feed.readFacts("@2")).isEmpty();
+  }
+
+  @Test
   void aCorrectedMappingReplacesItsFactsOnceItsVersionIsRaised() throws IOException {
     importFills(MAPPING.replace("$Days", "$Quantity"), "@,B1,30").requireSuccess();
     assertThat(importFills(MAPPING, "@,B1,30").errorOutput()).contains("version: 2");

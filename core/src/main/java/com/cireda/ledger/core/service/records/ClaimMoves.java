@@ -11,7 +11,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Follows a claim to another patient. The record ids of a claims source need only be unique within
@@ -23,6 +25,8 @@ final class ClaimMoves {
   private static final String KEY_PREFIX = "\u0003";
 
   private static final String RETRACTION_LABEL = "retracted";
+
+  private record Version(String claimKey, String patientId, long revision) {}
 
   private ClaimMoves() {}
 
@@ -36,7 +40,14 @@ final class ClaimMoves {
     List<Fact> tracked = rows.stream().filter(row -> !hasTemporaryId(row)).toList();
     List<String> keys = tracked.stream().map(ClaimMoves::formatKey).toList();
     entries.loadEntries(keys);
+    var markedFilings = new HashMap<Version, Filing>();
     if (releases.hasUpgraded()) {
+      tracked.stream()
+          .filter(row -> RecordContents.isActive(row) && isMarkedVersion(row))
+          .forEach(row ->
+              markedFilings.put(
+                  new Version(formatKey(row), row.getPatientId(), row.getRevision()),
+                  row.getFiling()));
       entries.loadEntries(
           tracked.stream().map(row -> EarlierClaims.formatEntryId(row.getRecordId())).toList());
     }
@@ -47,7 +58,9 @@ final class ClaimMoves {
       boolean isFirst =
           known.equals(RecordHolders.getDefaultInstance()) && RecordContents.isActive(row);
       RecordHolders before =
-          isFirst && releases.hasUpgraded() ? trackEarlierClaim(row, entries, proposal) : known;
+          isFirst && releases.hasUpgraded()
+              ? trackEarlierClaim(row, markedFilings, entries, proposal)
+              : known;
       RecordHolders updated =
           trackRow(before, restoreStart(row, before, zones), entries, withdrawals, proposal);
       if (!updated.equals(known)) {
@@ -118,10 +131,11 @@ final class ClaimMoves {
 
   /**
    * Returns the entry of another patient's claim that an earlier release stored under the id of
-   * {@code row}.
+   * {@code row}. That release stored no mark of a version, so {@code markedFilings} has those that
+   * the batch repeats.
    */
   private static RecordHolders trackEarlierClaim(
-      Fact row, RecordEntries entries, Proposal proposal) {
+      Fact row, Map<Version, Filing> markedFilings, RecordEntries entries, Proposal proposal) {
     List<Fact> revisions = EarlierClaims.readOtherClaim(row, entries);
     RecordHolders entry = RecordHolders.getDefaultInstance();
     // The stored claim's server is unknown, and two servers may use one id.
@@ -139,7 +153,10 @@ final class ClaimMoves {
               entry,
               stored.toBuilder()
                   .setGroupPrefix(stored.getPrefix() ? "" : row.getGroupPrefix())
-                  .setFiling(Filing.newBuilder().setTieTo(row.getFiling().getTieTo()))
+                  .setFiling(
+                      markedFilings.getOrDefault(
+                          new Version(formatKey(row), stored.getPatientId(), stored.getRevision()),
+                          Filing.newBuilder().setTieTo(row.getFiling().getTieTo()).build()))
                   .build(),
               entries,
               new ArrayList<>(),

@@ -8,11 +8,12 @@ import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.storage.Keys;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -25,8 +26,8 @@ final class RecordNamespaces {
   private final RecordEntries entries;
   private final Proposal proposal;
 
-  /** By record or group id, a patient that an earlier row of the batch filed under it. */
-  private final Map<String, String> batchPatientIds = new HashMap<>();
+  /** By record or group id, the patients that earlier rows of the batch filed under it. */
+  private final SetMultimap<String, String> batchPatientIds = HashMultimap.create();
 
   RecordNamespaces(Snapshot snapshot, RecordEntries entries, Proposal proposal) {
     this.snapshot = snapshot;
@@ -91,7 +92,9 @@ final class RecordNamespaces {
               .setNamespaceExact(isExact(fact))
               .build());
     }
-    batchPatientIds.putIfAbsent(scopeId, fact.getPatientId());
+    if (batchPatientIds.get(scopeId).size() < RecordLimits.MAX_PATIENT_COUNT) {
+      batchPatientIds.put(scopeId, fact.getPatientId());
+    }
     return filed;
   }
 
@@ -149,9 +152,9 @@ final class RecordNamespaces {
             recordIds.stream()
                 .flatMap(id -> entries.getEntry(id).getHoldersList().stream())
                 .map(RecordHolders.Holder::getPatientId),
-            Stream.of(
-                entry.getPrefixRetraction().getPatientId(),
-                batchPatientIds.getOrDefault(getScopeId(fact), "")))
+            Stream.concat(
+                Stream.of(entry.getPrefixRetraction().getPatientId()),
+                batchPatientIds.get(getScopeId(fact)).stream()))
         .anyMatch(patientId ->
             patientId.equals(fact.getPatientId())
                 || (snapshot.hasSameHolder(fact.getSourceId(), patientId, fact.getPatientId())
