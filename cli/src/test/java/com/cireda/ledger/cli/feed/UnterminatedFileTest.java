@@ -46,12 +46,13 @@ class UnterminatedFileTest {
         .isEmpty();
   }
 
-  @Test
-  void aResultThatEndsInItsStatusIsLoaded() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"F", "C", "P"})
+  void aResultThatEndsInItsStatusIsLoaded(String status) throws IOException {
     String result =
         createMessage(
-            "ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||202603050900\rOBX|1|NM|33914-3^^LN||24||||||F");
-    feed.importText("a.hl7", result.strip()).requireSuccess();
+            "ORU^R01", 1, "PID|1||@\rOBR|1||o|1|||202603050900\rOBX|1|NM|33914-3^^LN||24||||||");
+    feed.importText("a.hl7", result.strip() + status).requireSuccess();
 
     assertThat(feed.readFacts("@")).hasSize(1);
   }

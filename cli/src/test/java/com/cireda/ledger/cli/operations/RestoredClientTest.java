@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.acceptance.Facts;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.DeviceClient;
 import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.client.api.Identifier;
@@ -22,11 +23,13 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.Polling;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -122,6 +125,14 @@ class RestoredClientTest {
     recordDecision(tablet, "undermined");
     tablet.sync();
     cluster.sendEgfr("a", 2);
+    // A notice that is indexed after a sync arrives whatever that sync did to the cursor.
+    var device =
+        new AdminClient(cluster.getTransport(), cluster.getAdmin().registerDevice("d", "a"));
+    var request = Map.of("packages", "none", "noticesAfter", "2020-01-01T00:00:00Z");
+    new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+        .waitUntil(
+            "the notice is indexed",
+            () -> !device.post("/v1/devices/d/sync", request).required("notices").isEmpty());
     cluster.getAdmin().registerDevice("d", "b");
     cluster.getAdmin().registerDevice("d", "a");
     assertThat(tablet.sync().recalls()).hasSize(1);

@@ -40,10 +40,6 @@ public final class Hl7Reader implements FeedReader {
 
   private static final Pattern WATERMARK_SEGMENT = Pattern.compile("(?m)^\\h*ZWM");
 
-  /** OBX-11 has one character, so a text that ends with it was not cut inside that value. */
-  private static final Pattern TRAILING_RESULT_STATUS =
-      Pattern.compile("\rOBX(?:\\|[^|\r]*+){10}\\|[A-Z]\r\\z");
-
   private static final String UTF_8_BYTE_ORDER_MARK = "\u00ef\u00bb\u00bf";
 
   private final MessageTranslator translator;
@@ -197,15 +193,11 @@ public final class Hl7Reader implements FeedReader {
 
   /** Whether the last segment causes an error, or a longer last value would read differently. */
   private boolean dependsOnLastValue(String message) {
-    if (TRAILING_RESULT_STATUS.matcher(message).find()) {
-      return false;
-    }
     String head = removeLastSegment(message);
     Translation whole = translateText(message);
     Translation longer = translateText(message.substring(0, message.length() - 1) + "1\r");
     return head.isEmpty()
         || !Set.copyOf(translateText(head).getErrors()).containsAll(whole.getErrors())
-        || !whole.getErrors().equals(longer.getErrors())
         || !listEffects(whole).equals(listEffects(longer));
   }
 
