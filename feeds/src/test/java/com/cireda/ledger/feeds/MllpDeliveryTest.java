@@ -2,14 +2,19 @@ package com.cireda.ledger.feeds;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import com.cireda.ledger.feeds.hl7.MllpServer;
+import com.cireda.ledger.feeds.hl7.SpoolDirectory;
 import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A listener loses no frame that its sender may never resend. */
 class MllpDeliveryTest {
   private static final String ANSWERED = createMessage("last", "|");
+  private static final Polling POLLING = new Polling(Duration.ofMillis(10), Duration.ofMinutes(1));
 
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
@@ -179,10 +185,43 @@ class MllpDeliveryTest {
     writeFrames(later, expected);
     writeFrames(earlier, List.of(heartbeat));
 
-    new Polling(Duration.ofMillis(10), Duration.ofMinutes(1))
-        .waitUntil("the heartbeat is saved", () -> saved.contains(heartbeat));
+    POLLING.waitUntil("the heartbeat is saved", () -> saved.contains(heartbeat));
     expected.add(heartbeat);
     assertThat(saved).containsSequence(expected);
+  }
+
+  @Test
+  void aHeartbeatFollowsTheMessagesOfWaitingConnections() throws Exception {
+    MllpServer server = startServer(new AtomicBoolean(true));
+    var sockets = new ArrayList<Socket>();
+    for (int index = 0; index < 70; index++) {
+      sockets.add(openConnection(server));
+      writeFrames(sockets.getLast(), List.of(createMessage("result" + index, "NE|NE")));
+    }
+    POLLING.waitUntil("the served connections' messages are saved", () -> saved.size() >= 64);
+    String heartbeat = ANSWERED + "ZWM|20260305\r";
+
+    assertThat(exchangeText(sockets.getFirst(), toFrame(heartbeat))).contains("MSA|AA");
+    assertThat(saved).hasSize(71).endsWith(heartbeat);
+  }
+
+  @Test
+  void anImportWaitsForFramesThatAreSpooledDuringItsWait() throws Exception {
+    Files.createDirectory(directory.resolve("rejected"));
+    Path queued = Files.createDirectory(directory.resolve("queued"));
+    Path first = Files.createFile(queued.resolve("1".repeat(18) + ".hl7"));
+    var messages =
+        new PrintWriter(Writer.nullWriter()) {
+          // Called after the first listing: the listener saves one frame and spools another.
+          @Override
+          public void println(String message) {
+            assertThat(first.toFile().renameTo(queued.resolve("2".repeat(18) + ".hl7").toFile()))
+                .isTrue();
+          }
+        };
+
+    assertThatThrownBy(() -> new SpoolDirectory(directory).awaitFrames(Duration.ZERO, messages))
+        .hasMessageContaining("unsaved MLLP messages");
   }
 
   @Test

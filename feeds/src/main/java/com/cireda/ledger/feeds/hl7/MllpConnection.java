@@ -8,10 +8,10 @@ import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,7 +62,7 @@ final class MllpConnection {
     return !isAcknowledging && input.hasBacklog();
   }
 
-  void serveFrames(FrameCommitter committer, Collection<MllpConnection> connections) {
+  void serveFrames(FrameCommitter committer, Supplier<List<MllpConnection>> connections) {
     try (socket) {
       socket.setKeepAlive(true);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
@@ -74,7 +74,7 @@ final class MllpConnection {
         boolean resends = new Acknowledgements(frame).isSuccessAnswered();
         isAcknowledging = resends;
         if (Hl7Reader.hasWatermark(frame)) {
-          awaitBacklogs(frame, connections);
+          awaitBacklogs(frame, connections.get());
         }
         // Such a sender repeats a frame that was interrupted, unless its size is the cause.
         if (!resends
@@ -97,11 +97,11 @@ final class MllpConnection {
   }
 
   /** Lets the watermark in {@code frame} pass no other connection's backlog. */
-  private void awaitBacklogs(String frame, Collection<MllpConnection> connections)
+  private void awaitBacklogs(String frame, List<MllpConnection> connections)
       throws InterruptedException {
     var own = new WaitingFrame(Hl7Reader.readWatermark(frame), frame.length(), sequence);
     waitingFrame = own;
-    for (MllpConnection other : List.copyOf(connections)) {
+    for (MllpConnection other : connections) {
       // No connection waits for one that is acknowledging, so that one cannot cause a deadlock.
       while ((isAcknowledging || !other.isWaitingFor(own)) && other.hasBacklog()) {
         Thread.sleep(BACKLOG_POLL_INTERVAL);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,8 @@ public final class MllpServer implements AutoCloseable {
   private static final int CONNECTION_COUNT_MAX = 64;
   private static final int ACCEPT_TIMEOUT_MILLIS = 100;
 
-  /** Ends a close during which a sender connects without pause. */
-  private static final int CLOSING_CONNECTION_COUNT_MAX = 8 * CONNECTION_COUNT_MAX;
+  /** The limit while a close or a watermark needs the messages of the waiting connections. */
+  private static final int DRAINING_CONNECTION_COUNT_MAX = 8 * CONNECTION_COUNT_MAX;
 
   /** After this time without a frame, a connection gives way to a new one. */
   private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
@@ -48,6 +49,8 @@ public final class MllpServer implements AutoCloseable {
   /** Held until the connections that wait in the kernel's backlog are accepted. */
   private final Object acceptLock = new Object();
 
+  private final AtomicInteger waitingWatermarkCount = new AtomicInteger();
+  private volatile boolean hasWaitingConnections;
   private volatile boolean isClosing;
 
   /** {@code spoolDirectory} keeps the frames that are not yet saved, across restarts. */
@@ -75,7 +78,7 @@ public final class MllpServer implements AutoCloseable {
         connections.add(connection);
         Thread.startVirtualThread(() -> {
           try {
-            connection.serveFrames(committer, connections);
+            connection.serveFrames(committer, this::admitWaitingConnections);
           } finally {
             connections.remove(connection);
           }
@@ -86,12 +89,14 @@ public final class MllpServer implements AutoCloseable {
 
   /** Returns null once the server is closing and no connection is waiting. */
   private @Nullable Socket acceptSocket() throws IOException {
-    while (!serverSocket.isClosed() && connections.size() < CLOSING_CONNECTION_COUNT_MAX) {
+    while (!serverSocket.isClosed()
+        && (!isClosing || connections.size() < DRAINING_CONNECTION_COUNT_MAX)) {
       boolean wasClosing = isClosing;
-      serverSocket.setSoTimeout(wasClosing ? 1 : ACCEPT_TIMEOUT_MILLIS);
+      serverSocket.setSoTimeout(wasClosing || hasWaitingConnections ? 1 : ACCEPT_TIMEOUT_MILLIS);
       try {
         return serverSocket.accept();
       } catch (SocketTimeoutException _) {
+        hasWaitingConnections = false;
         if (wasClosing) {
           break;
         }
@@ -100,10 +105,28 @@ public final class MllpServer implements AutoCloseable {
     return null;
   }
 
+  /** Returns all connections whose messages may precede a watermark that has arrived. */
+  private List<MllpConnection> admitWaitingConnections() {
+    waitingWatermarkCount.incrementAndGet();
+    // At the limit, every served connection may be waiting here, so none would ever close.
+    while (hasWaitingConnections
+        && !serverSocket.isClosed()
+        && connections.size() < DRAINING_CONNECTION_COUNT_MAX) {
+      Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
+    }
+    waitingWatermarkCount.decrementAndGet();
+    return List.copyOf(connections);
+  }
+
+  private int getConnectionLimit() {
+    return waitingWatermarkCount.get() > 0 ? DRAINING_CONNECTION_COUNT_MAX : CONNECTION_COUNT_MAX;
+  }
+
   /** Waits instead of refusing, because a sender that asks for no reply may have sent already. */
   private void awaitCapacity() throws IOException {
     var stopwatch = Stopwatch.createStarted();
-    while (connections.size() >= CONNECTION_COUNT_MAX && !isClosing) {
+    while (connections.size() >= getConnectionLimit() && !isClosing) {
+      hasWaitingConnections = true;
       Optional<MllpConnection> idlest =
           connections.stream()
               .max(Comparator.comparing(MllpConnection::getIdleTime))

@@ -24,7 +24,7 @@ public record SpoolDirectory(Path path) {
   }
 
   /**
-   * Waits until a listener has saved the present frames, which only it has the options to read.
+   * Waits until a listener has emptied the spool, whose frames only it has the options to read.
    *
    * @throws IOException if one frame takes longer than {@code timeout}
    */
@@ -38,6 +38,13 @@ public record SpoolDirectory(Path path) {
     if (!files.isEmpty()) {
       messages.println("Waiting for a listener to save the MLLP messages in " + path);
     }
+    // The listener may still be spooling what its sockets received before this call.
+    for (; !files.isEmpty(); files = queued.listFiles()) {
+      awaitRemoval(files, timeout);
+    }
+  }
+
+  private void awaitRemoval(List<Path> files, Duration timeout) throws IOException {
     for (Path file : files) {
       var stopwatch = Stopwatch.createStarted();
       while (!Files.notExists(file)) {
