@@ -7,7 +7,7 @@ that patient had no result, alert or flag. Two ids of one enrolment had no flag 
 
 **Cause.** The withdrawal applies in both orders, but only its own arrival opened the item, and only on a merged member.
 
-**Fix.** The lower revision's first arrival opens it too. Without a merge it opens if the record was sent under both ids before the second of those rows.
+**Fix.** The lower revision's first arrival opens it too. Without a merge it opens if the record was sent under both ids.
 Such a member is flagged until a steward resolves the item, even if it is one person.
 
 **Test.** `SeparatedRecordTest#withdrawalUnderAnotherIdOfTheMemberOpensOneItem`.

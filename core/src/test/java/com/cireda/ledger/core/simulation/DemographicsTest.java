@@ -139,6 +139,19 @@ class DemographicsTest {
   }
 
   @Test
+  void survivorsNewDateLeavesAMergedMembersConfirmedDeath() {
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.editMember("b", DECEASED);
+    ledger.sendUpdate("ehr", "b", MARY);
+    ledger.mergeMember("b", "a");
+    ledger.editMember("a", addDeath(MARY, 5));
+
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("b")).isEqualTo(DECEASED);
+  }
+
+  @Test
   void deathRestatedDuringAMergeLeavesWithItsIdentifier() {
     ledger.mergeMember("b", "a");
     ledger.sendUpdate("ehr", "b", DECEASED);

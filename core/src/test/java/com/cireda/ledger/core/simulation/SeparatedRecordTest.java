@@ -148,6 +148,33 @@ class SeparatedRecordTest {
   }
 
   @Test
+  void lateRowsOfAWithdrawnRecordFlagEachIdThatLosesIt() {
+    List.of("c", "d").forEach(id -> ledger.putMember(id, IdentityLedger.MARY));
+    sendRecords("lab", "c", 1, 1);
+    sendRows("lab", List.of(createRow("lab", "a", 2).setStatus(Fact.Status.REASSIGNED).build()));
+    List.of("c", "d").forEach(id -> ledger.mergeMember(id, "a"));
+
+    List.of("a", "b", "d").forEach(id -> sendRecords("lab", id, 1, 1));
+
+    assertThat(listOpenItems("lab"))
+        .flatMap(QuarantineItem::getPatientIdsList)
+        .contains("b", "c", "d");
+  }
+
+  @Test
+  void withdrawalDoesNotFlagASupersededRevisionOfAnUnmergedMember() {
+    var member = Member.newBuilder().setMemberId("b").addAllIdentifiers(listIdentifiers("c"));
+    ledger.restoreMember("b");
+    ledger.ledger.getSetup().enrollMembers(ROOT, List.of(member.build()));
+    sendRecords("lab", "c", 1, 1);
+    sendRecords("lab", "b", 2, 1);
+
+    sendRows("lab", List.of(createRow("lab", "b", 3).setStatus(Fact.Status.REASSIGNED).build()));
+
+    assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  @Test
   @KnownIssue("HF7")
   void splitThatAConcurrentMergeRefusesOpensNoItem() {
     ledger.putMember("c", IdentityLedger.MARY);

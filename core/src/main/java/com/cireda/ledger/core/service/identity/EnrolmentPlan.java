@@ -172,7 +172,11 @@ final class EnrolmentPlan {
     var restated = new ArrayList<>(added);
     if (existing != null && !DeathReports.hasEqualDeaths(existing.getDemographics(), stated)) {
       for (SourcePatient patient : listStored(snapshot, existing.getIdentifiersList())) {
-        SourcePatient.Builder superseded = patient.toBuilder().clearConfirmedDeceasedAt();
+        SourcePatient.Builder superseded = patient.toBuilder();
+        // The edit stays in a split, so a merged member needs its confirmation afterwards.
+        if (existing.getMergedFromCount() == 0) {
+          superseded.clearConfirmedDeceasedAt();
+        }
         if (patient.getCurrent().hasDeceasedAt()) {
           superseded.setDeathStatus(SourcePatient.DeathStatus.REDUNDANT);
         }

@@ -9,6 +9,7 @@ import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.identity.MergedIds;
 import com.cireda.ledger.core.storage.Keys;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +56,9 @@ final class PatientConflicts {
             .filter(holder -> holder.getHighestRevision() == highestRevision)
             .toList();
     if (row.getStatus() == Fact.Status.REASSIGNED) {
-      entry.getHoldersList().forEach(other -> checkWithdrawal(row, other, entry));
+      proposeWithdrawal(
+          row,
+          entry.getHoldersList().stream().filter(other -> isDoubtfulWithdrawal(row, other, entry)));
       latest.stream()
           .filter(other -> other.getHighestRevision() < row.getRevision())
           .forEach(other -> resolveItem(formatItemId(row, row.getPatientId(), other), row));
@@ -197,36 +200,44 @@ final class PatientConflicts {
     return stored == null ? proposedIds.contains(itemId) : stored.getResolution().isEmpty();
   }
 
-  /** A withdrawal also reaches a lower revision that arrives after it. */
-  private void checkEarlierWithdrawals(Fact row, RecordHolders entry) {
-    if (hasRevision(entry, row.getPatientId(), row.getRevision())
-        || isWithdrawn(entry, row.getPatientId(), row.getRevision())
-        || entry.getHoldersList().stream()
-            .anyMatch(holder -> holder.getHighestRevision() > row.getRevision())) {
+  /** Each new revision applies the earlier withdrawals to every id of their members again. */
+  private void checkEarlierWithdrawals(Fact row, RecordHolders before) {
+    if (hasRevision(before, row.getPatientId(), row.getRevision())) {
       return;
     }
-    var holder =
-        RecordHolders.Holder.newBuilder()
-            .setPatientId(row.getPatientId())
-            .setHighestRevision(row.getRevision())
-            .build();
-    for (RecordHolders.Holder wrong : entry.getWrongPatientsList()) {
-      checkWithdrawal(
-          RecordDirectory.createMarker(row, wrong.getPatientId(), wrong.getHighestRevision()),
-          holder,
-          entry);
-    }
+    RecordHolders entry = RecordDirectory.addHolder(before, row, new ArrayList<>());
+    List<Fact> withdrawals =
+        entry.getWrongPatientsList().stream()
+            .map(wrong ->
+                RecordDirectory.createMarker(row, wrong.getPatientId(), wrong.getHighestRevision()))
+            .toList();
+    proposeWithdrawal(
+        row,
+        entry.getHoldersList().stream()
+            .filter(other ->
+                isLatest(entry, other)
+                    && !isWithdrawn(entry, other.getPatientId(), other.getHighestRevision())
+                    && withdrawals.stream()
+                        .anyMatch(withdrawal -> isDoubtfulWithdrawal(withdrawal, other, entry))));
   }
 
-  private void checkWithdrawal(Fact row, RecordHolders.Holder other, RecordHolders entry) {
-    if (!other.getPatientId().equals(row.getPatientId())
-        && hasSameMember(row, other)
+  private static boolean isLatest(RecordHolders entry, RecordHolders.Holder holder) {
+    return holder.getHighestRevision() == RecordEntries.findHighestRevision(entry).orElseThrow();
+  }
+
+  private boolean isDoubtfulWithdrawal(Fact row, RecordHolders.Holder other, RecordHolders entry) {
+    return !other.getPatientId().equals(row.getPatientId())
         && other.getHighestRevision() < row.getRevision()
-        && (isMerged(row) || hasRevision(entry, row.getPatientId(), 0))
-        && !listVariants(row, other).isEmpty()) {
+        && hasSameMember(row, other)
+        && (isMerged(row) || (isLatest(entry, other) && hasRevision(entry, row.getPatientId(), 0)));
+  }
+
+  private void proposeWithdrawal(Fact row, Stream<RecordHolders.Holder> holders) {
+    List<Fact> affected = holders.flatMap(other -> listVariants(row, other).stream()).toList();
+    if (!affected.isEmpty()) {
       RecordConflicts.proposeQuarantine(
           row,
-          listVariants(row, other),
+          affected,
           "was withdrawn under another id of a merged member. If the merge is wrong, send the record again with a higher revision; then resolve this item",
           proposal);
     }
