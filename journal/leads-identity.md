@@ -20,3 +20,4 @@
 | After 400 merges and splits of one pair, a restarted node was not ready in 134 s | Not reproduced at that length, on three nodes that shared four cores. With 20 facts per member, a node that had missed them all replayed in 30 s what had taken 61 s. With 200 facts and every node killed, the replay took 62 s for 255 s. One run each. Each change takes longer than the one before, and flushes follow the log's size, not the time to apply it, so a longer history replays for longer. Unchanged. Reading showed IE2. |
 | An import over a slow link repeats without limit | H5 |
 | I5 and I11 with the default heap, with concurrent enrolments of large charts, or in a backup's replay; recalls in compact syncs | No run is recorded. |
+| An unrelated split changes a name after an upgrade from 0.2.0 | It did in 7 of 200 random histories. In the six results that were read, a split of 0.2.0 had left a correction with the other person (I1), and the later split gave each member its own sources' name. One overrode a steward's edit that had restated the stored name, and so left no row. No death changed. |
