@@ -51,9 +51,9 @@ class MergedPatientRecordTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, b, [drug]", "2, a, []"})
+  @CsvSource({"1, a, [] [] [drug] [drug]", "2, a, [] [] [] []"})
   void aCancellationReachesAMergedIdOnlyThroughAVersionOfItsClaim(
-      int survivorVersion, String cancelledId, String expected) throws IOException {
+      int survivorVersion, String cancelledId, String expectedByMergeIndex) throws IOException {
     feed.createSource("claims");
     for (int mergeIndex = 0; mergeIndex < 4; mergeIndex++) {
       var records =
@@ -65,6 +65,7 @@ class MergedPatientRecordTest {
                       + cancelledId
                       + " 'meta':{'versionId':'3'},'status':'cancelled'"));
       records.add(mergeIndex, MERGE);
+      String expected = expectedByMergeIndex.split(" ", -1)[mergeIndex];
       String caseId = "@" + mergeIndex;
       for (String record : records) {
         feed.importText("record.ndjson", RecordHistoryCase.formatRecord(record, caseId));

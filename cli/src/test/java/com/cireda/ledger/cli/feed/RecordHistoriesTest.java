@@ -73,6 +73,19 @@ class RecordHistoriesTest {
   }
 
   @Test
+  @KnownIssue("LG5")
+  void aLateCancellationBetweenEqualAdmissionsOfAnUpdatedVisitIsFlagged() throws IOException {
+    RecordHistories.importRecords(
+        feed,
+        "01 ADT^A01 a PV1 2=I 19=% 44=20260301",
+        "02 ADT^A08 a PV1 2=I 19=% 44=20260301",
+        "04 ADT^A01 a PV1 2=I 19=% 44=20260301",
+        "03 ADT^A11 a PV1 2=I 19=% 44=20260301");
+
+    assertThat(feed.readQuarantine()).isNotEmpty();
+  }
+
+  @Test
   void onePatientsResourcesGiveTheirFactsInAClaimsSource() throws IOException {
     feed.createSource("claims");
     var histories =

@@ -190,7 +190,7 @@ final class AdtSegments {
               clock));
     }
     Observation.Instance instance = createInstance(segment, context, type, coding, action);
-    if (segment.name().equals("IAM") && segment.getCode(6).equals("S")) {
+    if (segment.name().equals("IAM") && Set.of("", "S").contains(segment.getCode(6))) {
       // A snapshot may list an ended entry beside the active one of its allergen, in any order.
       Predicate<Observation> isSameItem =
           earlier ->
@@ -199,9 +199,11 @@ final class AdtSegments {
       Predicate<Observation> isEnded =
           earlier -> earlier.status() != null || earlier.validTo() != null;
       if (!inactive && !action.equals("D")) {
+        context.activeAllergyIds.add(recordId);
         context.translation.getObservations().removeIf(isSameItem.and(isEnded));
-      } else if (context.translation.getObservations().stream()
-          .anyMatch(isSameItem.and(isEnded.negate()))) {
+      } else if (context.activeAllergyIds.contains(recordId)
+          && context.translation.getObservations().stream()
+              .anyMatch(isSameItem.and(isEnded.negate()))) {
         return;
       }
     }

@@ -11,6 +11,7 @@ import java.time.zone.ZoneOffsetTransition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,6 +26,10 @@ final class MessageContext {
   static final long TIER = 2_000_000_000_000L;
 
   final Translation translation;
+
+  /** The records that an IAM segment of a snapshot has listed as active. */
+  final Set<String> activeAllergyIds = new HashSet<>();
+
   private final @Nullable ZoneId zone;
   private final Map<String, Hl7Segment> latestByName = new HashMap<>();
   private final List<Hl7Segment> orderSegments = new ArrayList<>();

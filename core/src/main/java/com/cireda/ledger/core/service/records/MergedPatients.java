@@ -160,10 +160,24 @@ final class MergedPatients {
             .mapToLong(Fact::getRevision)
             .min()
             .orElse(Long.MAX_VALUE);
+    // After the merge, a source may send the claim again under the other id.
+    if (earlier.getRevision() <= firstRevision
+        && ownVersions.stream()
+            .anyMatch(
+                own -> own.getRevision() == firstRevision && hasArrivedAfterMerge(own, earlier))) {
+      return true;
+    }
     return ownVersions.stream()
         .filter(
             own -> earlier.getRevision() < own.getRevision() && own.getRevision() <= firstRevision)
         .anyMatch(this::replacesEarlierVersions);
+  }
+
+  private boolean hasArrivedAfterMerge(Fact version, Fact other) {
+    return version.getSystemTime() == 0
+        || snapshot
+            .rewindTo(version.getSystemTime() - 1)
+            .hasSameHolder(version.getSourceId(), version.getPatientId(), other.getPatientId());
   }
 
   private boolean replacesEarlierVersions(Fact version) {

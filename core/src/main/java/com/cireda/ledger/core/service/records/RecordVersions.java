@@ -187,6 +187,7 @@ final class RecordVersions {
         ? (isTiedWithChange(row, LatestVersion.newBuilder().setSentRevision(prefixRevision).build())
                 || (isActive(row)
                     && filing.getOrder().getSentAt() != 0
+                    && row.hasValue()
                     && row.getRevision() < prefixRevision
                     && covers(filing.getOrder(), prefixRevision)))
             && !isRepeat(row)
@@ -331,7 +332,10 @@ final class RecordVersions {
             .mapToLong(RecordInstance::getSentAt)
             .summaryStatistics();
     if (admissionTimes.getMax() > sentAt) {
-      return admissionTimes.getMin() <= sentAt ? Relation.OLDER : Relation.UNKNOWN;
+      // Only the current version's recorded time is known.
+      boolean isDecided =
+          admissionTimes.getMax() == current.getOrder().getSentAt() || isRepeat(cancellation);
+      return (isDecided && admissionTimes.getMin() <= sentAt) ? Relation.OLDER : Relation.UNKNOWN;
     }
     // Equal admissions share one instance. Without an update, current is one of them.
     boolean precedesEqualAdmission =
