@@ -65,12 +65,20 @@ class BackupIoErrorTest {
   @ParameterizedTest
   @MethodSource("drawRounds")
   void restoredClusterHasEveryAcknowledgedFact(String fileRegex, FileFault fault) throws Exception {
+    checkBackupAndRestore(
+        "(backups|target)/(.*/)?%s(.pending|.dbtmp)?".formatted(fileRegex), fault);
+  }
+
+  @Test
+  void backupWhoseRenameIsNotSyncedIsDiscarded() throws Exception {
+    checkBackupAndRestore("backups", FileFault.FAIL_SYNCS);
+  }
+
+  private void checkBackupAndRestore(String relativePathRegex, FileFault fault) throws Exception {
     Path backup = directory.resolve("backups/daily");
     Path target = directory.resolve("target");
     Path trigger = Files.createFile(directory.resolve("trigger"));
-    String pathRegex =
-        "/%s/(backups|target)/(.*/)?%s(.pending|.dbtmp)?$"
-            .formatted(directory.getFileName(), fileRegex);
+    String pathRegex = "/%s/%s$".formatted(directory.getFileName(), relativePathRegex);
     Map<String, String> environment =
         FaultInjector.compileLibrary(directory).createEnvironment(fault, pathRegex, trigger);
     try (var cluster = new EmbeddedCluster(directory.resolve("cluster"));
@@ -106,7 +114,7 @@ class BackupIoErrorTest {
       }
       System.out.printf(
           "%s on %s: the backup exited with %d, the restore with %d%n",
-          fault, fileRegex, backupResult.exitCode(), restoreExitCode);
+          fault, relativePathRegex, backupResult.exitCode(), restoreExitCode);
 
       restored.openTransport();
       restored.startNodes("n1");

@@ -148,8 +148,7 @@ public final class Backups implements AutoCloseable {
             incomplete,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         BackupManifest manifest = writeBackup(incomplete);
-        Files.move(incomplete, directory);
-        DurableFiles.syncPath(config.backupDir());
+        publishBackup(incomplete, directory);
         return describeComplete(directory, manifest);
       } finally {
         StoreDirectory.deleteRecursively(incomplete);
@@ -163,6 +162,17 @@ public final class Backups implements AutoCloseable {
     } catch (IOException | InterruptedException | RuntimeException | Error e) {
       LOG.warn("Backup to {} failed", directory, e);
       return new Status(directory, State.FAILED, 0, e.toString());
+    }
+  }
+
+  /** Undoes the rename if its sync fails, so that a failed backup does not keep its name. */
+  private void publishBackup(Path incomplete, Path directory) throws IOException {
+    Files.move(incomplete, directory);
+    try {
+      DurableFiles.syncPath(config.backupDir());
+    } catch (IOException e) {
+      Files.move(directory, incomplete);
+      throw e;
     }
   }
 
