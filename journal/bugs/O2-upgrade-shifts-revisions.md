@@ -15,3 +15,4 @@ list undid such a deletion, and "no known allergy" hit the wrong items. They now
 source had under 0.1.0; no test covers that.
 
 **Test:** `ImportUpgradeTest` and `TwoUpgradesImportTest`, on data that the unchanged releases wrote: the cases east and west, and the merge.
+Expected to fail: `UnlinkAfterUpgradeTest#unlinkFollowsALinkThatWasReadInAnotherZone`. A fix needs the event to carry its earlier reading, as a record does.

@@ -1,0 +1,60 @@
+package com.cireda.ledger.core.simulation;
+
+import static com.cireda.ledger.core.service.Principal.ROOT;
+import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.IdentityChange;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.Source;
+import com.cireda.ledger.core.patient.IdentityEvent;
+import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.api.Ledger;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.testing.KnownIssue;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** A source unlinks two patients one hour after a link that engine version 1 (0.1.0) stored. */
+class UnlinkAfterUpgradeTest {
+  private static final long LINK_TIME = FactNotation.NOW - 48 * HOUR;
+
+  @Test
+  void unlinkFollowsALinkThatWasStoredUnderItsOwnTime() throws IOException {
+    assertThat(applyUnlink(LINK_TIME)).isTrue();
+  }
+
+  /** Release 0.1.0 read a UTC message of a source in Chicago as six hours later. */
+  @Test
+  @KnownIssue("O2")
+  void unlinkFollowsALinkThatWasReadInAnotherZone() throws IOException {
+    assertThat(applyUnlink(LINK_TIME + 6 * HOUR)).isTrue();
+  }
+
+  /** Returns whether the unlink changed the ledger. */
+  private static boolean applyUnlink(long storedLinkTime) throws IOException {
+    var scenario = new ScenarioLedger(1, BundleUpgradeTest.readRules("0.1.0"));
+    Ledger ledger = scenario.ledger;
+    var source = Source.newBuilder().setSourceId("ehr").setKind(Source.Kind.CLINIC).build();
+    Principal principal = ledger.getAccess().putSource(ROOT, source).principal();
+    for (String id : List.of("a", "b")) {
+      var identifier = Identifier.newBuilder().setSourceId("ehr").setPatientId(id);
+      var member = Member.newBuilder().setMemberId(id).addIdentifiers(identifier).build();
+      ledger.getSetup().enrollMembers(ROOT, List.of(member));
+    }
+    String changeId =
+        "feed-%s-%012d-LINK"
+            .formatted(
+                Keys.computeDigest("ehr\na\nb"), TimeUnit.MICROSECONDS.toSeconds(storedLinkTime));
+    var link = IdentityChange.newBuilder().setChangeId(changeId);
+    ledger.getIdentity().commitChange(ROOT, link.setFromMemberId("b").setIntoMemberId("a").build());
+    BundleUpgradeTest.upgradeCluster(scenario);
+
+    var unlink = new IdentityEvent(IdentityEvent.Kind.UNLINK, "a", "b", LINK_TIME + HOUR, "unlink");
+    return ledger.getPatients().applyEvent(principal, "ehr", unlink, false).value();
+  }
+}
