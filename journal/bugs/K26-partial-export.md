@@ -9,3 +9,5 @@
 **Fix:** Filters, groups and gaps withhold it. A source that is one filtered export needs `--watermark`. Parameters in a POST body cannot be seen.
 
 **Test:** `ImportWatermarkTest.anExportSetsTheWatermarkOnlyIfItLeavesNoGap`.
+
+Expected to fail: `ImportWatermarkTest#anExportWithAFilterInItsRequestBodySetsNoWatermark`.

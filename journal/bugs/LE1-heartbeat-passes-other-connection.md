@@ -9,3 +9,5 @@
 **Fix:** It also waits until each other connection has queued what it has received, unless that connection is committing a message that it will acknowledge. While such a sender is faster than the spool, the watermark does not advance. A listener cannot see the sockets of another listener.
 
 **Test:** `MllpDeliveryTest.aWatermarkFollowsTheBacklogOfAnotherConnection`.
+
+Expected to fail: `MllpDeliveryTest#aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool`.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import ca.uhn.hl7v2.llp.MinLLPReader;
 import com.cireda.ledger.feeds.hl7.MllpServer;
 import com.cireda.ledger.feeds.hl7.SpoolDirectory;
+import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -222,6 +223,36 @@ class MllpDeliveryTest {
 
     assertThatThrownBy(() -> new SpoolDirectory(directory).awaitFrames(Duration.ZERO, messages))
         .hasMessageContaining("unsaved MLLP messages");
+  }
+
+  @Test
+  @KnownIssue("TG3")
+  void theMessagesOfSuccessiveConnectionsKeepTheirOrder() throws Exception {
+    MllpServer server = startServer(new AtomicBoolean(true));
+    var expected = new ArrayList<String>();
+    for (int index = 0; index < 40; index++) {
+      // A long message fits the socket's buffer, and takes longer to read than the next one.
+      expected.add(
+          createMessage("result" + index, "NE|NE") + "NTE|1\r".repeat(index % 2 == 0 ? 10_000 : 0));
+      try (Socket socket = openConnection(server)) {
+        writeFrames(socket, List.of(expected.getLast()));
+      }
+    }
+
+    POLLING.waitUntil("all messages are saved", () -> saved.size() == expected.size());
+    assertThat(saved.stream().map(expected::indexOf).toList()).isSorted();
+  }
+
+  @Test
+  @KnownIssue("LE1")
+  void aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool() throws Exception {
+    String result = createMessage("1", "ER|NE");
+    String heartbeat = ANSWERED + "ZWM|20260305\r";
+    exchangeText(openConnection(startServer(new AtomicBoolean(false))), toFrame(result));
+    directory = directory.resolve("other");
+    exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(heartbeat));
+
+    assertThat(saved).isNotEqualTo(List.of(heartbeat));
   }
 
   @Test

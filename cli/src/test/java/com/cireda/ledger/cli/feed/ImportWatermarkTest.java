@@ -6,6 +6,7 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.importExport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -131,5 +132,17 @@ class ImportWatermarkTest {
     feed.runCommand(
         "import", "--watermark", WATERMARK, feed.writeFile("a.json", bundles.replace('\'', '"')));
     assertThat(feed.readWatermark()).isEqualTo(isComplete ? WATERMARK : "none");
+  }
+
+  /** The export was started by a POST with _type in its body, which the manifest omits. */
+  @Test
+  @KnownIssue("K26")
+  void anExportWithAFilterInItsRequestBodySetsNoWatermark() throws IOException {
+    LoadingInputs.importExport(
+        feed,
+        "https://ehr.example/$export",
+        LoadingInputs.createPatient("@", "Ann Lee", "1958-03-04"));
+
+    assertThat(feed.readWatermark()).isEqualTo("none");
   }
 }

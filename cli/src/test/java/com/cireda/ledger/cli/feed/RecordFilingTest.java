@@ -12,6 +12,7 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -26,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which record a row belongs to, and which of its rows is the latest. */
 class RecordFilingTest {
   private static final String FILLS_HEADER = "Member,Rx,Processed,Transaction,Days,Quantity\n";
+  private static final String MOVED_FILL = "@,11,2026-03-03,B1,10,60\n@2,11,2026-03-04,B3,20,60\n";
+  private static final String MOVED_FILL_CANCELLATION = "@2,11,2026-03-05,B2,20,60\n";
   private static final String MAPPING =
       """
       layouts:
@@ -166,8 +169,28 @@ class RecordFilingTest {
   @Test
   void aFillIsCancelledInTheBatchThatMovesIt() throws IOException {
     feed.createSource("pharmacy");
-    String rows =
-        "@,11,2026-03-03,B1,10,60\n@2,11,2026-03-04,B3,20,60\n@2,11,2026-03-05,B2,20,60\n";
+    importDatedFills(MOVED_FILL + MOVED_FILL_CANCELLATION);
+
+    assertThat(feed.readFacts("@")).isEmpty();
+    assertThat(feed.readFacts("@2")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("LG7")
+  void aRepeatAppliesACancellationThatAnEarlierReleaseMisfiled() throws IOException {
+    var client = new FeedClient(feed.transport, feed.sourceId, feed.createSource("pharmacy"));
+    importDatedFills(MOVED_FILL);
+    String patientId = feed.sourceId + "2";
+    // Release 0.2.0 stored the cancellation under this qualified id.
+    client.sendBatch(
+        ObservationBatch.of(
+            List.of(Observation.ofRetraction(patientId, patientId + "^11", 1)), null));
+    importDatedFills(MOVED_FILL + MOVED_FILL_CANCELLATION);
+
+    assertThat(feed.readFacts("@2")).isEmpty();
+  }
+
+  private void importDatedFills(String rows) throws IOException {
     feed.runCommand(
             "import",
             "--enroll",
@@ -175,9 +198,6 @@ class RecordFilingTest {
             feed.writeFile("mapping.yaml", MAPPING),
             feed.writeFile("fills.csv", FILLS_HEADER + rows))
         .requireSuccess();
-
-    assertThat(feed.readFacts("@")).isEmpty();
-    assertThat(feed.readFacts("@2")).isEmpty();
   }
 
   @Test
