@@ -152,6 +152,24 @@ class DemographicsTest {
   }
 
   @Test
+  void restatedDeathThatAnEarlierMergeDroppedLeavesWithItsIdentifier() {
+    ledger.sendUpdate("ehr", "b", DECEASED);
+    ledger.mergeMember("b", "a");
+    var earlierMerge = new Proposal();
+    earlierMerge
+        .editCatalog()
+        .addMembers(ledger.readSnapshot().getMember("a").toBuilder().setDemographics(MARY));
+    ledger.cluster.getLog().appendProposal(earlierMerge, 1);
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    ledger.editMember("a", DECEASED);
+
+    ledger.restoreMember("b");
+
+    assertThat(ledger.readDemographics("a")).isEqualTo(MARY);
+    assertThat(ledger.sendUpdate("ehr", "b", MARY)).isEqualTo(Status.DEATH_DISPUTED);
+  }
+
+  @Test
   void deathRestatedDuringAMergeLeavesWithItsIdentifier() {
     ledger.mergeMember("b", "a");
     ledger.sendUpdate("ehr", "b", DECEASED);

@@ -157,6 +157,7 @@ class SeparatedRecordTest {
     List.of("a", "b", "d").forEach(id -> sendRecords("lab", id, 1, 1));
 
     assertThat(listOpenItems("lab"))
+        .filteredOn(item -> item.getCause().contains("was withdrawn"))
         .flatMap(QuarantineItem::getPatientIdsList)
         .contains("b", "c", "d");
   }
@@ -172,6 +173,23 @@ class SeparatedRecordTest {
     sendRows("lab", List.of(createRow("lab", "b", 3).setStatus(Fact.Status.REASSIGNED).build()));
 
     assertThat(listOpenItems("lab")).isEmpty();
+  }
+
+  @Test
+  @KnownIssue("HG5")
+  void splitReopensADisputeThatIsResolvedAfterItsSnapshot() {
+    sendSharedRevision();
+    ledger.restoreMember("b");
+    ledger.mergeMember("b", "a");
+    String itemId = listOpenItems("lab").getFirst().getQuarantineId();
+    long index = ledger.cluster.getLastPosition().index();
+    ledger.cluster.getNodes().forEach(node -> node.advanceCatalog(index));
+
+    splitWithRival(
+        1,
+        () -> ledger.ledger.getIngestion().resolveQuarantined(ROOT, "lab", itemId, "one person"));
+
+    assertThat(listOpenItems("lab")).hasSize(1);
   }
 
   @Test

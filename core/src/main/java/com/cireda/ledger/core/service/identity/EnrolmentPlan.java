@@ -172,6 +172,13 @@ final class EnrolmentPlan {
     var restated = new ArrayList<>(added);
     if (existing != null && !DeathReports.hasEqualDeaths(existing.getDemographics(), stated)) {
       for (SourcePatient patient : listStored(snapshot, existing.getIdentifiersList())) {
+        if (!existing.getDemographics().hasDeceasedAt()
+            && DeathReports.isEffective(patient)
+            && DeathReports.hasEqualDeaths(patient.getCurrent(), stated)) {
+          // Release 0.2.0 did not carry this report over a merge, so the edit restates it.
+          putPatient(DeathReports.confirmReport(patient, stated), proposal);
+          continue;
+        }
         SourcePatient.Builder superseded = patient.toBuilder();
         // The edit stays in a split, so a merged member needs its confirmation afterwards.
         if (existing.getMergedFromCount() == 0) {
