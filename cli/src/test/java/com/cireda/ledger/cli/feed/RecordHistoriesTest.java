@@ -86,6 +86,20 @@ class RecordHistoriesTest {
   }
 
   @Test
+  @KnownIssue("LG4")
+  void aListRepeatsTheActiveOneOfTwoEntries() throws IOException {
+    RecordHistories.importRecords(
+        feed,
+        "01 ADT^A60 a IAM 3=pen 6=A 7=1",
+        "02 ADT^A60 a IAM 3=pen 6=D 7=1",
+        "03 ADT^A60 a IAM 3=pen 6=A 7=2",
+        "04 ADT^A08 a AL1 3=pen",
+        "05 ADT^A60 a IAM 3=pen 6=D 7=2");
+
+    assertThat(feed.readFactField("@a", "code")).isEmpty();
+  }
+
+  @Test
   void onePatientsResourcesGiveTheirFactsInAClaimsSource() throws IOException {
     feed.createSource("claims");
     var histories =
