@@ -8,7 +8,7 @@ Separate scripts then violated six of the promises that the histories check.
 | Result | Promises |
 |---|---|
 | Held, in the part that the verifier exercises (98) | B2, B3, B5 to B7, B10 to B18, P1, P4 to P8, P10 to P13, P15, P20 to P24, P26, P27, P29, P32, P33, P38, P39, P42 to P58, P63, P64, P69, P70, P72, P77 to P89, P91 to P96, P98, P99, P101, P102, P124, P127, P128, P130, P131, P133 to P137, P145, P175 to P177, P204, P205 |
-| Held in the histories, but violated by a script at that commit (6) | B9 and P31 (HF1); P9 (HF7); P28 (HF2, HF6); P97 (HF4, HF5, HF8, HF9); P146 (HF3, HF4) |
+| Held in the histories, but violated by a script at that commit (6) | B9 and P31 (HF1); P9 (HF7); P28 (HF2, HF6); P97 (HF4, HF5, HF8, HF9); P146 (HF3, HF4). All but HF7 have since been fixed; the README lists what is open. |
 | Not in a history (145) | Those below |
 
 Other testers' finds in requests that the verifier does not send, such as imports, are not counted here; see [bugs](bugs).
