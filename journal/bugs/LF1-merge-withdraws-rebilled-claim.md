@@ -10,3 +10,7 @@
 the other id's earlier bill, since that is the input of LC6.
 
 **Test:** `MergedPatientRecordTest.aMergeComparesTheStoredClaimsOfItsPatients` and `aCancellationReachesAMergedIdOnlyThroughAVersionOfItsClaim`.
+
+**Open:** if the merge comes first, reversing a duplicate bill under the retired id withdraws the valid claim too. No fix was tried.
+
+Expected to fail: `MergedPatientRecordTest.aReversalOfADuplicateBillAfterAMergeKeepsTheValidClaim`.

@@ -3,10 +3,12 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Collections2;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -116,6 +118,28 @@ class MergedPatientRecordTest {
           """)
   void aMergeComparesTheStoredClaimsOfItsPatients(String rows, String expected) throws IOException {
     feed.createSource("claims");
+    importClaims(rows);
+    for (int repeat = 0; repeat < 2; repeat++) {
+      importRecords(feed, MERGE);
+
+      assertThat(feed.readFactField("@a", "code").stream().sorted().toList()).hasToString(expected);
+      assertThat(feed.readQuarantine()).isEmpty();
+    }
+  }
+
+  @Test
+  @KnownIssue("LF1")
+  void aReversalOfADuplicateBillAfterAMergeKeepsTheValidClaim() throws IOException {
+    feed.createSource("claims");
+    importClaims("@a,1,2026-03-02,O,x @b,2,2026-03-02,O,z");
+    importRecords(feed, MERGE);
+    importClaims("@b,1,2026-03-03,O,x");
+    importClaims("@b,1,2026-03-04,C,x");
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("x", "z");
+  }
+
+  private void importClaims(String rows) throws IOException {
     feed.runCommand(
         "import",
         "--enroll",
@@ -123,11 +147,5 @@ class MergedPatientRecordTest {
         feed.writeFile("mapping.yaml", CLAIMS_MAPPING),
         feed.writeFile(
             "claims.csv", "Member,Claim,Processed,Action,Code\n" + rows.replace(' ', '\n') + "\n"));
-    for (int repeat = 0; repeat < 2; repeat++) {
-      importRecords(feed, MERGE);
-
-      assertThat(feed.readFactField("@a", "code").stream().sorted().toList()).hasToString(expected);
-      assertThat(feed.readQuarantine()).isEmpty();
-    }
   }
 }
