@@ -207,6 +207,25 @@ class MllpDeliveryTest {
   }
 
   @Test
+  void aConnectionThatHasWaitedIsNotClosedUnread() throws Exception {
+    MllpServer server = startServer(new AtomicBoolean(true));
+    var sockets = new ArrayList<Socket>();
+    for (int index = 0; index < 66; index++) {
+      sockets.add(openConnection(server));
+      // The next connection is accepted while a long frame is still being read.
+      String note = index < 64 ? "" : "NTE|1||" + "x".repeat(30_000) + "\r";
+      writeFrames(sockets.getLast(), List.of(createMessage("result" + index, "NE|NE") + note));
+    }
+    POLLING.waitUntil("the served connections' messages are saved", () -> saved.size() >= 64);
+    // Longer than the idle time after which a connection may be closed.
+    Thread.sleep(Duration.ofMillis(2500));
+    sockets.get(0).close();
+    POLLING.waitUntil("a waiting connection's message is saved", () -> saved.size() >= 65);
+
+    assertThat(saved.get(64)).contains("result64");
+  }
+
+  @Test
   void anImportWaitsForFramesThatAreSpooledDuringItsWait() throws Exception {
     Files.createDirectory(directory.resolve("rejected"));
     Path queued = Files.createDirectory(directory.resolve("queued"));

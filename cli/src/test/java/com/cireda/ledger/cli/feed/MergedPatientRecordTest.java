@@ -3,6 +3,7 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.RecordHistories.importRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.cireda.ledger.client.api.Merge;
 import com.cireda.ledger.testing.KnownIssue;
 import com.google.common.collect.Collections2;
 import java.io.IOException;
@@ -125,6 +126,19 @@ class MergedPatientRecordTest {
       assertThat(feed.readFactField("@a", "code").stream().sorted().toList()).hasToString(expected);
       assertThat(feed.readQuarantine()).isEmpty();
     }
+  }
+
+  @Test
+  void aStewardsEarlierMergeDoesNotMakeADuplicateBillAResend() throws IOException {
+    feed.createSource("claims");
+    importClaims("@a,1,2026-03-02,O,x @b,2,2026-03-02,O,z");
+    feed.admin.mergeMembers(
+        new Merge(feed.sourceId, feed.sourceId + "b", feed.sourceId + "a", "duplicate"));
+    importClaims("@b,1,2026-03-03,O,x");
+    importClaims("@b,1,2026-03-04,C,x");
+    importRecords(feed, MERGE);
+
+    assertThat(feed.readFactField("@a", "code")).containsExactlyInAnyOrder("x", "z");
   }
 
   @Test

@@ -73,8 +73,9 @@ public final class MllpServer implements AutoCloseable {
           serverSocket.close();
           return;
         }
-        var connection = new MllpConnection(socket, sequence);
         awaitCapacity();
+        // Its idle time starts here, so that the next connection does not close it unread.
+        var connection = new MllpConnection(socket, sequence);
         connections.add(connection);
         Thread.startVirtualThread(() -> {
           try {

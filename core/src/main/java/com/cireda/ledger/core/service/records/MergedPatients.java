@@ -175,9 +175,9 @@ final class MergedPatients {
 
   private boolean hasArrivedAfterMerge(Fact version, Fact other) {
     return version.getSystemTime() == 0
-        || snapshot
-            .rewindTo(version.getSystemTime() - 1)
-            .hasSameHolder(version.getSourceId(), version.getPatientId(), other.getPatientId());
+        || MergedIds.listIds(
+                snapshot.rewindTo(version.getSystemTime() - 1), version, Long.MAX_VALUE)
+            .contains(other.getPatientId());
   }
 
   private boolean replacesEarlierVersions(Fact version) {

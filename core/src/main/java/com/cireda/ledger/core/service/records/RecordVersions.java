@@ -334,7 +334,9 @@ final class RecordVersions {
     if (admissionTimes.getMax() > sentAt) {
       // Only the current version's recorded time is known.
       boolean isDecided =
-          admissionTimes.getMax() == current.getOrder().getSentAt() || isRepeat(cancellation);
+          (admissionTimes.getMax() == current.getOrder().getSentAt()
+                  && !isResendInAnotherZone(current))
+              || isRepeat(cancellation);
       return (isDecided && admissionTimes.getMin() <= sentAt) ? Relation.OLDER : Relation.UNKNOWN;
     }
     // Equal admissions share one instance. Without an update, current is one of them.
@@ -349,6 +351,21 @@ final class RecordVersions {
     return precedesEqualAdmission || isRecordedBetweenAdmissions
         ? Relation.UNKNOWN
         : Relation.NEWER;
+  }
+
+  /** Whether {@code version} has the input of another revision, after a change of time zone. */
+  private boolean isResendInAnotherZone(LatestVersion version) {
+    var zones = new SourceZones(snapshot, firstRow.getSourceId());
+    List<Fact> activeRevisions = listRevisions().stream().filter(RecordContents::isActive).toList();
+    return zones.hasChanged()
+        && activeRevisions.stream()
+            .filter(stored -> stored.getRevision() == version.getStoredRevision())
+            .limit(1)
+            .anyMatch(stored ->
+                activeRevisions.stream()
+                    .anyMatch(other ->
+                        other.getRevision() != stored.getRevision()
+                            && RecordContents.hasSameInput(zones, other, stored)));
   }
 
   /** A start may be inherited, and an earlier release may have read other content. */
