@@ -1,6 +1,7 @@
 package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Table;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.rocksdb.ColumnFamilyHandle;
@@ -15,18 +16,18 @@ record ColumnFamilies(ColumnFamilyHandle other, ColumnFamilyHandle facts) {
   /** Part of the storage format. */
   static final String FACTS_NAME = "hashed";
 
-  private static final long FACT_TABLE_BITS =
+  private static final BitSet FACT_TABLE_IDS =
       Stream.of(
               Table.LEGACY_CHARTS,
               Table.RECORDS,
               Table.CHARTS,
               Table.CHART_SEGMENTS,
               Table.CHART_FINGERPRINTS)
-          .mapToLong(table -> 1L << table.getId())
-          .sum();
+          .mapToInt(Table::getId)
+          .collect(BitSet::new, BitSet::set, BitSet::or);
 
   static boolean isFactTable(byte tableId) {
-    return (FACT_TABLE_BITS >>> tableId & 1) != 0;
+    return FACT_TABLE_IDS.get(Byte.toUnsignedInt(tableId));
   }
 
   ColumnFamilyHandle selectHandle(byte[] encodedKey) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.store;
 
 import com.cireda.ledger.core.storage.Table;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.Stream;
 
 /** RocksDB keys: a table id followed by the core's key. Id 0 holds the store's own metadata. */
@@ -15,7 +16,7 @@ final class StoreKeys {
   static final byte[] FIRST_ROW = {1};
 
   /** The tables whose keys start with an id, and that are scanned by that id. */
-  private static final long GROUPED_TABLE_BITS =
+  private static final BitSet GROUPED_TABLE_IDS =
       Stream.of(
               Table.EVENTS,
               Table.VERSIONS,
@@ -24,8 +25,8 @@ final class StoreKeys {
               Table.INHERITED_ACTIONS,
               Table.CLINICIAN_VISITS,
               Table.MEMBER_VISITS)
-          .mapToLong(table -> 1L << table.getId())
-          .sum();
+          .mapToInt(Table::getId)
+          .collect(BitSet::new, BitSet::set, BitSet::or);
 
   private StoreKeys() {}
 
@@ -46,7 +47,7 @@ final class StoreKeys {
 
   /** Returns the index of the zero that ends a grouped key's id, or else the key's length. */
   private static int findIdEnd(byte[] encoded) {
-    int index = (GROUPED_TABLE_BITS >>> encoded[0] & 1) == 0 ? encoded.length : 1;
+    int index = GROUPED_TABLE_IDS.get(Byte.toUnsignedInt(encoded[0])) ? 1 : encoded.length;
     while (index < encoded.length && encoded[index] != 0) {
       index++;
     }
