@@ -116,6 +116,8 @@ public enum Table {
   IDENTITY_CHANGES(41),
   /** Catalog: source and quarantine id to a history of {@code QuarantineItem}. */
   QUARANTINE(42),
+  /** Catalog: identifier and record id to the {@code QuarantineIds} that have disputed it. */
+  DISPUTES(64),
   /** Catalog: system time and partition to the {@code Slice} of facts that the catalog routed. */
   ROUTED_FACTS(43),
   /** Catalog: request id to the system time at which the request was applied. */
