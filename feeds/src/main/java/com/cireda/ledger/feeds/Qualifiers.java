@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds;
 
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** The qualifiers that rules read. */
@@ -17,6 +18,16 @@ public final class Qualifiers {
 
   /** The result's local time occurs twice, and is stored as the earlier instant. */
   public static final String REPEATED_HOUR = "repeatedHour";
+
+  /** The stay ended in death. */
+  public static final String DIED = "died";
+
+  /** The stay continues after its end, which is that of a billing period. */
+  public static final String NOT_DISCHARGED = "notDischarged";
+
+  /** UB-04 and HL7 table 0112, FHIR's discharge dispositions, SNOMED CT and plain words. */
+  private static final Pattern DEATH_DISPOSITION =
+      Pattern.compile("(?i)20|4[0-2]|exp|371828006|expired|died|deceased");
 
   /** HL7 table 0162, SNOMED CT, NCI and plain words. A transdermal drug is systemic. */
   private static final Pattern TOPICAL_ROUTE =
@@ -36,5 +47,15 @@ public final class Qualifiers {
   /** Whether a laboratory's comment says that the specimen was hemolyzed. */
   public static boolean mentionsHemolysis(String comment) {
     return HEMOLYSIS.matcher(comment).find();
+  }
+
+  /**
+   * Returns the qualifier of a stay with the discharge disposition or patient status {@code code}.
+   */
+  public static Optional<String> findDisposition(String code) {
+    if (DEATH_DISPOSITION.matcher(code).matches()) {
+      return Optional.of(DIED);
+    }
+    return code.equals("30") ? Optional.of(NOT_DISCHARGED) : Optional.empty();
   }
 }
