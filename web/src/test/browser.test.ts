@@ -6,6 +6,7 @@ import type { Schemas } from "../main/shared/schemas";
 import {
   CONSOLE_URL,
   callAsAdmin,
+  issueSignInFragment,
   launchBrowser,
   openConsole,
   saveScreenshot,
@@ -21,7 +22,8 @@ after(() => browser.close());
 /** Returns a new installation that has downloaded its packages and cached its files. */
 async function openTablet(context: TestContext) {
   const link = await startTabletLink(context);
-  const tablet = await openPage(context, browser, link.url, 1180);
+  const tablet = await openPage(context, browser, new URL("/tablet/", link.url), 1180);
+  await tablet.goto(tablet.url() + (await issueSignInFragment(tablet, "device", "demo-tablet")));
   await waitForText(tablet, "Signature verified");
   await tablet.evaluate(async () => void (await navigator.serviceWorker.ready));
   assert.equal(new URL(tablet.url()).hash, "");

@@ -18,6 +18,9 @@ function findDemoOutput(pattern: RegExp): string {
 
 export const CONSOLE_URL = new URL(findDemoOutput(/Console: +(\S+)/));
 export const TABLET_URL = new URL(findDemoOutput(/Tablet: +(\S+)/));
+const ADMIN_TOKEN: string = JSON.parse(
+  readFileSync(`${findDemoOutput(/Cluster directory: (.+)/)}/cluster.json`, "utf8"),
+).adminToken;
 
 /** Trusts the demo's certificate through the option that the demo prints. */
 export function launchBrowser(): Promise<Browser> {
@@ -41,10 +44,7 @@ export function callAsAdmin<Reply>(
   page: Page,
   path: string,
   body?: object,
-  {
-    method = body ? "POST" : "GET",
-    token = CONSOLE_URL.hash.replace("#token=", ""),
-  }: { method?: string; token?: string } = {},
+  { method = body ? "POST" : "GET", token = ADMIN_TOKEN }: { method?: string; token?: string } = {},
 ): Promise<Reply> {
   const request = {
     method,
@@ -60,6 +60,12 @@ export function callAsAdmin<Reply>(
   );
 }
 
+/** Returns the fragment of a one-time sign-in link. */
+export async function issueSignInFragment(page: Page, kind: "user" | "device", id: string) {
+  const { code } = await callAsAdmin<{ code: string }>(page, "/v1/sign-in-codes", { kind, id });
+  return `#code=${code}`;
+}
+
 /** Opens `route` of the console as a new user who has `role`. */
 export async function openConsole(
   test: TestContext,
@@ -69,8 +75,8 @@ export async function openConsole(
 ): Promise<Page> {
   const page = await openPage(test, browser, new URL("/console/", CONSOLE_URL));
   const user = { userId: `${role}-${randomUUID().slice(0, 4)}`, role };
-  const { token } = await callAsAdmin<{ token: string }>(page, "/v1/users", user);
-  await page.goto(`${page.url()}#token=${token}`);
+  await callAsAdmin(page, "/v1/users", user);
+  await page.goto(page.url() + (await issueSignInFragment(page, "user", user.userId)));
   await waitForText(page, "Leader");
   assert.equal(new URL(page.url()).hash, "");
   await page.goto(`${page.url()}#/${route}`);

@@ -589,6 +589,57 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-in-codes:
+    post:
+      operationId: issueSignInCode
+      summary: Issue a code that yields the token of a user or device once, within 15 minutes
+      security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignInSubject"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/SignInCode"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/sign-in-codes/redemptions:
+    post:
+      operationId: redeemSignInCode
+      summary: Exchange a sign-in code for its token; a used or expired code gets 401
+      security: []
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RedemptionRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Redemption"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/session:
+    get:
+      operationId: getSession
+      summary: The caller's name in the audit trail, and its role
+      security: [token: [admin, auditor, steward]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/session/revocation:
+    post:
+      operationId: revokeOwnToken
+      summary: End the caller's token
+      security: [token: [admin, auditor, steward, device]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       operationId: listAudit
@@ -1295,6 +1346,34 @@ components:
             properties:
               quarantineId: {type: string}
               cause: {type: string}
+    SignInSubject:
+      type: object
+      required: [kind, id]
+      properties:
+        kind: {enum: [user, device]}
+        id: {$ref: "#/components/schemas/Id"}
+    SignInCode:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      required: [code, link, expiresAt]
+      properties:
+        code: {type: string}
+        link: {type: string, description: "The console's or the tablet app's path, with the code in its fragment."}
+        expiresAt: {$ref: "#/components/schemas/SystemTime"}
+    RedemptionRequest:
+      type: object
+      required: [code]
+      properties:
+        code: {type: string}
+    Redemption:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Registration"}, {$ref: "#/components/schemas/SignInSubject"}]
+    Session:
+      type: object
+      required: [actor, role]
+      properties:
+        actor: {type: string}
+        role: {enum: [admin, auditor, steward]}
     Registration:
       type: object
       allOf: [{$ref: "#/components/schemas/Commit"}]

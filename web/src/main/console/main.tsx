@@ -1,7 +1,8 @@
 import { render } from "preact";
-import { Field, Form, type FormValues, Panel } from "../shared/components";
+import { Field, Form, type FormValues, Notice, Panel } from "../shared/components";
 import { formatLabel, setInstantFormat } from "../shared/format";
-import { sendRequest, takeSignInFragment } from "../shared/http";
+import { sendRequest } from "../shared/http";
+import { endLinkedToken, sendPendingRevocations, takeSignInLink } from "../shared/signInLinks";
 import { AuditPage } from "./AuditPage";
 import { DevicesPage } from "./DevicesPage";
 import { IdentityPage, TracePage } from "./IdentityPage";
@@ -30,6 +31,8 @@ const MENU_PAGES = [
   "devices",
   "audit",
 ];
+
+let linkFailure = "";
 
 function RoutedPage({ page, id, getParameter }: Route) {
   switch (page) {
@@ -68,7 +71,8 @@ async function signIn({ getText }: FormValues): Promise<void> {
   renderApp();
 }
 
-function signOut(): void {
+async function signOut(): Promise<void> {
+  await endLinkedToken(getToken() ?? "");
   clearSession();
   renderApp();
 }
@@ -77,6 +81,7 @@ function SignInForm() {
   return (
     <main class="sign-in">
       <Panel title="Cireda Ledger console">
+        {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
         <Form layout="stack" onSubmit={signIn}>
           <Field label="Admin, auditor or steward token" name="token" type="password" required />
           <button type="submit" class="primary">
@@ -109,6 +114,7 @@ function Console({ route }: { route: Route }) {
         </button>
       </header>
       <main class="page stack" key={`${route.page}/${route.id}`}>
+        {linkFailure && <Notice tone="warning">{linkFailure}</Notice>}
         <RoutedPage {...route} />
       </main>
     </>
@@ -116,10 +122,6 @@ function Console({ route }: { route: Route }) {
 }
 
 function renderApp(): void {
-  const credentials = takeSignInFragment();
-  if (credentials) {
-    saveToken(credentials.token);
-  }
   const token = getToken();
   render(
     token ? <Console key={token} route={parseRoute(location.hash)} /> : <SignInForm />,
@@ -127,7 +129,22 @@ function renderApp(): void {
   );
 }
 
+async function openLocation(): Promise<void> {
+  linkFailure = "";
+  try {
+    const credentials = await takeSignInLink();
+    if (credentials) {
+      saveToken(credentials.token);
+    }
+  } catch (failure) {
+    linkFailure = (failure as Error).message;
+  }
+  renderApp();
+}
+
 setInstantFormat(formatZonedTime);
-addEventListener("hashchange", renderApp);
+addEventListener("hashchange", openLocation);
+addEventListener("online", sendPendingRevocations);
 addEventListener(TOKEN_REFUSED_EVENT, renderApp);
-renderApp();
+void sendPendingRevocations();
+void openLocation();

@@ -1,6 +1,8 @@
 import type { Schemas } from "./schemas";
 
 const REQUEST_TIMEOUT_MS = 60_000;
+/** Together they outlast an election, and the health checks of a load balancer. */
+const RETRY_DELAYS_MS = [250, 750, 2000, 3000, 4000];
 
 /** A reply with an error status. Any other failure of a write leaves its outcome unknown. */
 export class ApiError extends Error {
@@ -46,6 +48,26 @@ export async function sendRequest<Reply>(
   return response.json();
 }
 
+/** Repeats `send`, which must be idempotent, while its node is unreachable, busy or not ready. */
+export async function retryRequest<Reply>(send: () => Promise<Reply>): Promise<Reply> {
+  for (const delayMs of RETRY_DELAYS_MS) {
+    try {
+      return await send();
+    } catch (error) {
+      if (isFinalRefusal(error)) {
+        throw error;
+      }
+      await new Promise((resolve) => setTimeout(resolve, delayMs));
+    }
+  }
+  return send();
+}
+
+/** Whether repeating the request would get `error` again. */
+export function isFinalRefusal(error: unknown): boolean {
+  return error instanceof ApiError && error.status < 500 && ![408, 429].includes(error.status);
+}
+
 /** A template tag that percent-encodes each interpolated value. */
 export function encodePath(parts: TemplateStringsArray, ...values: string[]): string {
   return String.raw({ raw: parts }, ...values.map(encodeURIComponent));
@@ -57,15 +79,4 @@ export function appendQuery(path: string, parameters: Record<string, string>): s
     .filter(([, value]) => value !== "")
     .map(([name, value]) => encodePath`${name}=${value}`);
   return query.length === 0 ? path : `${path}?${query.join("&")}`;
-}
-
-/** Returns the parameters of a sign-in fragment and removes it from the address bar. */
-export function takeSignInFragment(): { token: string; deviceId: string } | null {
-  const parameters = new URLSearchParams(location.hash.slice(1));
-  const token = parameters.get("token");
-  if (token === null) {
-    return null;
-  }
-  history.replaceState(null, "", location.pathname);
-  return { token, deviceId: parameters.get("device") ?? "" };
 }

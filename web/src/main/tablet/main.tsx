@@ -1,7 +1,7 @@
 import { render } from "preact";
 import { Notice, Panel } from "../shared/components";
 import { formatCount } from "../shared/format";
-import { takeSignInFragment } from "../shared/http";
+import { takeSignInLink } from "../shared/signInLinks";
 import { verifyEntry, verifyManifest } from "./bundles";
 import { listPending } from "./outbox";
 import { type MemberPackage, verifyPackage } from "./packages";
@@ -112,9 +112,9 @@ async function signInAndSync(credentials: Credentials): Promise<void> {
 }
 
 async function signInFromFragment(): Promise<void> {
-  const credentials = takeSignInFragment();
-  if (credentials) {
-    await signInAndSync(credentials).catch((failure: Error) => {
+  await takeSignInLink()
+    .then(async (credentials) => credentials && signInAndSync(credentials))
+    .catch((failure: Error) => {
       warnings.delete(linkWarning);
       // The warning outlasts an outage, because the earlier clinician is still signed in.
       const cause =
@@ -124,7 +124,6 @@ async function signInFromFragment(): Promise<void> {
       linkWarning = `The sign-in link was not used. ${cause}`;
       showWarning(linkWarning);
     });
-  }
 }
 
 async function registerServiceWorker(): Promise<void> {

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli;
 
 import com.cireda.ledger.cli.cluster.ClusterCommand;
 import com.cireda.ledger.cli.cluster.NodeCommand;
+import com.cireda.ledger.cli.cluster.SignInLinkCommand;
 import com.cireda.ledger.cli.demo.DemoCommand;
 import com.cireda.ledger.cli.feed.ImportCommand;
 import com.cireda.ledger.cli.feed.MllpCommand;
@@ -38,6 +39,7 @@ public final class Main {
           DemoCommand.class,
           ClusterCommand.class,
           NodeCommand.class,
+          SignInLinkCommand.class,
           RulesCommand.class,
           TerminologyCommand.class,
           SimulateCommand.class,

@@ -11,6 +11,7 @@ import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.client.transport.Transport;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -60,6 +61,21 @@ public final class AdminClient {
   /** Returns the user's token. */
   public String registerUser(String userId, String role) {
     return getToken(post("/v1/users", Map.of("userId", userId, "role", role)));
+  }
+
+  /** Returns a one-time link that signs the user in, relative to any gateway's URL. */
+  public URI createConsoleLink(String userId) {
+    return createSignInLink("user", userId);
+  }
+
+  /** As {@link #createConsoleLink}, for the tablet app. */
+  public URI createTabletLink(String deviceId) {
+    return createSignInLink("device", deviceId);
+  }
+
+  private URI createSignInLink(String kind, String id) {
+    return URI.create(
+        post("/v1/sign-in-codes", Map.of("kind", kind, "id", id)).required("link").asText());
   }
 
   public Instant enrollMembers(List<Member> members) {

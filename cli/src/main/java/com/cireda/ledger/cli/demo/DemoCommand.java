@@ -96,8 +96,8 @@ public final class DemoCommand implements Callable<Integer> {
     try (var transport = new Transport(cluster.toTransportOptions())) {
       var admin = new AdminClient(transport, cluster.adminToken());
       var sampleData = new SampleData(transport, admin);
-      String deviceToken = sampleData.loadMembers();
-      output.printf("%s", DemoText.formatLinks(cluster, deviceToken));
+      sampleData.loadMembers();
+      output.printf("%s", DemoText.formatLinks(cluster, admin));
       if (exitsAfterChecks) {
         output.printf("%nStopping the cluster. Run without --exit to open these URLs.%n");
         return;

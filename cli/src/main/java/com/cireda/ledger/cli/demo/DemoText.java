@@ -1,5 +1,6 @@
 package com.cireda.ledger.cli.demo;
 
+import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
 import com.cireda.ledger.simulator.run.Report;
@@ -58,16 +59,20 @@ final class DemoText {
             .collect(Collectors.joining());
   }
 
-  /** Tokens go in the fragment, which a browser does not send to the server. */
-  static String formatLinks(ClusterFile cluster, String deviceToken) {
+  static String formatLinks(ClusterFile cluster, AdminClient admin) {
     URI url = cluster.nodes().getFirst().url();
-    return "%nConsole: %s/console/#token=%s%nTablet:  %s/tablet/#device=%s&token=%s%n"
-        .formatted(url, cluster.adminToken(), url, SampleData.DEVICE_ID, deviceToken);
+    return "%nConsole: %s%nTablet:  %s%n"
+        .formatted(
+            url.resolve(admin.createConsoleLink(SampleData.USER_ID)),
+            url.resolve(admin.createTabletLink(SampleData.DEVICE_ID)));
   }
 
   static String formatInstructions(ClusterFile cluster, Path directory)
       throws IOException, GeneralSecurityException {
     return """
+
+    Each link works once, within 15 minutes. For another:
+      cireda sign-in-link --dir %s --user %s    # or --device %s
 
     The cluster has its own certificate authority, %s.
     Accept the browser's warning, or, for a tablet app that also reloads offline, open the URLs in:
@@ -83,6 +88,9 @@ final class DemoText {
     Press Ctrl-C to stop the cluster and delete its data.
     """
         .formatted(
+            directory,
+            SampleData.USER_ID,
+            SampleData.DEVICE_ID,
             cluster.caFile(),
             directory.resolve("browser"),
             hashPublicKey(directory.resolve(cluster.nodes().getFirst().id(), "cert.pem")),

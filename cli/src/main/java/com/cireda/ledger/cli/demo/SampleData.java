@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * corrected result and an open review, and one whose pharmacy is behind.
  */
 final class SampleData {
+  static final String USER_ID = "demo-admin";
   static final String DEVICE_ID = "demo-tablet";
   static final String MERGED_MEMBER_ID = "demo-1";
 
@@ -70,8 +71,10 @@ final class SampleData {
             sourceId.equals(SILENT_PHARMACY) ? time.minus(SILENT_PHARMACY_LAG) : time));
   }
 
-  /** Returns the token of {@link #DEVICE_ID}, whose clinician has a visit with each member. */
-  String loadMembers() throws IOException {
+  /**
+   * Also registers {@link #USER_ID}, and {@link #DEVICE_ID}, whose clinician visits each member.
+   */
+  void loadMembers() throws IOException {
     sendHeartbeats();
     loadMergedMember();
     loadCorrectedMember();
@@ -85,7 +88,8 @@ final class SampleData {
             "csv",
             "patient_id,claim_id,service_date,diagnosis\n40117,C-88213,2026-13-04,E11.9");
     getFeed(CLAIMS).sendBatch(new ObservationBatch(List.of(), null, List.of(unreadableRow), null));
-    return admin.registerDevice(DEVICE_ID, CLINICIAN_ID);
+    admin.registerDevice(DEVICE_ID, CLINICIAN_ID);
+    admin.registerUser(USER_ID, "admin");
   }
 
   private void loadMergedMember() {

@@ -14,6 +14,7 @@ import com.cireda.ledger.server.gateway.api.OperationsRoutes;
 import com.cireda.ledger.server.gateway.api.PatientRoutes;
 import com.cireda.ledger.server.gateway.api.ReviewRoutes;
 import com.cireda.ledger.server.gateway.api.RuleRoutes;
+import com.cireda.ledger.server.gateway.api.SessionRoutes;
 import com.cireda.ledger.server.gateway.api.SetupRoutes;
 import com.cireda.ledger.server.gateway.api.SourceRoutes;
 import com.cireda.ledger.server.gateway.api.SyncRoutes;
@@ -44,6 +45,7 @@ final class RoutingTable {
       Admission admission) {
     SigningKeyRing keyRing = new SigningKeyRing(new ClusterSecret(config.clusterSecret()));
     var confirmation = new CallerConfirmation(ledger.getAccess(), runtime);
+    var sessions = new SessionRoutes(ledger, tokens);
     // The router tries routes in order, so the busiest come first.
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
@@ -53,6 +55,8 @@ final class RoutingTable {
             new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
+            sessions.getRoutes(),
+            confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
             new PatientRoutes(ledger, tokens).getRoutes(),
             new ReviewRoutes(ledger).getRoutes(),

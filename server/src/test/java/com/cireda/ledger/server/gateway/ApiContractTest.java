@@ -374,6 +374,13 @@ class ApiContractTest {
         "{'memberId': 'contract', 'reason': 'Urgent call'}");
     assertThat(node.post("/v1/devices/covering/sync", otherToken, "{}").json().get("packages"))
         .hasSize(1);
+    String linked = node.putUser("linked-user", "auditor");
+    String code =
+        node.post("/v1/sign-in-codes", ADMIN, "{'kind': 'user', 'id': 'linked-user'}")
+            .getText("/code");
+    node.post("/v1/sign-in-codes/redemptions", null, "{'code': '%s'}".formatted(code));
+    node.get("/v1/session", linked);
+    node.post("/v1/session/revocation", linked, "{}");
     node.putUser("former-user", "auditor");
     node.post("/v1/credentials/revocations", ADMIN, "{'kind': 'user', 'id': 'former-user'}");
 

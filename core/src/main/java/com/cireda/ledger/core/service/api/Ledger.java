@@ -8,6 +8,7 @@ import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.SyncService;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
+import com.cireda.ledger.core.service.access.SignInService;
 import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
@@ -142,6 +143,10 @@ public final class Ledger {
 
   public AccessService getAccess() {
     return access;
+  }
+
+  public SignInService getSignIn() {
+    return new SignInService(cluster);
   }
 
   public PatientService getPatients() {

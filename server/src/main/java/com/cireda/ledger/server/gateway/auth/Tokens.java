@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.access.SignInCode;
 import com.cireda.ledger.server.gateway.problem.Problem;
 import java.security.MessageDigest;
 import java.util.Base64;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tokens {
   private static final String SCHEME = "Bearer ";
+  private static final String TOKEN_PURPOSE = "token";
+  private static final String CODE_PURPOSE = "signInCode";
   private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
   private final ClusterSecret secret;
@@ -27,12 +31,18 @@ public final class Tokens {
   }
 
   public String issueToken(Principal principal) {
-    return appendMac(
-        String.join(
-            ".",
-            principal.kind().name().toLowerCase(Locale.ROOT),
-            ENCODER.encodeToString(principal.id().getBytes(UTF_8)),
-            Integer.toString(principal.generation())));
+    return appendMac(TOKEN_PURPOSE, formatPrincipal(principal));
+  }
+
+  /** Returns {@code KIND.ID.GENERATION.TIME.MAC}, which reveals nothing about the token's MAC. */
+  public String formatSignInCode(SignInCode code) {
+    return appendMac(CODE_PURPOSE, formatPrincipal(code.principal()) + "." + code.issuedAt());
+  }
+
+  /** Throws a 401 problem unless {@link #formatSignInCode} returned {@code text}. */
+  public SignInCode verifySignInCode(String text) {
+    List<String> claims = verifyClaims(CODE_PURPOSE, text, "sign-in code");
+    return new SignInCode(parsePrincipal(claims), Long.parseLong(claims.getLast()));
   }
 
   /**
@@ -45,22 +55,36 @@ public final class Tokens {
       throw Problem.UNAUTHENTICATED.toException("The Authorization header must be 'Bearer TOKEN'");
     }
     String token = authorization.substring(SCHEME.length()).strip();
-    byte[] presented = token.getBytes(UTF_8);
-    if (MessageDigest.isEqual(presented, adminToken)) {
-      return Principal.ROOT;
-    }
-    String claims = token.substring(0, Math.max(0, token.lastIndexOf('.')));
-    if (!MessageDigest.isEqual(presented, appendMac(claims).getBytes(UTF_8))) {
-      throw Problem.UNAUTHENTICATED.toException("The bearer token was not issued by this cluster");
-    }
-    String[] parts = claims.split("\\.", -1);
-    return new Principal(
-        Credential.Kind.valueOf(parts[0].toUpperCase(Locale.ROOT)),
-        new String(Base64.getUrlDecoder().decode(parts[1]), UTF_8),
-        Integer.parseInt(parts[2]));
+    return MessageDigest.isEqual(token.getBytes(UTF_8), adminToken)
+        ? Principal.ROOT
+        : parsePrincipal(verifyClaims(TOKEN_PURPOSE, token, "bearer token"));
   }
 
-  private String appendMac(String claims) {
-    return claims + "." + ENCODER.encodeToString(secret.deriveBytes("token", claims));
+  private static String formatPrincipal(Principal principal) {
+    return String.join(
+        ".",
+        principal.kind().name().toLowerCase(Locale.ROOT),
+        ENCODER.encodeToString(principal.id().getBytes(UTF_8)),
+        Integer.toString(principal.generation()));
+  }
+
+  private static Principal parsePrincipal(List<String> claims) {
+    return new Principal(
+        Credential.Kind.valueOf(claims.get(0).toUpperCase(Locale.ROOT)),
+        new String(Base64.getUrlDecoder().decode(claims.get(1)), UTF_8),
+        Integer.parseInt(claims.get(2)));
+  }
+
+  private List<String> verifyClaims(String purpose, String text, String description) {
+    String claims = text.substring(0, Math.max(0, text.lastIndexOf('.')));
+    if (!MessageDigest.isEqual(text.getBytes(UTF_8), appendMac(purpose, claims).getBytes(UTF_8))) {
+      throw Problem.UNAUTHENTICATED.toException(
+          "The " + description + " was not issued by this cluster");
+    }
+    return List.of(claims.split("\\.", -1));
+  }
+
+  private String appendMac(String purpose, String claims) {
+    return claims + "." + ENCODER.encodeToString(secret.deriveBytes(purpose, claims));
   }
 }

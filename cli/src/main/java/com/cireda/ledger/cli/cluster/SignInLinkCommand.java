@@ -1,0 +1,63 @@
+package com.cireda.ledger.cli.cluster;
+
+import com.cireda.ledger.client.AdminClient;
+import com.cireda.ledger.client.ClusterFile;
+import com.cireda.ledger.client.transport.Transport;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints a one-time link to a web application. */
+@Command(
+    name = "sign-in-link",
+    description =
+        "Prints a link that signs a registered user or device in, once and within 15 minutes.")
+public final class SignInLinkCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
+  @Option(names = "--dir", required = true, paramLabel = "D", description = "Cluster directory.")
+  private Path directory;
+
+  @ArgGroup(multiplicity = "1")
+  private Subject subject = new Subject();
+
+  @Option(
+      names = "--origin",
+      paramLabel = "URL",
+      description = "The link's scheme, host and port (default: those of the first node).")
+  private @Nullable URI origin;
+
+  private static final class Subject {
+    @Option(names = "--user", paramLabel = "ID", description = "Opens the console as this user.")
+    private @Nullable String userId;
+
+    @Option(
+        names = "--device",
+        paramLabel = "ID",
+        description = "Opens the tablet app as this device.")
+    private String deviceId = "";
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    ClusterFile cluster = ClusterFile.read(directory);
+    try (var transport = new Transport(cluster.toTransportOptions())) {
+      var admin = new AdminClient(transport, cluster.adminToken());
+      URI link =
+          subject.userId == null
+              ? admin.createTabletLink(subject.deviceId)
+              : admin.createConsoleLink(subject.userId);
+      URI base = Objects.requireNonNullElse(origin, cluster.nodes().getFirst().url());
+      command.commandLine().getOut().println(base.resolve(link));
+    }
+    return 0;
+  }
+}

@@ -1,0 +1,75 @@
+package com.cireda.ledger.core.service.access;
+
+import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.service.ClaimKeys;
+import com.cireda.ledger.core.service.Cluster;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.Refusals;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import org.jspecify.annotations.Nullable;
+
+/** The one-time codes of sign-in links (journal/sign-in-links.md). */
+public final class SignInService {
+  private final Cluster cluster;
+
+  public SignInService(Cluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Returns a code for the current token of a user or device. */
+  public SignInCode issueCode(
+      Principal admin, Credential.Kind kind, String id, @Nullable String requestId) {
+    var transactions = new Transactions(cluster, requestId);
+    Position position =
+        transactions.commitPlan(
+            admin,
+            snapshot -> {
+              String actor = getPrincipal(snapshot, kind, id).formatActor();
+              return Transactions.addAudit(
+                  new Proposal(), snapshot, admin, "issueSignInCode", "", actor);
+            });
+    return new SignInCode(
+        getPrincipal(transactions.awaitSnapshot(position), kind, id), position.systemTime());
+  }
+
+  /**
+   * Marks {@code code} as used, and returns the system time of that. A later call succeeds only
+   * with the same {@code attemptKey}, so that a browser can recover a lost reply.
+   */
+  public long redeemCode(SignInCode code, String attemptKey) {
+    return new Transactions(cluster, code.formatRequestId(attemptKey))
+        .commitPlan(code.principal(), snapshot -> planRedemption(snapshot, code))
+        .systemTime();
+  }
+
+  /** The entry stores the refusal that every later redemption gets. */
+  private static Proposal planRedemption(Snapshot snapshot, SignInCode code) {
+    Refusals.checkNotRefused(snapshot.catalog(), code.formatId());
+    // A restore may have lost the redemption of an earlier code.
+    if (snapshot.asOf() > code.getExpiryTime()
+        || snapshot.catalog().getLostIntervals().findLastRestoreTime(snapshot.asOf())
+            > code.issuedAt()) {
+      throw new LedgerException(Code.UNAUTHENTICATED, "the sign-in code has expired");
+    }
+    var refusal = new LedgerException(Code.UNAUTHENTICATED, "the sign-in code was already used");
+    var proposal = new Proposal();
+    proposal.editCatalog().setRefusal(Refusals.encodeRefusal(code.formatId(), refusal));
+    proposal.claimExclusive(ClaimKeys.hashResolution(code.formatId()));
+    return Transactions.addAudit(proposal, snapshot, code.principal(), "redeemSignInCode", "", "");
+  }
+
+  private static Principal getPrincipal(Snapshot snapshot, Credential.Kind kind, String id) {
+    Credential credential = snapshot.catalog().getCredentials().get(kind, id, snapshot.asOf());
+    if (credential == null || credential.getRevoked()) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          new Principal(kind, id, 1).formatActor() + " is not registered, or its token is revoked");
+    }
+    return Principal.of(credential);
+  }
+}
