@@ -120,6 +120,7 @@ paths:
       summary: Open quarantine items, which flag their patients or else hold the source's watermark
       security: [token: [admin, auditor, steward, source]]
       parameters:
+        - {name: holdsWatermark, in: query, description: "Keeps the items that hold the watermark, or the others.", schema: {type: boolean}}
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -471,14 +472,34 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/VersionList"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/members/{memberId}/edits:
+    parameters:
+      - $ref: "#/components/parameters/memberId"
+    get:
+      operationId: listMemberEdits
+      summary: The changes of a member's demographics and identifiers, newest first
+      security: [token: [admin, auditor, steward]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/MemberEditPage"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/members/{memberId}/packages:
     parameters:
       - $ref: "#/components/parameters/memberId"
     get:
       operationId: listPackages
-      summary: The packages that devices received, oldest first
+      summary: The packages that devices received
       security: [token: [admin, auditor, steward]]
       parameters:
+        - {name: clinicianId, in: query, description: "Keeps one clinician's packages.", schema: {$ref: "#/components/schemas/Id"}}
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -643,9 +664,13 @@ paths:
   /v1/audit:
     get:
       operationId: listAudit
-      summary: Accesses to patient data, oldest first
+      summary: Reads of patient data, writes by users, and sources' changes of members
       security: [token: [admin, auditor]]
       parameters:
+        - {name: actor, in: query, description: "Keeps one actor's records, such as those of user:ann.", schema: {type: string}}
+        - $ref: "#/components/parameters/order"
+        - $ref: "#/components/parameters/since"
+        - $ref: "#/components/parameters/until"
         - $ref: "#/components/parameters/asOf"
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
@@ -1236,6 +1261,9 @@ components:
       required: true
       description: A system time, exclusive.
       schema: {$ref: "#/components/schemas/Time"}
+    order: {name: order, in: query, schema: {enum: [oldestFirst, newestFirst], default: oldestFirst}}
+    since: {name: since, in: query, description: "The earliest system time of an item.", schema: {$ref: "#/components/schemas/Time"}}
+    until: {name: until, in: query, description: "The latest system time of an item.", schema: {$ref: "#/components/schemas/Time"}}
     validAt:
       name: validAt
       in: query
@@ -1895,7 +1923,7 @@ components:
       properties:
         sourceId: {$ref: "#/components/schemas/Id"}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
-        codeName: {type: string, description: "In evidence without a display: its ingredients or value set."}
+        codeName: {type: string, description: "For a fact without a display: its ingredients or value set."}
         contradicted: {type: boolean, description: "The source sent this revision with other content too."}
     FactPage:
       type: object
@@ -2369,8 +2397,34 @@ components:
         actor: {type: string}
         operation: {type: string}
         memberId: {$ref: "#/components/schemas/Id"}
-        memberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of an answer that names several. With the memberId filter, only that member is given, as memberId."}
+        changeId: {$ref: "#/components/schemas/Id", description: "The merge or split that the write applied."}
+        memberIds: {type: array, items: {$ref: "#/components/schemas/Id"}, description: "The members of an answer or write that names several. With the memberId filter, only that member is given, as memberId."}
         detail: {type: string}
+    MemberEdit:
+      description: The demographics are those after the change.
+      type: object
+      allOf: [{$ref: "#/components/schemas/Demographics"}]
+      required: [systemTime, identityVersion, linked, unlinked]
+      properties:
+        systemTime: {$ref: "#/components/schemas/SystemTime"}
+        actor: {type: string, description: "Absent, like changeId, in a change that a release before 0.4.0 saved."}
+        changeId: {$ref: "#/components/schemas/Id", description: "Present in a merge or split."}
+        identityVersion: {type: integer}
+        mergedInto: {$ref: "#/components/schemas/Id"}
+        linked: {type: array, items: {$ref: "#/components/schemas/IdentifierMove"}, description: "Their earlier facts joined the member at systemTime."}
+        unlinked: {type: array, items: {$ref: "#/components/schemas/IdentifierMove"}}
+    IdentifierMove:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Identifier"}]
+      properties:
+        otherMemberId: {$ref: "#/components/schemas/Id", description: "The member that the identifier came from or went to."}
+        stated: {$ref: "#/components/schemas/Demographics", description: "What its source says about the patient, as of asOf."}
+    MemberEditPage:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Page"}]
+      required: [edits]
+      properties:
+        edits: {type: array, items: {$ref: "#/components/schemas/MemberEdit"}}
     AuditPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 public record Pager(
     Snapshot snapshot, List<Integer> partitions, Table table, byte[] from, byte[] to) {
   private static final Pattern CURSOR = Pattern.compile("((?:[0-9a-f]{2})+)\\.([0-9]{1,9})");
+  private static final int MAX_SKIP_COUNT = 999_999_999;
   private static final int MIN_SCAN_ROW_COUNT = 16;
   private static final int MIN_SCAN_BYTES = 32 << 10;
   private static final int ROUND_BYTES = 256 << 10;
@@ -55,10 +56,20 @@ public record Pager(
       String memberId,
       PageRequest request,
       Function<MemberEvent, List<T>> expand) {
+    return readEventPage(snapshot, memberId, request, TimeRange.ALL, expand);
+  }
+
+  public static <T> Page<T> readEventPage(
+      Snapshot snapshot,
+      String memberId,
+      PageRequest request,
+      TimeRange range,
+      Function<MemberEvent, List<T>> expand) {
     byte[] to = Keys.encode(memberId, snapshot.asOf() + 1);
     return new Pager(snapshot, List.of(), Table.EVENTS, Keys.encode(memberId), to)
         .restrictTo(memberId)
-        .readPage(request, rows -> Streams.stream(FlatEvent.parseRows(rows)).map(expand).toList());
+        .readPage(
+            request, range, rows -> Streams.stream(FlatEvent.parseRows(rows)).map(expand).toList());
   }
 
   /** Narrows the scan to the partitions of {@code ids}. */
@@ -73,14 +84,39 @@ public record Pager(
 
   /** {@code expand} turns a batch of rows into the items of each. */
   public <T> Page<T> readPage(PageRequest request, Function<List<Row>, List<List<T>>> expand) {
-    byte[] start = from;
+    return readPage(request, false, expand);
+  }
+
+  /** Reads a part of a range in whose keys a system time follows {@code from}. */
+  public <T> Page<T> readPage(
+      PageRequest request, TimeRange range, Function<List<Row>, List<List<T>>> expand) {
+    long endTime = Math.min(range.until(), snapshot.asOf()) + 1;
+    if (range.since() >= endTime) {
+      return new Page<>(snapshot.asOf(), List.of(), null);
+    }
+    return new Pager(
+            snapshot,
+            partitions,
+            table,
+            Keys.append(from, range.since()),
+            Keys.append(from, endTime))
+        .readPage(request, range.isNewestFirst(), expand);
+  }
+
+  private <T> Page<T> readPage(
+      PageRequest request, boolean reverse, Function<List<Row>, List<List<T>>> expand) {
+    // The inclusive lower bound of the next scan, or in reverse its exclusive upper bound.
+    byte[] start = reverse ? to : from;
     int skipCount = 0;
     if (!request.cursor().isEmpty()) {
       Matcher cursor = CURSOR.matcher(request.cursor());
-      start = cursor.matches() ? HexFormat.of().parseHex(cursor.group(1)) : Keys.FIRST;
-      if (start.length == 0 || Arrays.compareUnsigned(start, from) < 0) {
+      byte[] key = cursor.matches() ? HexFormat.of().parseHex(cursor.group(1)) : Keys.FIRST;
+      if (key.length == 0
+          || Arrays.compareUnsigned(key, from) < 0
+          || (reverse && Arrays.compareUnsigned(key, to) >= 0)) {
         throw PageRequest.createCursorError();
       }
+      start = reverse ? Keys.getSuccessor(key) : key;
       skipCount = Integer.parseInt(cursor.group(2));
     }
     var items = new ArrayList<T>();
@@ -89,7 +125,7 @@ public record Pager(
     int rowLimit = Math.max(MIN_SCAN_ROW_COUNT, request.limit() / partitions.size());
     for (int round = 0; round < MAX_ROUNDS; round++) {
       var rows = new ArrayList<Row>();
-      byte[] end = scanRows(start, rowLimit, rows);
+      byte[] end = scanRows(start, rowLimit, reverse, rows);
       List<List<T>> expanded = expand.apply(rows);
       for (int i = 0; i < rows.size(); i++) {
         for (int j = skipCount; j < expanded.get(i).size(); j++) {
@@ -101,42 +137,53 @@ public record Pager(
         }
         skipCount = 0;
       }
-      if (Arrays.equals(end, to)) {
+      if (Arrays.equals(end, reverse ? from : to)) {
         return new Page<>(snapshot.asOf(), items, null);
       }
       start = end;
     }
-    return new Page<>(snapshot.asOf(), items, formatCursor(start, 0));
+    // In reverse, the last round has read the row at start.
+    return new Page<>(snapshot.asOf(), items, formatCursor(start, reverse ? MAX_SKIP_COUNT : 0));
   }
 
   /** Adds every row from {@code start} up to the returned key, in order. */
   public byte[] scanRows(byte[] start, int rowLimit, List<Row> rows) {
+    return scanRows(start, rowLimit, false, rows);
+  }
+
+  private byte[] scanRows(byte[] start, int rowLimit, boolean reverse, List<Row> rows) {
+    Comparator<byte[]> ascending = Arrays::compareUnsigned;
+    Comparator<byte[]> order = reverse ? ascending.reversed() : ascending;
     var reads = new ArrayList<Read>();
     // A scan returns at least one row, so only truncation bounds the sum over all partitions.
     int partBytes = Math.max(MIN_SCAN_BYTES, ROUND_BYTES / partitions.size());
     var limit = new ScanLimit(rowLimit, partBytes);
     partitions.forEach(number ->
         reads.add(
-            new Read.Truncated(new Read.Scan(number, table, start, to, limit, false), partBytes)));
+            new Read.Truncated(
+                new Read.Scan(
+                    number, table, reverse ? from : start, reverse ? start : to, limit, reverse),
+                partBytes)));
     int endPartition = -1;
     Iterator<Integer> numbers = partitions.iterator();
-    byte[] end = to;
+    byte[] lastKey = reverse ? from : to;
     for (List<Row> part : snapshot.readRows(reads)) {
       int number = numbers.next();
       rows.addAll(part);
-      if (limit.isReachedBy(part) && Arrays.compareUnsigned(part.getLast().key(), end) < 0) {
-        end = Keys.getSuccessor(part.getLast().key());
+      if (limit.isReachedBy(part) && order.compare(part.getLast().key(), lastKey) <= 0) {
+        lastKey = part.getLast().key();
         endPartition = number;
       }
     }
-    byte[] bound = end;
-    rows.removeIf(row -> Arrays.compareUnsigned(row.key(), bound) >= 0);
-    rows.sort(Comparator.comparing(Row::key, Arrays::compareUnsigned));
+
+    byte[] bound = lastKey;
+    rows.removeIf(row -> order.compare(row.key(), bound) > 0);
+    rows.sort(Comparator.comparing(Row::key, order));
     // A truncated row ends its partition's scan, so only the last one can remain.
     if (!rows.isEmpty() && rows.getLast().value().length == partBytes) {
       rows.addAll(snapshot.readRows(new Read.Get(endPartition, table, rows.removeLast().key())));
     }
-    return end;
+    return reverse || endPartition < 0 ? lastKey : Keys.getSuccessor(lastKey);
   }
 
   private static String formatCursor(byte[] key, int skipCount) {

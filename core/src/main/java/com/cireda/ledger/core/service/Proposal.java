@@ -1,5 +1,6 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.storage.ByteSpan;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A log entry under construction. The log admits or voids it as a whole. */
@@ -115,6 +117,36 @@ public final class Proposal {
 
   public long[] getSharedKeys() {
     return sharedKeys.toArray();
+  }
+
+  /** Whether the entry would change nothing but registers. */
+  boolean isEmpty() {
+    return countSlices() == 0
+        && clockAdvanceMicros == 0
+        && (catalogChange == null || catalogChange.build().getSerializedSize() == 0);
+  }
+
+  boolean changesMembers() {
+    return catalogChange != null && catalogChange.getMembersCount() > 0;
+  }
+
+  Stream<Slice.Builder> streamSlices() {
+    return slices.values().stream();
+  }
+
+  /** Removes and returns the audit record, if the entry has one. */
+  @Nullable AuditRecord removeAudit() {
+    for (var iterator = slices.values().iterator(); iterator.hasNext(); ) {
+      Slice.Builder slice = iterator.next();
+      if (slice.hasAudit()) {
+        AuditRecord audit = slice.getAudit();
+        if (slice.clearAudit().build().getSerializedSize() == 0) {
+          iterator.remove();
+        }
+        return audit;
+      }
+    }
+    return null;
   }
 
   public int countSlices() {

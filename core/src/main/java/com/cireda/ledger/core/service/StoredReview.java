@@ -37,6 +37,12 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
     return Long.parseLong(Objects.requireNonNullElse(id.group(4), id.group(1)), 16);
   }
 
+  /** Returns the member that a valid {@code reviewId} names. */
+  static String parseMemberId(String reviewId) {
+    String encoded = REVIEW_ID.matcher(reviewId).results().findFirst().orElseThrow().group(3);
+    return new String(Base64.getUrlDecoder().decode(encoded), StandardCharsets.UTF_8);
+  }
+
   static Read.Get planRowRead(Snapshot snapshot, String memberId, long systemTime) {
     byte[] key = Keys.append(Keys.encode(systemTime), memberId);
     return new Read.Get(snapshot.catalog().getPartition(memberId), Table.REVIEWS, key);
@@ -46,8 +52,7 @@ record StoredReview(ReviewItems row, int index, @Nullable ReviewResolution resol
   static StoredReview readById(Snapshot snapshot, String reviewId) {
     Matcher id = REVIEW_ID.matcher(reviewId);
     if (id.matches()) {
-      String memberId =
-          new String(Base64.getUrlDecoder().decode(id.group(3)), StandardCharsets.UTF_8);
+      String memberId = parseMemberId(reviewId);
       Read read = planRowRead(snapshot, memberId, Long.parseLong(id.group(1), 16));
       ReviewItems row = Messages.parseFirst(ReviewItems.parser(), snapshot.readRows(read));
       int index = Integer.parseInt(id.group(2));

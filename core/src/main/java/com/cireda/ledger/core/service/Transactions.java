@@ -93,6 +93,7 @@ public final class Transactions {
               snapshot -> createPlan(snapshot, principal, planner),
               snapshot -> createFinalPlan(snapshot, principal, planner));
       if (plan instanceof Plan.Applied(Position position)) {
+        WriteAudit.markComplete(principal);
         return position;
       }
       var pending = (Plan.Pending) plan;
@@ -100,6 +101,9 @@ public final class Transactions {
       if (commit.admitted()) {
         if (pending.refusal() != null) {
           throw pending.refusal();
+        }
+        if (pending.proposal().completesRequest()) {
+          WriteAudit.markComplete(principal);
         }
         return commit.position();
       }
@@ -165,6 +169,7 @@ public final class Transactions {
     }
     Refusals.checkNotRefused(snapshot.catalog(), requestId);
     Proposal proposal = planner.apply(snapshot);
+    WriteAudit.addRecord(snapshot, principal, proposal);
     if (requestId != null && (isRepeatable || !proposal.completesRequest())) {
       proposal.claimShared(ClaimKeys.hashRequest(requestId));
     } else if (requestId != null) {
@@ -235,7 +240,7 @@ public final class Transactions {
 
   private Position commitAudit(Principal principal, Function<Snapshot, Proposal> planner) {
     try {
-      return commitPlan(principal, planner);
+      return commitPlan(principal, planner.andThen(Proposal::markPreliminary));
     } catch (LedgerException e) {
       // A read applies nothing, whatever became of its audit record.
       throw e.getCode() == Code.OUTCOME_UNKNOWN

@@ -21,6 +21,8 @@ import com.cireda.ledger.core.patient.PatientOutcome.Status;
 import com.cireda.ledger.core.service.PageRequest;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.TimeRange;
+import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.Trace;
 import com.cireda.ledger.testing.KnownIssue;
@@ -393,7 +395,12 @@ class SplitTest {
     ledger.ledger.getSetup().grantUnscheduledAccess(device, "b", "urgent");
 
     for (String memberId : List.of("a", "b")) {
-      assertThat(ledger.ledger.getReads().listAudit(ROOT, memberId, FIRST_PAGE).items())
+      assertThat(
+              ledger
+                  .ledger
+                  .getAuditTrail()
+                  .listRecords(ROOT, new AuditTrail.Filter(memberId, "", TimeRange.ALL), FIRST_PAGE)
+                  .items())
           .anyMatch(record -> record.getDetail().equals("urgent"));
     }
   }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.core.Position;
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
@@ -66,6 +67,15 @@ public final class LogWriter {
    * this node has applied the entry. The entry is void if another successor came first.
    */
   Commit submitTopology(Topology next, @Nullable CatalogChange outcome) {
+    return submitTopology(next, outcome, null);
+  }
+
+  Commit submitTopology(
+      Topology next, @Nullable CatalogChange outcome, @Nullable AuditRecord audit) {
+    var audited = new Proposal();
+    if (audit != null) {
+      audited.editSlice(replicas.getCatalog().getCatalog().getPartition("")).setAudit(audit);
+    }
     long version = next.version();
     var updates = new ArrayList<Update>();
     updates.add(new Update.ToValue(TOPOLOGY_REGISTER, version + 1));
@@ -78,7 +88,7 @@ public final class LogWriter {
                 new LogEntry(
                     List.of(new Condition(TOPOLOGY_REGISTER, version, version)),
                     updates,
-                    List.of(),
+                    encodeSlices(audited),
                     outcome == null ? null : ByteBuffer.wrap(outcome.toByteArray()),
                     EntryControls.encode(next.withVersion(version + 1)),
                     Duration.ZERO)));
@@ -136,6 +146,17 @@ public final class LogWriter {
     }
   }
 
+  private static List<Slice> encodeSlices(Proposal proposal) {
+    var slices = new ArrayList<Slice>();
+    proposal
+        .encodeSlices()
+        .forEach((partition, slice) ->
+            slices.add(
+                new Slice(
+                    partition, ByteBuffer.wrap(slice.data(), slice.start(), slice.getLength()))));
+    return slices;
+  }
+
   private LogEntry toEntry(Proposal proposal, ByteBuffer control) {
     Topology topology = replicas.getTopology();
     checkSecret(topology);
@@ -152,18 +173,11 @@ public final class LogWriter {
               ? new Update.ToValue(update.register(), update.value().getAsLong())
               : new Update.ToEntryIndex(update.register()));
     }
-    var slices = new ArrayList<Slice>();
-    proposal
-        .encodeSlices()
-        .forEach((partition, slice) ->
-            slices.add(
-                new Slice(
-                    partition, ByteBuffer.wrap(slice.data(), slice.start(), slice.getLength()))));
     CatalogChange change = proposal.buildCatalogChange();
     return new LogEntry(
         conditions,
         updates,
-        slices,
+        encodeSlices(proposal),
         change == null ? null : ByteBuffer.wrap(change.toByteArray()),
         control,
         Duration.of(proposal.getClockAdvanceMicros(), ChronoUnit.MICROS),

@@ -2,11 +2,13 @@ package com.cireda.ledger.server.cluster;
 
 import com.cireda.ledger.core.Position;
 import com.cireda.ledger.core.catalog.Catalog;
+import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.service.Cluster.Commit;
 import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Refusals;
+import com.cireda.ledger.core.service.WriteAudit;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.ReplicatedLog;
 import com.cireda.ledger.server.config.NodeAddress;
@@ -103,6 +105,7 @@ public final class Membership {
   }
 
   private long changeTopology(@Nullable String requestId, UnaryOperator<Topology> change) {
+    AuditRecord audit = WriteAudit.takeRecord();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
       Position barrier = writer.commitBarrier();
       replicas.awaitCatalog(barrier.index());
@@ -145,9 +148,8 @@ public final class Membership {
       Commit commit =
           writer.submitTopology(
               next,
-              requestId == null
-                  ? null
-                  : CatalogChange.newBuilder().setRequestId(requestId).build());
+              requestId == null ? null : CatalogChange.newBuilder().setRequestId(requestId).build(),
+              next.equals(current) ? null : audit);
       if (commit.admitted()) {
         return commit.position().systemTime();
       }

@@ -4,6 +4,7 @@ import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.admission.Admission;
 import com.cireda.ledger.server.gateway.api.AccessRoutes;
+import com.cireda.ledger.server.gateway.api.AuditRoutes;
 import com.cireda.ledger.server.gateway.api.DependencyRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
@@ -55,6 +56,7 @@ final class RoutingTable {
             new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),
             new AccessRoutes(ledger, tokens).getRoutes(),
+            new AuditRoutes(ledger).getRoutes(),
             sessions.getRoutes(),
             confirmation.wrapRoutes(sessions.getLocalRoutes(confirmation::authenticatePrincipal)),
             new IdentityRoutes(ledger).getRoutes(),
@@ -68,6 +70,7 @@ final class RoutingTable {
             confirmation.wrapRoutes(new FingerprintRoutes(config.resolveHistoryId()).getRoutes()),
             new WebRoutes().getRoutes())
         .flatMap(List::stream)
+        .map(new WriteAuditing(runtime)::wrapRoute)
         .toList();
   }
 }

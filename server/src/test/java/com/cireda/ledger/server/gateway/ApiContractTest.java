@@ -116,6 +116,8 @@ class ApiContractTest {
   }
 
   private void checkReads() {
+    assertThat(node.get(MEMBER + "/edits", ADMIN).listTexts("/edits", "actor"))
+        .containsOnly("root");
     assertThat(node.get(MEMBER + "/packages", ADMIN).listTexts("/packages", "deviceId"))
         .containsOnly("contract");
     assertThat(node.get(MEMBER + "/versions", ADMIN).listTexts("/versions", "ruleId"))

@@ -157,8 +157,7 @@ final class TestNode implements AutoCloseable {
     return response.headers().firstValue("Content-Type").orElse("").split(";", -1)[0];
   }
 
-  private Response sendUnchecked(
-      String method, String uri, String token, String body, String... headers) {
+  Response sendUnchecked(String method, String uri, String token, String body, String... headers) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(config.node().toUrl() + uri))
             .timeout(Duration.ofMinutes(1))

@@ -14,6 +14,7 @@ import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.core.service.records.LatestVersionService;
@@ -159,6 +160,10 @@ public final class Ledger {
 
   public ReadService getReads() {
     return reads;
+  }
+
+  public AuditTrail getAuditTrail() {
+    return new AuditTrail(new Transactions(cluster, null));
   }
 
   public ExplanationService getExplanations() {

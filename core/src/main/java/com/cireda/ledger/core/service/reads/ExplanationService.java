@@ -19,6 +19,7 @@ import com.cireda.ledger.core.service.Pager;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.SectionPager;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.TimeRange;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
@@ -48,15 +49,21 @@ public final class ExplanationService {
     this.transactions = transactions;
   }
 
-  /** Lists the packages that devices received for the member, oldest first. */
-  public Page<IssuedPackage> listPackages(Principal user, String memberId, PageRequest page) {
+  /**
+   * Lists the packages that devices received for the member; any clinician's if that id is empty.
+   */
+  public Page<IssuedPackage> listPackages(
+      Principal user, String memberId, String clinicianId, TimeRange range, PageRequest page) {
     Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "listPackages", memberId);
     return Pager.readEventPage(
         snapshot,
         memberId,
         page,
+        range,
         event ->
             event.hasIssuedPackage()
+                    && (clinicianId.isEmpty()
+                        || clinicianId.equals(getClinicianId(snapshot, event)))
                 ? List.of(
                     new IssuedPackage(
                         event.getIssuedPackage().getPackageId(),

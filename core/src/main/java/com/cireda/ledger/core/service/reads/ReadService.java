@@ -2,7 +2,6 @@ package com.cireda.ledger.core.service.reads;
 
 import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.freshness.Freshness;
-import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.Member;
@@ -185,28 +184,9 @@ public final class ReadService {
         snapshot, memberId, page, event -> snapshot.listActions(memberId, event));
   }
 
-  /** Lists audit records oldest first; those of one member unless {@code memberId} is empty. */
-  public Page<AuditRecord> listAudit(Principal user, String memberId, PageRequest page) {
-    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
-    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
-    // Only engine version 3 writes records of several members, to the partition of the empty id.
-    String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
-    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId))
-        .readPage(
-            page,
-            rows ->
-                Messages.parseAll(AuditRecord.parser(), rows).stream()
-                    .map(audit -> selectForMember(audit, memberId))
-                    .toList());
-  }
-
-  private static List<AuditRecord> selectForMember(AuditRecord audit, String memberId) {
-    if (memberId.isEmpty() || audit.getMemberId().equals(memberId)) {
-      return List.of(audit);
-    }
-    return audit.getMemberIdsList().contains(memberId)
-        ? List.of(audit.toBuilder().clearMemberIds().setMemberId(memberId).build())
-        : List.of();
+  private static Fact addCodeName(Environment environment, Fact fact) {
+    String name = environment.engineVersion() >= 4 ? environment.rules().findCodeName(fact) : "";
+    return name.isEmpty() ? fact : fact.toBuilder().setCodeName(name).build();
   }
 
   private static Page<FactView> selectFacts(
@@ -220,12 +200,14 @@ public final class ReadService {
       throw PageRequest.createCursorError();
     }
     int startIndex = cursor.group(1) == null ? 0 : Integer.parseInt(cursor.group(1));
+    Environment environment = snapshot.getEnvironment();
     Function<RecordHistory, Iterable<FactView>> listViews =
         record ->
             FluentIterable.from(record.getRevisions())
                 .filter(
                     fact -> includesRecord.test(RecordKey.of(fact)) && filter.matches(fact, record))
-                .transform(fact -> new FactView(fact, record.isContradicted(fact)));
+                .transform(fact ->
+                    new FactView(addCodeName(environment, fact), record.isContradicted(fact)));
     ScanLimit limit = ScanLimit.ofPage(page.limit());
     return snapshot.readChart(
         holder,

@@ -30,7 +30,7 @@ final class RuleStaging {
                   _ -> {
                     var staging = new Proposal();
                     staging.editCatalog().setStagedRules(rules);
-                    return staging;
+                    return staging.markPreliminary();
                   });
       snapshot.cluster().awaitPreparedRules(position.index());
       lastStaged = rules;

@@ -1,13 +1,11 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.catalog.Assignments;
-import com.cireda.ledger.core.model.AuditRecord;
 import com.cireda.ledger.core.model.Credential;
 import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.SourcePatch;
 import com.cireda.ledger.core.service.api.Ledger;
-import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.admission.Priority;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Tokens;
@@ -22,7 +20,7 @@ import java.io.IOException;
 import java.util.EnumSet;
 import java.util.List;
 
-/** Credentials, signing-key rotation and the audit trail. */
+/** Credentials and signing-key rotation. */
 public final class AccessRoutes {
   private static final EnumNames<Credential.Role> ROLES =
       new EnumNames<>(EnumSet.range(Credential.Role.AUDITOR, Credential.Role.ADMIN));
@@ -45,8 +43,7 @@ public final class AccessRoutes {
         Route.post("/v1/users", Access.ADMIN, this::putUser),
         Route.post("/v1/credentials/revocations", Access.ADMIN, this::revokeCredential)
             .withPriority(Priority.IDENTITY),
-        Route.post("/v1/admin/signing-keys", Access.ADMIN, this::rotateSigningKeys),
-        Route.get("/v1/audit", Access.ADMIN_OR_AUDITOR, this::listAudit));
+        Route.post("/v1/admin/signing-keys", Access.ADMIN, this::rotateSigningKeys));
   }
 
   private Reply putSource(Request request) {
@@ -116,30 +113,6 @@ public final class AccessRoutes {
                     body.findLong("revokeBefore", 0, Integer.MAX_VALUE).orElse(0L).intValue())
                 .build());
     return Replies.ofCommit(getAccess(request).rotateSigningKeys(request.getCaller(), requested));
-  }
-
-  private Reply listAudit(Request request) {
-    Page<AuditRecord> page =
-        ledger
-            .getReads()
-            .listAudit(
-                request.getCaller(),
-                Queries.getFilter(request, "memberId"),
-                Queries.getPage(request));
-    return Replies.ofPage(
-        request,
-        "records",
-        page,
-        (json, audit) -> {
-          json.putSystemTime("systemTime", audit.getSystemTime());
-          json.put("actor", audit.getActor());
-          json.put("operation", audit.getOperation());
-          json.putIfNotEmpty("memberId", audit.getMemberId());
-          if (audit.getMemberIdsCount() > 0) {
-            json.putStrings("memberIds", audit.getMemberIdsList());
-          }
-          json.putIfNotEmpty("detail", audit.getDetail());
-        });
   }
 
   private AccessService getAccess(Request request) {

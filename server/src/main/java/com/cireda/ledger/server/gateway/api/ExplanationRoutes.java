@@ -71,7 +71,11 @@ public final class ExplanationRoutes {
         request,
         "packages",
         explanations.listPackages(
-            request.getCaller(), request.getPathIdentifier("memberId"), Queries.getPage(request)),
+            request.getCaller(),
+            request.getPathIdentifier("memberId"),
+            Queries.getFilter(request, "clinicianId"),
+            Queries.getTimeRange(request),
+            Queries.getPage(request)),
         (json, issued) -> {
           json.put("packageId", issued.packageId());
           json.putSystemTime("systemTime", issued.systemTime());

@@ -1,11 +1,13 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.TimeRange;
 import com.cireda.ledger.core.service.reads.ReadService;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
+import com.cireda.ledger.server.gateway.problem.Problem;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -38,6 +40,21 @@ final class Queries {
         findAsOf(request),
         request.findQuery("cursor", Texts::checkLabel).orElse(""),
         request.findQuery("limit", Queries::parseLimit).orElse(defaultLimit));
+  }
+
+  static TimeRange getTimeRange(Request request) {
+    long since = findSystemTime(request, "since").orElse(TimeRange.ALL.since());
+    long until = findSystemTime(request, "until").orElse(TimeRange.ALL.until());
+    if (since > until) {
+      throw Problem.INVALID_REQUEST
+          .toException("since must not be after until")
+          .withProperty("field", "since");
+    }
+    String order =
+        request
+            .findQuery("order", text -> Texts.checkChoice(text, "oldestFirst", "newestFirst"))
+            .orElse("");
+    return new TimeRange(since, until, order.equals("newestFirst"));
   }
 
   static ReadService.FactFilter getFactFilter(Request request) {

@@ -93,7 +93,8 @@ public final class MemberJson {
     json.putTime("start", visit.getStart());
   }
 
-  static void writeDemographics(JsonWriter json, Demographics demographics) throws IOException {
+  public static void writeDemographics(JsonWriter json, Demographics demographics)
+      throws IOException {
     json.put("name", demographics.getName());
     json.put("birthDate", demographics.getBirthDate());
     json.put("sex", demographics.getSex());

@@ -8,6 +8,7 @@ import com.cireda.ledger.server.gateway.json.InvalidValueException;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.problem.Problem;
+import com.google.common.base.Joiner;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,6 @@ public final class Request {
           "asOf",
           "cursor",
           "from",
-          "history",
           "limit",
           "memberId",
           "namespace",
@@ -38,10 +39,19 @@ public final class Request {
           "recordId",
           "replaces",
           "revision",
-          "status",
-          "validAt");
+          "status");
 
-  private static final List<String> FACT_QUERY_NAMES = List.of("history", "validAt");
+  /** The parameters that only some lists accept, with the last path segment of each such list. */
+  private static final Map<String, List<String>> LISTS_BY_QUERY_NAME =
+      Map.of(
+          "actor", List.of("audit"),
+          "clinicianId", List.of("packages"),
+          "history", List.of("facts"),
+          "holdsWatermark", List.of("quarantine"),
+          "order", List.of("audit", "packages"),
+          "since", List.of("audit", "packages"),
+          "until", List.of("audit", "packages"),
+          "validAt", List.of("facts"));
 
   private final HttpMethod method;
   private final String path;
@@ -70,12 +80,13 @@ public final class Request {
             .toException(name + " must not be repeated")
             .withProperty("field", name);
       }
-      if (FACT_QUERY_NAMES.contains(name) && !path.endsWith("/facts")) {
+      List<String> lists = LISTS_BY_QUERY_NAME.get(name);
+      if (lists != null && !lists.contains(path.substring(path.lastIndexOf('/') + 1))) {
         throw Problem.INVALID_REQUEST
-            .toException(name + " applies only to lists of facts")
+            .toException(name + " applies only to lists of " + String.join(" and ", lists))
             .withProperty("field", name);
       }
-      if (!QUERY_NAMES.contains(name)) {
+      if (lists == null && !QUERY_NAMES.contains(name)) {
         throw Problem.INVALID_REQUEST
             .toException("The query has an unknown parameter; the known ones are " + QUERY_NAMES)
             .withProperty("field", name);
@@ -116,6 +127,11 @@ public final class Request {
 
   public String getPath() {
     return path;
+  }
+
+  /** Returns text such as {@code nodeId n4}, which is empty for a path without parameters. */
+  public String describePathParameters() {
+    return Joiner.on(", ").withKeyValueSeparator(' ').join(new TreeMap<>(pathParameters));
   }
 
   public byte[] getBody() {

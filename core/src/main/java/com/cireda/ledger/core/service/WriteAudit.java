@@ -1,0 +1,109 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Credential;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the audit record of a request's write into the entry that applies it, so that neither exists
+ * without the other. Every write of a user gets one, and those of a source that change a member.
+ */
+public final class WriteAudit {
+  private static final ScopedValue<WriteAudit> CURRENT = ScopedValue.newInstance();
+
+  private final Principal caller;
+  private final AuditRecord template;
+  private boolean hasPlannedEntry;
+  private boolean isComplete;
+
+  /** {@code target} has the ids that the request's path names. */
+  public WriteAudit(Principal caller, String operation, String target) {
+    this.caller = caller;
+    template =
+        AuditRecord.newBuilder()
+            .setActor(caller.formatActor())
+            .setOperation(operation)
+            .setDetail(target)
+            .build();
+  }
+
+  /** Runs {@code request} on this thread, and audits the entries that it plans for the caller. */
+  public <T> T runRequest(Supplier<T> request) {
+    return ScopedValue.where(CURRENT, this).call(request::get);
+  }
+
+  /** False after a request that acted only on its node. */
+  public boolean hasPlannedEntry() {
+    return hasPlannedEntry;
+  }
+
+  /** Commits the record in an entry of its own, for a request that has no entry. */
+  public void commitRecord(Cluster cluster) {
+    var _ =
+        new Transactions(cluster, null)
+            .commitPlan(caller, snapshot -> putRecord(snapshot, new Proposal(), template));
+  }
+
+  /** Returns the current request's record, for an entry that {@link Transactions} does not plan. */
+  public static @Nullable AuditRecord takeRecord() {
+    if (!CURRENT.isBound()) {
+      return null;
+    }
+    CURRENT.get().hasPlannedEntry = true;
+    return CURRENT.get().template;
+  }
+
+  /** The entries that follow the request's own one are its consequences, and get no record. */
+  static void markComplete(Principal principal) {
+    findCurrent(principal)
+        .ifPresent(audit -> {
+          audit.hasPlannedEntry = true;
+          audit.isComplete = true;
+        });
+  }
+
+  /** Adds the record to {@code proposal}, or the members to a record that its planner added. */
+  static void addRecord(Snapshot snapshot, Principal principal, Proposal proposal) {
+    findCurrent(principal).ifPresent(audit -> audit.auditProposal(snapshot, proposal));
+  }
+
+  private static Optional<WriteAudit> findCurrent(Principal principal) {
+    return CURRENT.isBound() && CURRENT.get().caller.equals(principal)
+        ? Optional.of(CURRENT.get())
+        : Optional.empty();
+  }
+
+  private void auditProposal(Snapshot snapshot, Proposal proposal) {
+    hasPlannedEntry = true;
+    if (isComplete || proposal.isEmpty()) {
+      return;
+    }
+    if (!proposal.changesMembers()
+        && (caller.kind() != Credential.Kind.USER || !proposal.completesRequest())) {
+      return;
+    }
+    AuditRecord planned = proposal.removeAudit();
+    var summary = new WriteSummary(snapshot, proposal);
+    AuditRecord.Builder record =
+        planned == null
+            ? template.toBuilder().setDetail(summary.describeWrite(template.getDetail()))
+            : planned.toBuilder();
+    if (record.getMemberId().isEmpty() && record.getMemberIdsCount() == 0) {
+      List<String> memberIds = summary.listMemberIds();
+      if (memberIds.size() == 1) {
+        record.setMemberId(memberIds.getFirst());
+      } else {
+        record.addAllMemberIds(memberIds);
+      }
+    }
+    putRecord(snapshot, proposal, record.setChangeId(summary.getChangeId()).build());
+  }
+
+  private static Proposal putRecord(Snapshot snapshot, Proposal proposal, AuditRecord record) {
+    proposal.editSlice(snapshot.catalog().getPartition(record.getMemberId())).setAudit(record);
+    return proposal;
+  }
+}

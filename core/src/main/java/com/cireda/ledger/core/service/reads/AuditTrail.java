@@ -1,0 +1,146 @@
+package com.cireda.ledger.core.service.reads;
+
+import com.cireda.ledger.core.catalog.Directory;
+import com.cireda.ledger.core.catalog.Directory.MemberVersion;
+import com.cireda.ledger.core.model.AuditRecord;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.service.PageRequest;
+import com.cireda.ledger.core.service.Pager;
+import com.cireda.ledger.core.service.Principal;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.TimeRange;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Messages;
+import com.cireda.ledger.core.storage.Read;
+import com.cireda.ledger.core.storage.Row;
+import com.cireda.ledger.core.storage.ScanLimit;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.MemberEdit;
+import com.cireda.ledger.core.view.Page;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Answers who read or changed what. */
+public final class AuditTrail {
+  /** Selects audit records. An empty {@code memberId} or {@code actor} matches any. */
+  public record Filter(String memberId, String actor, TimeRange range) {}
+
+  private final Transactions transactions;
+
+  public AuditTrail(Transactions transactions) {
+    this.transactions = transactions;
+  }
+
+  public Page<AuditRecord> listRecords(Principal user, Filter filter, PageRequest page) {
+    String memberId = filter.memberId();
+    Snapshot snapshot = transactions.beginAuditedRead(user, page.asOf(), "readAudit", memberId, "");
+    Pager pager = Pager.ofTimeOrderedTable(snapshot, Table.AUDIT);
+    // From engine version 3, records of several members are in the partition of the empty id.
+    String sharedId = snapshot.getEnvironment().engineVersion() >= 3 ? "" : memberId;
+    return (memberId.isEmpty() ? pager : pager.restrictTo(memberId, sharedId))
+        .readPage(
+            page,
+            filter.range(),
+            rows ->
+                Messages.parseAll(AuditRecord.parser(), rows).stream()
+                    .map(audit -> selectRecord(audit, filter))
+                    .toList());
+  }
+
+  private static List<AuditRecord> selectRecord(AuditRecord audit, Filter filter) {
+    String memberId = filter.memberId();
+    if (!filter.actor().isEmpty() && !audit.getActor().equals(filter.actor())) {
+      return List.of();
+    }
+    if (memberId.isEmpty() || audit.getMemberId().equals(memberId)) {
+      return List.of(audit);
+    }
+    return audit.getMemberIdsList().contains(memberId)
+        ? List.of(audit.toBuilder().clearMemberIds().setMemberId(memberId).build())
+        : List.of();
+  }
+
+  /** Lists the changes of a member's demographics and identifiers, newest first. */
+  public Page<MemberEdit> listEdits(Principal user, String memberId, PageRequest page) {
+    Snapshot snapshot = transactions.beginMemberRead(user, page.asOf(), "readEdits", memberId);
+    Long until = page.cursor().isEmpty() ? (Long) snapshot.asOf() : Longs.tryParse(page.cursor());
+    if (until == null || until > snapshot.asOf()) {
+      throw PageRequest.createCursorError();
+    }
+    Iterator<MemberVersion> versions =
+        snapshot.catalog().getDirectory().streamVersions(memberId, until).iterator();
+    var selected = new ArrayList<MemberVersion>();
+    ScanLimit limit = ScanLimit.ofPage(page.limit());
+    long byteCount = 0;
+    while (versions.hasNext() && !limit.isReachedBy(selected.size(), byteCount)) {
+      selected.add(versions.next());
+      byteCount += selected.getLast().member().getSerializedSize();
+    }
+
+    Iterator<List<Row>> audits =
+        snapshot.streamRows(
+            selected.stream()
+                .flatMap(version ->
+                    Stream.of(memberId, "")
+                        .map(id ->
+                            new Read.Get(
+                                snapshot.catalog().getPartition(id),
+                                Table.AUDIT,
+                                Keys.encode(version.systemTime()))))
+                .toList());
+    var edits = new ArrayList<MemberEdit>();
+    for (MemberVersion version : selected) {
+      var rows = new ArrayList<>(audits.next());
+      rows.addAll(audits.next());
+      AuditRecord audit =
+          Objects.requireNonNullElse(
+              Messages.parseFirst(AuditRecord.parser(), rows), AuditRecord.getDefaultInstance());
+      edits.add(describeEdit(snapshot, version, audit));
+    }
+    return new Page<>(
+        snapshot.asOf(),
+        edits,
+        versions.hasNext() ? Long.toString(versions.next().systemTime()) : null);
+  }
+
+  private static MemberEdit describeEdit(
+      Snapshot snapshot, MemberVersion version, AuditRecord audit) {
+    long systemTime = version.systemTime();
+    Member member = version.member();
+    Member previous =
+        Objects.requireNonNullElse(
+            snapshot.rewindTo(systemTime - 1).findMember(member.getMemberId()),
+            Member.getDefaultInstance());
+    return new MemberEdit(
+        systemTime,
+        member,
+        audit.getActor(),
+        audit.getChangeId(),
+        listMoves(snapshot, member, previous, systemTime - 1),
+        listMoves(snapshot, previous, member, systemTime));
+  }
+
+  /**
+   * Lists the identifiers that only {@code holder} has, with their members at {@code otherTime}.
+   */
+  private static List<MemberEdit.Move> listMoves(
+      Snapshot snapshot, Member holder, Member other, long otherTime) {
+    Directory directory = snapshot.catalog().getDirectory();
+    Set<Identifier> shared = Set.copyOf(other.getIdentifiersList());
+    return holder.getIdentifiersList().stream()
+        .filter(identifier -> !shared.contains(identifier))
+        .map(identifier ->
+            new MemberEdit.Move(
+                identifier,
+                Objects.requireNonNullElse(directory.getLinkedMemberId(identifier, otherTime), ""),
+                directory.getSourcePatients().getVersion(identifier, snapshot.asOf()).getCurrent()))
+        .toList();
+  }
+}

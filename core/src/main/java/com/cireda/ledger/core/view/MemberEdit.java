@@ -1,0 +1,29 @@
+package com.cireda.ledger.core.view;
+
+import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Identifier;
+import com.cireda.ledger.core.model.Member;
+import java.util.List;
+
+/**
+ * One change of a member's demographics or identifiers.
+ *
+ * @param member the member after the change
+ * @param actor empty if the change has no audit record
+ * @param changeId empty unless it is an audited merge or split
+ */
+public record MemberEdit(
+    long systemTime,
+    Member member,
+    String actor,
+    String changeId,
+    List<Move> linked,
+    List<Move> unlinked) {
+  /**
+   * An identifier that the member gained or lost.
+   *
+   * @param otherMemberId the member that it came from or went to; empty if it was unlinked
+   * @param stated what its source says about the patient
+   */
+  public record Move(Identifier identifier, String otherMemberId, Demographics stated) {}
+}
