@@ -1,7 +1,7 @@
 package com.cireda.ledger.cli.feed;
 
+import com.cireda.ledger.client.QuarantineClient;
 import com.cireda.ledger.client.api.QuarantineItem;
-import com.cireda.ledger.client.transport.Request;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -117,26 +116,63 @@ public final class QuarantineCommand {
         });
   }
 
-  @Command(name = "resolve", description = "Close items without loading them.")
+  @Command(
+      name = "readings",
+      description =
+          "Print what a dispute keeps effective, one fact per line after its reading's id.")
+  int listReadings(
+      @Mixin SourceOptions source, @Parameters(paramLabel = "ITEM") String quarantineId)
+      throws IOException {
+    return source.runWithExistingSource(session -> {
+      for (QuarantineClient.Reading reading :
+          new QuarantineClient(session.api(), session.sourceId()).listReadings(quarantineId)) {
+        reading.facts().forEach(fact -> getOutput().println(reading.readingId() + "  " + fact));
+      }
+      return 0;
+    });
+  }
+
+  @Command(
+      name = "resolve",
+      description =
+          "Close items without loading them. A dispute's readings stay effective unless --choice withdraws them.")
   int resolveItems(
       @Mixin SourceOptions source,
       @Option(
               names = "--reason",
               required = true,
               paramLabel = "TEXT",
-              description = "Why the source is complete without them.")
+              description = "Why the source is complete without them, or why the choice is right.")
           String reason,
+      @Option(
+              names = "--choice",
+              paramLabel = "keep|withdraw",
+              description =
+                  "What happens to the selected readings of a dispute. The others get the opposite.")
+          QuarantineClient.@Nullable Choice choice,
+      @Option(
+              names = "--reading",
+              paramLabel = "ID",
+              description =
+                  "A reading to select (default: keep all, or withdraw the only one). Repeatable.")
+          @Nullable List<String> readingIds,
       @Parameters(paramLabel = "ITEM", arity = "1..*") List<String> quarantineIds)
       throws IOException {
+    if (readingIds != null && (choice == null || quarantineIds.size() != 1)) {
+      throw new IllegalArgumentException("--reading needs --choice and exactly one ITEM");
+    }
     return source.runWithExistingSource(session -> {
+      var client = new QuarantineClient(session.api(), session.sourceId());
       for (QuarantineItem item : selectItems(session, quarantineIds)) {
-        session
-            .api()
-            .post(
-                Request.formatPath(
-                    "/v1/sources/%s/quarantine/%s/resolution",
-                    session.sourceId(), item.quarantineId()),
-                Map.of("reason", reason));
+        if (choice == null) {
+          client.resolveItem(item.quarantineId(), reason);
+        } else {
+          client.resolveItem(
+              item.quarantineId(),
+              reason,
+              choice,
+              Objects.requireNonNullElse(readingIds, List.of()));
+        }
       }
       printSourceStatus(session, getOutput());
       return 0;

@@ -34,6 +34,7 @@ public final class Catalog {
   private final Credentials credentials;
   private final ReviewIndex reviewIndex;
   private final Quarantine quarantine;
+  private final DisputeIndex disputes;
   private final Environments environments;
   private final AppliedRequests appliedRequests;
   private volatile Position position;
@@ -55,6 +56,7 @@ public final class Catalog {
     reviewIndex = new ReviewIndex(reader);
     credentials = new Credentials(reader);
     quarantine = new Quarantine(reader);
+    disputes = new DisputeIndex(reader, quarantine);
     appliedRequests = new AppliedRequests(reader);
     environments =
         new Environments(reader, quarantine, lostIntervals, compiler, position.systemTime());
@@ -140,6 +142,10 @@ public final class Catalog {
 
   public Credentials getCredentials() {
     return credentials;
+  }
+
+  public DisputeIndex getDisputes() {
+    return disputes;
   }
 
   public Quarantine getQuarantine() {

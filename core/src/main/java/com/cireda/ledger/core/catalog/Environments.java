@@ -54,6 +54,7 @@ public final class Environments {
 
   private final KeyValueReader reader;
   private final Quarantine quarantine;
+  private final DisputeIndex disputes;
   private final LostIntervals lostIntervals;
   private final Function<String, RuleBundle> compiler;
   private final CodeTables codeTables;
@@ -79,6 +80,7 @@ public final class Environments {
       long systemTime) {
     this.reader = reader;
     this.quarantine = quarantine;
+    disputes = new DisputeIndex(reader, quarantine);
     this.lostIntervals = lostIntervals;
     this.compiler = compiler;
     codeTables = new CodeTables(reader, compiler);
@@ -206,6 +208,7 @@ public final class Environments {
       writer.put(
           Table.ENGINE_VERSIONS, Keys.encode(systemTime), Keys.encode(change.getEngineVersion()));
       after = after.withEngineVersion(change.getEngineVersion());
+      disputes.applyUpgrade(before, after, systemTime, writer);
     }
     if (change.hasSource()) {
       after = registerSource(after, change.getSource(), systemTime, writer);
@@ -422,6 +425,7 @@ public final class Environments {
       Environment environment, SourceProgress progress, long systemTime, KeyValueWriter writer) {
     var source =
         Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
+    disputes.applyProgress(progress, environment.engineVersion(), systemTime, writer);
     quarantine.applyProgress(progress, source, systemTime, writer);
     if (progress.hasWatermark()
         && (!source.hasStatedWatermark()

@@ -3,12 +3,14 @@ package com.cireda.ledger.core.timeline;
 import static java.util.stream.Collectors.toCollection;
 
 import com.cireda.ledger.core.model.Coding;
+import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,6 +50,9 @@ public final class RecordHistory {
 
   /** For each former reading, the system time before which a variant with it is replaced. */
   private @Nullable Map<Reading, Long> formerReadings;
+
+  /** The variants that a steward withdrew. */
+  private @Nullable Set<Reading> withdrawnReadings;
 
   private record Reading(long revision, long digest) {}
 
@@ -98,6 +103,11 @@ public final class RecordHistory {
       FormerReading former = fact.getFormerReading();
       formerReadings.put(
           new Reading(fact.getRevision(), former.getDigest()), former.getStoredBefore());
+    }
+    if (isResolution(fact)) {
+      withdrawnReadings = Objects.requireNonNullElseGet(withdrawnReadings, HashSet::new);
+      withdrawnReadings.add(
+          new Reading(fact.getRevision(), fact.getDerivation().getReadingDigest()));
     }
     highestRevision = Math.max(highestRevision, fact.getRevision());
     if (fact.getPrefix()) {
@@ -154,7 +164,7 @@ public final class RecordHistory {
     return history;
   }
 
-  private boolean isRecodedSince(long systemTime) {
+  private boolean hasReplacedVariantSince(long systemTime) {
     return engineVersion >= 3
         && contents != null
         && revisions.getLast().getSystemTime() > systemTime
@@ -162,7 +172,7 @@ public final class RecordHistory {
                 revisions.stream().filter(fact -> fact.getSystemTime() <= systemTime).toList())
             .listEffective()
             .stream()
-            .anyMatch(this::isRecoded);
+            .anyMatch(this::isReplacedVariant);
   }
 
   boolean hasPrefixRetraction() {
@@ -184,15 +194,19 @@ public final class RecordHistory {
   public boolean isEffective(Fact fact) {
     return fact.getStatus() == Fact.Status.ACTIVE
         && fact.getRevision() == findHighestRevision()
-        && !isRecoded(fact);
+        && !isReplacedVariant(fact);
   }
 
   public List<Fact> listEffective() {
     return revisions.stream().filter(this::isEffective).toList();
   }
 
-  private boolean isRecoded(Fact fact) {
+  /** Whether another fact of the same revision replaces or withdraws {@code fact}. */
+  private boolean isReplacedVariant(Fact fact) {
     return (recodedContents != null && recodedContents.contains(getContent(fact)))
+        || (withdrawnReadings != null
+            && withdrawnReadings.contains(
+                new Reading(fact.getRevision(), FormerReadings.computeDigest(fact))))
         || (formerReadings != null
             && fact.getSystemTime()
                 < formerReadings.getOrDefault(
@@ -201,17 +215,25 @@ public final class RecordHistory {
 
   /** Returns whether the source sent the revision of {@code fact} with other content too. */
   public boolean isContradicted(Fact fact) {
-    if (contents == null || fact.getStatus() == Fact.Status.REASSIGNED) {
+    if (contents == null || !isStatement(fact)) {
       return false;
     }
     if (variantCounts == null) {
       variantCounts =
           revisions.stream()
-              .filter(
-                  variant -> variant.getStatus() != Fact.Status.REASSIGNED && !isRecoded(variant))
+              .filter(variant -> isStatement(variant) && !isReplacedVariant(variant))
               .collect(Collectors.toMap(Fact::getRevision, _ -> 1, Integer::sum));
     }
     return variantCounts.getOrDefault(fact.getRevision(), 0) > 1;
+  }
+
+  /** Returns whether {@code fact} is a steward's withdrawal of one variant of its revision. */
+  public static boolean isResolution(Fact fact) {
+    return fact.getDerivation().getKind() == Derivation.Kind.RESOLUTION;
+  }
+
+  private static boolean isStatement(Fact fact) {
+    return fact.getStatus() != Fact.Status.REASSIGNED && !isResolution(fact);
   }
 
   /** Returns whether the highest revision retracts the record or names another patient. */
@@ -226,7 +248,7 @@ public final class RecordHistory {
     long activeThen =
         findHighestRevision(systemTime, fact -> fact.getStatus() == Fact.Status.ACTIVE);
     if (activeThen == findHighestRevision()) {
-      return isRecodedSince(systemTime);
+      return hasReplacedVariantSince(systemTime);
     }
     if (activeThen < 0 || findHighestRevision(systemTime, _ -> true) > activeThen) {
       return false;

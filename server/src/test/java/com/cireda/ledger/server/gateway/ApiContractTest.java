@@ -239,6 +239,10 @@ class ApiContractTest {
     assertThat(node.get(source + "/quarantine", patient.labToken).listTexts("/items", "content"))
         .containsExactly("x,,");
     assertThat(
+            node.get(source + "/quarantine/q1/readings", patient.labToken)
+                .listTexts("/readings", "readingId"))
+        .isEmpty();
+    assertThat(
             node.get(source + "/quarantined-facts", patient.labToken)
                 .listTexts("/facts", "recordId"))
         .isEmpty();

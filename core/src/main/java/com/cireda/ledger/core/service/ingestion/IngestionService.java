@@ -33,6 +33,7 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
+import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.google.common.collect.Lists;
 import java.util.HashMap;
@@ -201,24 +202,53 @@ public final class IngestionService {
     return messages;
   }
 
-  /** Closes a quarantine item without replaying it. */
+  /** Returns what the item {@code quarantineId} keeps effective; nothing unless it is a dispute. */
+  public AsOf<List<DisputedReading>> listReadings(
+      Principal principal, String sourceId, String quarantineId, OptionalLong asOf) {
+    Snapshot snapshot =
+        transactions.beginAuditedRead(principal, asOf, "listQuarantine", "", sourceId);
+    QuarantineItem item = getItem(snapshot, sourceId, quarantineId);
+    transactions.auditMembers(
+        principal,
+        "listQuarantine",
+        item.getPatientIdsList().stream()
+            .map(patientId -> snapshot.getHolder(sourceId, patientId)));
+    return new AsOf<>(snapshot.asOf(), DisputedReading.readReadings(snapshot, sourceId, item));
+  }
+
+  private static QuarantineItem getItem(Snapshot snapshot, String sourceId, String quarantineId) {
+    QuarantineItem item =
+        snapshot.catalog().getQuarantine().get(sourceId, quarantineId, snapshot.asOf());
+    if (item == null) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "source '" + sourceId + "' has no quarantine item '" + quarantineId + "'");
+    }
+    return item;
+  }
+
+  /** Closes a quarantine item without replaying it. The readings of a dispute stay effective. */
   public long resolveQuarantined(
       Principal principal, String sourceId, String quarantineId, String reason) {
+    return resolveQuarantined(
+        principal, sourceId, quarantineId, new Resolution(reason, null, List.of()));
+  }
+
+  public long resolveQuarantined(
+      Principal principal, String sourceId, String quarantineId, Resolution request) {
     Function<Snapshot, Proposal> planner =
         snapshot -> {
-          QuarantineItem item =
-              snapshot.catalog().getQuarantine().get(sourceId, quarantineId, snapshot.asOf());
-          if (item == null) {
-            throw new LedgerException(
-                Code.NOT_FOUND,
-                "source '" + sourceId + "' has no quarantine item '" + quarantineId + "'");
-          }
+          QuarantineItem item = getItem(snapshot, sourceId, quarantineId);
+          String reason = request.formatText();
           String resolution = principal.formatActor() + ": " + reason;
           if (!item.getResolution().isEmpty() && !item.getResolution().equals(resolution)) {
             throw new LedgerException(
                 Code.ALREADY_RESOLVED, "the item was already resolved: " + item.getResolution());
           }
           var proposal = new Proposal();
+          if (!item.getResolution().isEmpty()) {
+            return proposal;
+          }
           proposal.claimExclusive(ClaimKeys.hashResolution(sourceId + '/' + quarantineId));
           proposal
               .editCatalog()
@@ -226,7 +256,12 @@ public final class IngestionService {
               .setSourceId(sourceId)
               .addResolvedIds(quarantineId)
               .setResolution(resolution);
-          addRoutedMarkers(snapshot, proposal);
+          List<Fact> retractions =
+              request.listRetractions(snapshot, sourceId, item, principal.formatActor());
+          List<Fact> facts = QuarantineMarkers.addMarkers(snapshot, retractions, proposal);
+          if (!facts.isEmpty()) {
+            addRoutedFacts(snapshot, sourceId, routeFacts(snapshot, facts), proposal);
+          }
           String detail = sourceId + '/' + quarantineId + ": " + reason;
           return Transactions.addAudit(
               proposal, snapshot, principal, "resolveQuarantine", "", detail);
@@ -376,6 +411,7 @@ public final class IngestionService {
           tracksRecords
               ? RecordDirectory.trackRecords(snapshot, rows, proposal)
               : RecordDirectory.trackClaims(snapshot, rows, proposal);
+      DecidedDisputes.closeItems(snapshot, batch.sourceId(), facts, proposal);
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }
 

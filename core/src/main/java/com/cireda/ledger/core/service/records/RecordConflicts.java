@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Opens the quarantine items for rows whose record or order the directory cannot decide. */
-final class RecordConflicts {
+public final class RecordConflicts {
   static final String TWO_PATIENTS_CAUSE =
       "was sent for two patients, and is effective for both. If it is one record, retract it for the wrong patient; then resolve this item";
 
@@ -72,7 +72,7 @@ final class RecordConflicts {
   }
 
   /** Closes the item {@code itemId} of the source of {@code row}, if it is open. */
-  static void proposeResolution(String itemId, Fact row, Proposal proposal) {
+  public static void proposeResolution(String itemId, Fact row, Proposal proposal) {
     RecordLimits.checkItemBytes(proposal.addItemBytes(itemId.length()));
     SourceProgress.Builder progress =
         proposal.editCatalog().getProgressBuilder().setSourceId(row.getSourceId());

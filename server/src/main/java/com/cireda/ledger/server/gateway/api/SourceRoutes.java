@@ -11,6 +11,7 @@ import com.cireda.ledger.core.view.AsOf;
 import com.cireda.ledger.core.view.Page;
 import com.cireda.ledger.server.gateway.auth.Access;
 import com.cireda.ledger.server.gateway.auth.Role;
+import com.cireda.ledger.server.gateway.format.DisputeJson;
 import com.cireda.ledger.server.gateway.format.FactJson;
 import com.cireda.ledger.server.gateway.format.ObservationJson;
 import com.cireda.ledger.server.gateway.format.SourceJson;
@@ -60,6 +61,10 @@ public final class SourceRoutes {
             source + "/archived-messages",
             Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
             this::listArchived),
+        Route.get(
+            source + "/quarantine/{quarantineId}/readings",
+            Access.of(Role.ADMIN, Role.AUDITOR, Role.STEWARD, Role.SOURCE),
+            this::listReadings),
         Route.post(
             source + "/quarantine/{quarantineId}/resolution",
             Access.ADMIN_OR_STEWARD,
@@ -179,6 +184,9 @@ public final class SourceRoutes {
             json.putStrings("patientIds", item.getPatientIdsList());
             json.putEnums("types", item.getTypesList());
           }
+          if (item.getDisputedRecordIdsCount() > 0) {
+            json.putStrings("disputedRecordIds", item.getDisputedRecordIdsList());
+          }
           if (item.getHoldsWatermark()) {
             json.put("holdsWatermark", true);
           }
@@ -222,6 +230,18 @@ public final class SourceRoutes {
         });
   }
 
+  private Reply listReadings(Request request) {
+    return Replies.ofRead(
+        ledger
+            .getIngestion()
+            .listReadings(
+                request.getCaller(),
+                request.getPathIdentifier("sourceId"),
+                request.getPathIdentifier("quarantineId"),
+                Queries.findAsOf(request)),
+        (json, readings) -> json.putObjects("readings", readings, DisputeJson::writeReading));
+  }
+
   private Reply resolveQuarantined(Request request) {
     return Replies.ofCommit(
         ledger
@@ -231,7 +251,7 @@ public final class SourceRoutes {
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),
                 request.getPathIdentifier("quarantineId"),
-                request.decodeBody(body -> body.get("reason", Texts::checkReason))));
+                request.decodeBody(DisputeJson::decodeResolution)));
   }
 
   private AsOf<List<Source>> readSources(Request request) {

@@ -2,6 +2,7 @@ package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.model.Coding;
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Derivation;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.core.timeline.FormerReadings;
@@ -232,7 +233,22 @@ public final class FactJson {
       json.putStrings("qualifiers", fact.getQualifiersList());
     }
     writeValidPeriod(json, fact);
+    if (fact.hasDerivation()) {
+      json.putObjectOrNull("derivation", fact.getDerivation(), FactJson::writeDerivation);
+    }
     json.putSystemTime("systemTime", fact.getSystemTime());
+  }
+
+  private static void writeDerivation(JsonWriter json, Derivation derivation) throws IOException {
+    json.put("kind", derivation.getKind());
+    if (derivation.getKind() == Derivation.Kind.RESOLUTION) {
+      json.put("actor", derivation.getActor());
+      json.put("quarantineId", derivation.getQuarantineId());
+    } else {
+      json.put("patientId", derivation.getPatientId());
+      json.put("recordId", derivation.getRecordId());
+      json.put("revision", derivation.getRevision());
+    }
   }
 
   private static void writeValidPeriod(JsonWriter json, Fact fact) throws IOException {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -109,6 +110,25 @@ public final class JsonFields {
   /** Returns an optional array of objects; more than {@code maxCount} is a 413 problem. */
   public <T> Optional<List<T>> findObjects(
       String name, int maxCount, Function<JsonFields, T> decoder) {
+    return findArray(
+        name, maxCount, (element, elementPath) -> decodeObject(element, elementPath, decoder));
+  }
+
+  /** As {@link #findObjects}, for an array of strings. */
+  public Optional<List<String>> findStrings(String name, int maxCount) {
+    return findArray(
+        name,
+        maxCount,
+        (element, elementPath) -> {
+          if (!element.isTextual()) {
+            throw Json.toProblem(elementPath, "must be a string");
+          }
+          return element.textValue();
+        });
+  }
+
+  private <T> Optional<List<T>> findArray(
+      String name, int maxCount, BiFunction<JsonNode, String, T> decoder) {
     String arrayPath = Json.joinPath(path, name);
     return findNode(name, JsonNode::isArray, "must be an array")
         .map(array -> {
@@ -117,7 +137,7 @@ public final class JsonFields {
           }
           List<T> values = new ArrayList<>(array.size());
           for (JsonNode element : array) {
-            values.add(decodeObject(element, arrayPath + "[" + values.size() + "]", decoder));
+            values.add(decoder.apply(element, arrayPath + "[" + values.size() + "]"));
           }
           return values;
         });
