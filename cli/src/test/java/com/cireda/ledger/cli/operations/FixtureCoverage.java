@@ -24,6 +24,7 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.MemberEvent;
 import com.cireda.ledger.core.model.PatientPair;
 import com.cireda.ledger.core.model.PatientReply;
+import com.cireda.ledger.core.model.QuarantineIds;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.RecentAccesses;
 import com.cireda.ledger.core.model.RecommendationVersion;
@@ -249,6 +250,7 @@ final class FixtureCoverage {
       case CREDENTIALS -> parseHistory(Credential.parser(), value);
       case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
       case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
+      case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
       case LINKS, ARCHIVED_HISTORIES -> parseMessage(History.parser(), value);
       case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, NOTICE_TIMES, RULE_BUNDLES ->
           List.of();
