@@ -10,6 +10,9 @@ import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -96,6 +99,7 @@ public final class SourcePatients {
     var changed = new TreeMap<String, List<Identifier>>();
     // A split lists the patients that it moves, whose holder is about to change.
     var separatedIds = new HashSet<String>();
+    Multiset<String> removedOmittedIds = HashMultiset.create();
     Function<String, List<Identifier>> editHolders =
         strongId ->
             changed.computeIfAbsent(
@@ -111,8 +115,11 @@ public final class SourcePatients {
       List<String> after = patient.getStrongIdsList();
       before.stream()
           .filter(id -> !after.contains(id))
-          .map(editHolders)
-          .forEach(holders -> holders.remove(identifier));
+          .forEach(id -> {
+            if (!editHolders.apply(id).remove(identifier)) {
+              removedOmittedIds.add(id);
+            }
+          });
       after.stream()
           .filter(id -> !before.contains(id))
           .map(editHolders)
@@ -133,13 +140,21 @@ public final class SourcePatients {
       }
       writer.put(Table.SOURCE_PATIENTS, patientKey, written.build().toByteArray());
     }
-    changed.values().removeIf(holders -> holders.size() > MAX_HOLDER_COUNT);
+    changed.values().removeIf(holders -> engineVersion < 4 && holders.size() > MAX_HOLDER_COUNT);
     changed.forEach((strongId, holders) -> {
       byte[] key = Keys.encode(strongId);
+      StrongIdHolders stored = engineVersion < 4 ? null : strongIds.get(key, systemTime);
+      int omittedCount =
+          Math.max(
+                  0,
+                  (stored == null ? 0 : stored.getOmittedCount())
+                      - removedOmittedIds.count(strongId))
+              + Math.max(0, holders.size() - MAX_HOLDER_COUNT);
       ByteString value =
           StrongIdHolders.newBuilder()
               .setStrongId(strongId)
-              .addAllIdentifiers(holders)
+              .addAllIdentifiers(Iterables.limit(holders, MAX_HOLDER_COUNT))
+              .setOmittedCount(omittedCount)
               .build()
               .toByteString();
       strongIds.put(writer, key, systemTime, value);

@@ -27,6 +27,11 @@ public record PatientStatement(
     List<String> strongIds,
     boolean isLocalTime,
     long version) {
+  /** A placeholder states nothing. */
+  public PatientStatement {
+    demographics = Placeholders.removePlaceholders(demographics);
+  }
+
   /** Creates a statement that only {@code statedAt} orders. */
   public PatientStatement(
       List<Id> identifiers,

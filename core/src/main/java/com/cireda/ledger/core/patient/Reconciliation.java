@@ -85,12 +85,13 @@ public final class Reconciliation {
 
   /** Returns the fields in which the statement describes another person, if it does. */
   public Optional<String> findContradiction() {
-    var match = DemographicMatch.of(stated, member.build());
+    Demographics person = Placeholders.removePlaceholders(member.build());
+    var match = DemographicMatch.of(stated, person);
     boolean corrects =
         statement.purpose() == Purpose.UPDATE
             && match.isSingleError()
             && (match.name() == Agreement.UNKNOWN
-                || DemographicMatch.hasEqualNames(stated, member.build())
+                || DemographicMatch.hasEqualNames(stated, person)
                 || DemographicMatch.hasEqualNames(stated, known.getCurrent()))
             && (FIELDS.stream().anyMatch(field -> field.isStated(known.getCurrent()))
                 || (match.name() == Agreement.SAME && mayCorrectAsFirst()));
@@ -98,10 +99,27 @@ public final class Reconciliation {
     boolean isContradiction =
         match.isContradiction()
             || (statement.purpose() != Purpose.UPDATE
-                && DemographicMatch.hasUnrelatedNames(stated, member.build()));
+                && DemographicMatch.hasUnrelatedNames(stated, person));
     return !isContradiction || corrects || confirmed || isAccepted(stated)
         ? Optional.empty()
         : Optional.of(match.describeDifferences());
+  }
+
+  /** Returns an error if the statement would replace a known value by a possible placeholder. */
+  public Optional<String> findPlaceholderError() {
+    Demographics person = Placeholders.removePlaceholders(member.build());
+    boolean replacesValue =
+        statement.purpose() == Purpose.UPDATE
+            && FIELDS.stream()
+                .anyMatch(field ->
+                    Placeholders.mayBePlaceholder(field, stated)
+                        && field.isStated(person)
+                        && field.compareValues(stated, person) != Agreement.SAME
+                        && !field.hasEqualValues(stated, known.getCurrent())
+                        && times.isLatest(FIELDS.indexOf(field)));
+    return replacesValue
+        ? Optional.of("the new name or birth date may be a placeholder")
+        : Optional.empty();
   }
 
   /** Returns why the statement would be ignored although it may be the source's latest. */
@@ -194,7 +212,7 @@ public final class Reconciliation {
                 : !field.hasEqualValues(stated, known.getCurrent()));
     boolean corrects =
         changed && streamEarlierImports().noneMatch(stored -> field.hasEqualValues(stated, stored));
-    if (corrects || !field.isStated(member)) {
+    if (corrects || !field.isStated(Placeholders.removePlaceholders(member.build()))) {
       field.refineValue(member, field.getValue(stated));
     }
     if (changed || isFirst) {

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.service.identity;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.patient.LifeDates;
+import com.cireda.ledger.core.patient.Placeholders;
 import com.cireda.ledger.core.service.LedgerException;
 import java.util.Collection;
 import java.util.List;
@@ -10,7 +11,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a request states about a member. An absent or empty demographic keeps its stored value.
+ * What a request states about a member. An absent, empty or placeholder demographic keeps its
+ * stored value.
  *
  * @param complete whether the name, birth date and sex are present, as a new member needs
  * @param alive whether the request removes a recorded death
@@ -50,7 +52,8 @@ public record MemberPatch(Member member, boolean complete, boolean alive, boolea
       return member.getDemographics();
     }
     Demographics.Builder merged =
-        existing.getDemographics().toBuilder().mergeFrom(member.getDemographics());
+        existing.getDemographics().toBuilder()
+            .mergeFrom(Placeholders.removePlaceholders(member.getDemographics()));
     return (alive ? merged.clearDeceasedAt() : merged).build();
   }
 }

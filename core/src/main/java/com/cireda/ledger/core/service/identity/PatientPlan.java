@@ -305,14 +305,15 @@ final class PatientPlan {
     }
     Optional<String> orderError =
         reconciliation.findOrderError(snapshot.asOf()).or(order::findOrderError);
-    if (orderError.isPresent() && !options.confirm()) {
+    Optional<String> ambiguity = orderError.or(reconciliation::findPlaceholderError);
+    if (ambiguity.isPresent() && !options.confirm()) {
       return new PatientOutcome(
           patientId,
           Status.CONTRADICTED,
           "patient '"
               + patientId
               + "': "
-              + orderError.get()
+              + ambiguity.get()
               + "; a steward must confirm the statement or resolve the item");
     }
     if (orderError.isPresent()) {

@@ -48,8 +48,12 @@ public final class PatientService {
   /** The result of a write. */
   public record Committed<T>(long systemTime, T value) {}
 
-  /** Members whose patients have the same identifier of {@code type}. */
-  public record Duplicates(String type, List<Member> members) {}
+  /**
+   * Members whose patients have the same identifier of {@code type}.
+   *
+   * @param omittedCount the further patients with it, whose members may be missing
+   */
+  public record Duplicates(String type, List<Member> members, int omittedCount) {}
 
   /** A source's deletion of a record, which it stated at {@code occurredAt}. */
   public record Deletion(String recordId, long revision, long occurredAt) {}
@@ -227,7 +231,8 @@ public final class PatientService {
             .map(holders ->
                 new Duplicates(
                     PatientStatement.getStrongIdType(holders.getStrongId()),
-                    listMembers(snapshot, holders)))
+                    listMembers(snapshot, holders),
+                    holders.getOmittedCount()))
             .toList(),
         Page.ofIds(snapshot.asOf(), shared, page.limit(), StrongIdHolders::getStrongId)
             .nextCursor());

@@ -159,6 +159,9 @@ public final class PatientRoutes {
         (json, duplicates) -> {
           json.put("sharedIdentifier", duplicates.type());
           json.putObjects("members", duplicates.members(), MemberJson::writeMember);
+          if (duplicates.omittedCount() > 0) {
+            json.put("omittedCount", duplicates.omittedCount());
+          }
         });
   }
 

@@ -1,0 +1,63 @@
+package com.cireda.ledger.core.patient;
+
+import com.cireda.ledger.core.model.Demographics;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Recognizes the demographics that systems write in place of unknown ones. */
+public final class Placeholders {
+  /** The epochs and extremes of common date types, and the start of any year up to 1901. */
+  private static final Pattern BIRTH_DATE =
+      Pattern.compile(
+          "(000[01]|1[78]\\d\\d|190[01])(-01){0,2}|1840-12-31|1858-11-17|1899-12-3[01]|9999.*");
+
+  private static final String UNKNOWN_WORD =
+      "unknown|unk|unkn|unidentified|unnamed|noname|anonymous|tbd|n/a";
+  private static final Pattern NAME_WORD =
+      Pattern.compile("(?i)(?<![^\\s,])(" + UNKNOWN_WORD + ")(?![^\\s,])[\\s,]*");
+
+  /** These further words are placeholders only if the name has no other. */
+  private static final Pattern NAME =
+      Pattern.compile(
+          "(?i)(("
+              + UNKNOWN_WORD
+              + "|fnu|lnu|patient|name|first|last|firstname|lastname|male|female|null|none|no|not|known|given|provided|available|x+)\\b|[\\s\\p{Punct}])++");
+
+  private static final Pattern SEX =
+      Pattern.compile(
+          "(?i)u|un|unk|(asked.)?(but.)?unknown|asku|ni|n/?a|null|none|unspecified|undisclosed|declined|not.(known|specified|stated|recorded)|[09]|\\p{Punct}+");
+
+  private static final Pattern POSSIBLE_NAME =
+      Pattern.compile(
+          "(?i)(john|jane) doe|doe,? (john|jane)|test (test|patient)|.*\\b(trauma|baby ?(boy|girl))\\b.*");
+  private static final Set<String> UNIX_EPOCH_DATES = Set.of("1969-12-31", "1970-01-01");
+
+  private Placeholders() {}
+
+  /** Returns {@code stated} without the values, and the words of a name, that describe nobody. */
+  public static Demographics removePlaceholders(Demographics stated) {
+    Demographics.Builder known = stated.toBuilder();
+    Matcher unknownWords = NAME_WORD.matcher(stated.getName());
+    if (NAME.matcher(stated.getName()).matches()) {
+      known.clearName();
+    } else if (unknownWords.find()) {
+      String remainder = unknownWords.replaceAll("").strip();
+      // One remaining word must not replace a whole name.
+      known.setName(remainder.contains(" ") ? remainder : "");
+    }
+    if (BIRTH_DATE.matcher(stated.getBirthDate()).matches()) {
+      known.clearBirthDate();
+    }
+    return (SEX.matcher(stated.getSex()).matches() ? known.clearSex() : known).build();
+  }
+
+  /** Returns whether {@code field} has a usual placeholder that real people have too. */
+  static boolean mayBePlaceholder(DemographicField field, Demographics stated) {
+    return switch (field) {
+      case NAME -> POSSIBLE_NAME.matcher(stated.getName()).matches();
+      case BIRTH_DATE -> UNIX_EPOCH_DATES.contains(stated.getBirthDate());
+      case SEX -> false;
+    };
+  }
+}
