@@ -1,5 +1,7 @@
 package com.cireda.ledger.core.patient;
 
+import com.cireda.ledger.core.model.PatientPair;
+
 /**
  * A source's statement about two of its patient ids. {@code occurredAt} orders those about one
  * pair.
@@ -25,6 +27,14 @@ public record IdentityEvent(
     MERGE,
     RENAME,
     LINK,
-    UNLINK
+    UNLINK;
+
+    public PatientPair.Kind toPairKind() {
+      return switch (this) {
+        case LINK -> PatientPair.Kind.LINK;
+        case UNLINK -> PatientPair.Kind.UNLINK;
+        case MERGE, RENAME -> PatientPair.Kind.MERGE;
+      };
+    }
   }
 }

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 import static com.cireda.ledger.core.simulation.IdentityLedger.HOUR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
@@ -10,10 +11,10 @@ import com.cireda.ledger.core.model.Member;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.patient.IdentityEvent;
 import com.cireda.ledger.core.rules.FactNotation;
+import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.storage.Keys;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -30,9 +31,15 @@ class UnlinkAfterUpgradeTest {
 
   /** Release 0.1.0 read a UTC message of a source in Chicago as six hours later. */
   @Test
-  @KnownIssue("O2")
-  void unlinkFollowsALinkThatWasReadInAnotherZone() throws IOException {
-    assertThat(applyUnlink(LINK_TIME + 6 * HOUR)).isTrue();
+  void unlinkThatMayFollowALinkInAnotherZoneGoesToASteward() {
+    assertThatThrownBy(() -> applyUnlink(LINK_TIME + 6 * HOUR))
+        .isInstanceOf(LedgerException.class)
+        .hasMessageContaining("a steward must decide");
+  }
+
+  @Test
+  void unlinkThatPrecedesTheLinkInEveryZoneIsIgnored() throws IOException {
+    assertThat(applyUnlink(LINK_TIME + 16 * HOUR)).isFalse();
   }
 
   /** Returns whether the unlink changed the ledger. */

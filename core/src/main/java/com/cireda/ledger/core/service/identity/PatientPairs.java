@@ -9,14 +9,13 @@ import com.cireda.ledger.core.service.LedgerException.Code;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.service.legacy.FirstReleaseEvents;
+import com.cireda.ledger.core.service.legacy.UnrecordedPairs;
 import com.cireda.ledger.core.storage.Keys;
 import java.time.ZoneId;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +23,9 @@ import org.jspecify.annotations.Nullable;
 /** Orders a source's identity events about each pair of its patient ids. */
 record PatientPairs(Snapshot snapshot, String sourceId) {
   private static final int MAX_TIED_EVENT_COUNT = 64;
-  private static final Pattern CHANGE_SUFFIX =
-      Pattern.compile("(\\d{12})-(LINK|UNLINK|MERGE|RENAME)");
 
   /** Covers a sender with the wrong time zone. */
   static final long MAX_FUTURE_MICROS = TimeUnit.DAYS.toMicros(1);
-
-  private static final long MAX_OFFSET_MICROS = TimeUnit.HOURS.toMicros(14);
-  private static final long OFFSET_STEP_MICROS = TimeUnit.MINUTES.toMicros(30);
 
   /**
    * The pair after an event.
@@ -44,7 +38,9 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     String ids = Stream.of(patientId, otherPatientId).sorted().collect(Collectors.joining("\n"));
     String pairId = Keys.computeDigest(sourceId + "\n" + ids);
     PatientPair stored = getDirectory().getPatientPair(pairId, snapshot.asOf());
-    return stored == null ? inferPair(pairId) : stored;
+    return stored == null
+        ? UnrecordedPairs.inferPair(snapshot, pairId, formatChangePrefix(pairId))
+        : stored;
   }
 
   /** Returns the change by which a link joined the pair, unless the source has merged it since. */
@@ -121,15 +117,33 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     }
   }
 
+  /** Refuses a new event that reverses one whose time release 0.1.0 may have read too late. */
+  private void requireOutdatedInAnyZone(PatientPair pair, IdentityEvent event, long time) {
+    FirstReleaseEvents stored = readFirstReleaseEvents(pair);
+    if (isJoined(pair) == (event.kind() == IdentityEvent.Kind.UNLINK)
+        && stored.mayFollowEvent(event.kind(), time, pair.getOccurredAt())) {
+      throw createRefusal(
+          "release 0.1.0 may have read the opposite event in another time zone, so this one may be the later");
+    }
+  }
+
+  private FirstReleaseEvents readFirstReleaseEvents(PatientPair pair) {
+    return new FirstReleaseEvents(snapshot, formatChangePrefix(pair.getPairId()));
+  }
+
   Update addEvent(IdentityEvent event) {
     PatientPair pair = assignTimeZone(getPair(event.patientId(), event.otherPatientId()), event);
-    long time = alignWithFirstRelease(pair, event);
+    long time =
+        pair.getEventsCount() == 0
+            ? event.occurredAt()
+            : readFirstReleaseEvents(pair)
+                .alignTime(event.kind(), convertTime(pair, event.occurredAt()));
     if (pair.getIsTruncated() && truncateToSecond(time) == pair.getOccurredAt()) {
       time = pair.getOccurredAt();
     }
     var added =
         PatientPair.Event.newBuilder()
-            .setKind(toKind(event.kind()))
+            .setKind(event.kind().toPairKind())
             .setEventId(event.eventId())
             .build();
     boolean isMerge = added.getKind() == PatientPair.Kind.MERGE;
@@ -151,6 +165,7 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
     } else if (time < pair.getOccurredAt()) {
       requireOutdated(pair, time, isMerge);
       requireOutdatedAsInstant(pair, event, time);
+      requireOutdatedInAnyZone(pair, event, time);
       return new Update(updated.build(), false);
     } else if (!isMerge && isRepeat(pair, added)) {
       // A resend with a new id must still be known after the opposite event.
@@ -161,31 +176,6 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
       return new Update(isRecorded ? pair : updated.addEvents(added).build(), false);
     }
     return new Update(updated.addEvents(added).build(), true);
-  }
-
-  /**
-   * Release 0.1.0 read times in the source's zone instead of their message's. Returns the time
-   * under which it applied {@code event}, or else the event's own.
-   */
-  private long alignWithFirstRelease(PatientPair pair, IdentityEvent event) {
-    if (pair.getEventsCount() == 0) {
-      return event.occurredAt();
-    }
-    long occurredAt = convertTime(pair, event.occurredAt());
-    long upgradeTime = snapshot.catalog().getEnvironments().findEngineStartTime(2);
-    String prefix = formatChangePrefix(pair.getPairId());
-    long time = truncateToSecond(occurredAt);
-    return getDirectory()
-        .listChanges(prefix, "", Math.min(snapshot.asOf(), upgradeTime - 1), 64)
-        .stream()
-        .map(change -> CHANGE_SUFFIX.matcher(change.getChangeId().substring(prefix.length())))
-        .filter(suffix -> suffix.matches() && suffix.group(2).equals(event.kind().name()))
-        .map(suffix -> TimeUnit.SECONDS.toMicros(Long.parseLong(suffix.group(1))))
-        .filter(stored ->
-            Math.abs(stored - time) <= MAX_OFFSET_MICROS
-                && (stored - time) % OFFSET_STEP_MICROS == 0)
-        .min(Comparator.comparingLong(stored -> Math.abs(stored - time)))
-        .orElse(occurredAt);
   }
 
   /** Events of one time apply in their order of arrival, each kind once. */
@@ -228,45 +218,6 @@ record PatientPairs(Snapshot snapshot, String sourceId) {
   private static LedgerException createRefusal(String cause) {
     return new LedgerException(
         Code.IDENTIFIER_NOT_LINKED, cause + "; a steward must decide whether they are one person");
-  }
-
-  /** Releases before 0.3.0 recorded an event only in the id of the change that it caused. */
-  private PatientPair inferPair(String pairId) {
-    String prefix = formatChangePrefix(pairId);
-    var pair = PatientPair.newBuilder().setPairId(pairId);
-    List<IdentityChange> page = getDirectory().listChanges(prefix, "", snapshot.asOf(), 64);
-    while (!page.isEmpty()) {
-      for (IdentityChange change : page) {
-        addChange(pair, change, prefix.length());
-      }
-      page = getDirectory().listChanges(prefix, page.getLast().getChangeId(), snapshot.asOf(), 64);
-    }
-    return pair.build();
-  }
-
-  private static void addChange(PatientPair.Builder pair, IdentityChange change, int prefixLength) {
-    Matcher suffix = CHANGE_SUFFIX.matcher(change.getChangeId().substring(prefixLength));
-    if (!suffix.matches()) {
-      return;
-    }
-    PatientPair.Kind kind = toKind(IdentityEvent.Kind.valueOf(suffix.group(2)));
-    long time = TimeUnit.SECONDS.toMicros(Long.parseLong(suffix.group(1)));
-    if (time != pair.getOccurredAt()) {
-      pair.clearEvents();
-    }
-    pair.setOccurredAt(time).setIsTruncated(true).addEventsBuilder().setKind(kind);
-    pair.setLinkChangeId(kind == PatientPair.Kind.LINK ? change.getChangeId() : "");
-    if (kind == PatientPair.Kind.MERGE) {
-      pair.setMergedAt(time);
-    }
-  }
-
-  private static PatientPair.Kind toKind(IdentityEvent.Kind kind) {
-    return switch (kind) {
-      case LINK -> PatientPair.Kind.LINK;
-      case UNLINK -> PatientPair.Kind.UNLINK;
-      case MERGE, RENAME -> PatientPair.Kind.MERGE;
-    };
   }
 
   private static long truncateToSecond(long micros) {
