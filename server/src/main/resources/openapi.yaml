@@ -696,7 +696,7 @@ paths:
   /v1/identity/splits:
     post:
       operationId: splitMember
-      summary: Move identifiers to a new, existing or merged-away member
+      summary: Move identifiers to a new or existing member, or to one that is merged into this one
       security: [token: [admin, steward]]
       parameters:
         - $ref: "#/components/parameters/idempotencyKey"
@@ -1558,6 +1558,7 @@ components:
             properties:
               sharedIdentifier: {enum: [medicareNumber, socialSecurityNumber]}
               members: {type: array, items: {$ref: "#/components/schemas/Member"}}
+              omittedCount: {type: integer, description: "Present if over 48 patients have the number: how many are not covered by members."}
     SourceReply:
       type: object
       allOf: [{$ref: "#/components/schemas/Read"}, {$ref: "#/components/schemas/Source"}]
@@ -2282,6 +2283,7 @@ components:
         intoMemberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
         member: {$ref: "#/components/schemas/Demographics", description: "For a new target, defaults to the merged member that brought the identifiers, or else to a copy. An existing target must match, or the reply is 409 memberExists."}
+        previewAsOf: {$ref: "#/components/schemas/SystemTime", description: "The asOf of the preview. 409 previewOutdated if a member has new facts, actions, identifiers or demographics since."}
     IdentityChange:
       type: object
       allOf: [{$ref: "#/components/schemas/MergeRequest"}]

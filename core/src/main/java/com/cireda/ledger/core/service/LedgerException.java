@@ -27,6 +27,7 @@ public final class LedgerException extends RuntimeException {
     ALREADY_RESOLVED(409),
     RULES_CHANGED(409),
     REVIEW_CHANGED(409),
+    PREVIEW_OUTDATED(409),
     SOURCE_KIND_FIXED(409),
     SEQUENCE_GAP(409),
     SEQUENCE_REUSED(409),

@@ -3,6 +3,7 @@ package com.cireda.ledger.core.simulation;
 import static com.cireda.ledger.core.service.Principal.ROOT;
 
 import com.cireda.ledger.core.model.Demographics;
+import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Identifier;
 import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.model.Member;
@@ -17,6 +18,7 @@ import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.MemberPatch;
 import com.cireda.ledger.core.service.identity.PatientService;
+import com.cireda.ledger.core.service.ingestion.IngestionService;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -122,6 +124,18 @@ final class IdentityLedger {
             sourceId,
             List.of(statement),
             new PatientService.Options(false, false));
+  }
+
+  void sendRows(Fact... rows) {
+    String sourceId = rows[0].getSourceId();
+    ledger
+        .getIngestion()
+        .ingestBatch(
+            sources.get(sourceId),
+            sourceId,
+            _ ->
+                new IngestionService.Batch(
+                    sourceId, List.of(rows), OptionalLong.empty(), List.of(), List.of()));
   }
 
   void mergeMember(String fromId, String intoId) {

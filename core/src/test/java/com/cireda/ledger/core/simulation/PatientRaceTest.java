@@ -134,14 +134,14 @@ class PatientRaceTest {
   }
 
   @Test
-  void splitCountsTheVisitsOfATargetThatIsMergedElsewhere() {
+  void splitCountsTheVisitsOfAMemberThatIsMergedIntoTheTarget() {
     List.of("b", "c", "d").forEach(memberId -> ledger.putMember(memberId, MARY));
     tryPutVisits(ledger.ledger, "first", 6000);
     tryPutVisits(ledger.ledger, "c", "second", 6000);
     ledger.mergeMember("a", "b");
     ledger.mergeMember("c", "d");
 
-    assertThatThrownBy(() -> ledger.splitMember("b", IdentityLedger.listIdentifiers("a"), "c"))
+    assertThatThrownBy(() -> ledger.splitMember("b", IdentityLedger.listIdentifiers("a"), "d"))
         .hasMessageContaining("visits");
   }
 

@@ -134,7 +134,9 @@ final class ReferenceModel {
       codes.add(Code.UNKNOWN_MEMBER);
     }
     if ((from != null && !from.mergedInto.isEmpty())
-        || (isMerge && into != null && !into.mergedInto.isEmpty())) {
+        || (into != null
+            && !into.mergedInto.isEmpty()
+            && (isMerge || listMergeChain(into).getLast() != from))) {
       codes.add(Code.MEMBER_MERGED);
     }
     if (from != null && !from.identifiers.containsAll(request.getIdentifiersList())) {
@@ -174,7 +176,7 @@ final class ReferenceModel {
       List<MemberModel> mergeChain = listMergeChain(member);
       MemberModel root = mergeChain.getLast();
       var citable = new ArrayList<>(moved);
-      if (!isMerge && (root == from || (root != into && mergeChain.contains(into)))) {
+      if (!isMerge && root == from) {
         MemberModel side = findSide(member, into, moved);
         if (member != root && side != findSide(mergeChain.get(1), into, moved)) {
           parentIds.put(member, side.memberId);
@@ -267,7 +269,10 @@ final class ReferenceModel {
       return member;
     }
     MemberModel root = listMergeChain(member).getLast();
-    Set<Identifier> own = ownIdentifiers.get(member);
+    Set<Identifier> own =
+        ownIdentifiers.get(member).isEmpty() && !listMergeChain(into).contains(member)
+            ? broughtIdentifiers.get(member)
+            : ownIdentifiers.get(member);
     boolean hasMoved =
         own.stream().anyMatch(id -> moved.contains(id) || into.identifiers.contains(id));
     boolean hasKept =

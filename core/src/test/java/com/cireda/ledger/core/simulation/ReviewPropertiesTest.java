@@ -103,7 +103,7 @@ class ReviewPropertiesTest {
         "m", "e lab loinc:33914-3 2 value=24.%d1 revision=%d".formatted(revision, revision));
   }
 
-  /** Merges their member into another, or splits them to a member that is merged away. */
+  /** Merges their member into another, or splits them to a merged member or its survivor. */
   private void moveCitedFacts(Random random, String changeId) {
     var members = new ArrayList<Member>();
     MEMBER_IDS.forEach(memberId -> members.add(scenario.readAdvice(memberId).member()));
@@ -114,11 +114,16 @@ class ReviewPropertiesTest {
             .findAny()
             .orElseThrow();
     members.remove(holder);
+    Member survivor = members.getFirst();
+    while (!survivor.getMergedInto().isEmpty()) {
+      survivor = scenario.readAdvice(survivor.getMergedInto()).member();
+    }
     var change =
         IdentityChange.newBuilder()
             .setChangeId(changeId)
             .setFromMemberId(holder.getMemberId())
-            .setIntoMemberId(members.getFirst().getMemberId());
+            .setIntoMemberId(
+                (survivor.equals(holder) ? members.getFirst() : survivor).getMemberId());
     if (!members.getFirst().getMergedInto().isEmpty()) {
       change.setKind(IdentityChange.Kind.SPLIT).addIdentifiers(CITED_IDENTIFIER);
     }

@@ -1,6 +1,5 @@
 package com.cireda.ledger.core.service.identity;
 
-import com.cireda.ledger.core.freshness.Environment;
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.Demographics;
 import com.cireda.ledger.core.model.Identifier;
@@ -169,12 +168,6 @@ public record IdentityPlan(
       Member member = placement.member();
       Collections.addAll(
           memberIds, member.getMemberId(), member.getMergedInto(), placement.parentId());
-      proposal.claimShared(
-          ClaimKeys.hashMember(
-              snapshot
-                  .catalog()
-                  .getDirectory()
-                  .resolveMerges(member.getMemberId(), snapshot.asOf())));
     }
     memberIds.removeAll(Set.of("", from.getMemberId(), into.getMemberId()));
     for (String memberId : memberIds) {
@@ -227,6 +220,10 @@ public record IdentityPlan(
       }
     }
     Member existing = snapshot.findMember(requested.getIntoMemberId());
+    int engineVersion = snapshot.getEnvironment().engineVersion();
+    if (engineVersion >= 4) {
+      requireRestorableTarget(snapshot, requested);
+    }
     if (existing != null && requested.hasDemographics()) {
       requireSamePerson(existing, requested.getDemographics());
     }
@@ -235,10 +232,10 @@ public record IdentityPlan(
       throw new LedgerException(Code.INVALID_REQUEST, "member." + dateError.get());
     }
     List<Placement> placements =
-        Separations.listAll(snapshot, requested, Environment.ENGINE_VERSION);
+        Separations.listAll(snapshot, requested, Math.max(3, engineVersion));
     var demographics = new SplitDemographics(snapshot, requested, kept, placements);
     // A preview as of an earlier engine version keeps its answer.
-    if (existing != null && snapshot.getEnvironment().engineVersion() >= 3) {
+    if (existing != null && engineVersion >= 3) {
       requireSameDeath(existing, demographics.getTarget(), requested.getDemographics());
     }
     Member into =
@@ -262,6 +259,20 @@ public record IdentityPlan(
                 .addAllIdentifiers(requested.getIdentifiersList())),
         placements,
         demographics.listPatients());
+  }
+
+  /**
+   * Restoring a member that is merged into a third one would hide the moved facts from that one.
+   */
+  private static void requireRestorableTarget(Snapshot snapshot, IdentityChange split) {
+    String targetId = split.getIntoMemberId();
+    String survivorId = snapshot.catalog().getDirectory().resolveMerges(targetId, snapshot.asOf());
+    if (!survivorId.equals(targetId) && !survivorId.equals(split.getFromMemberId())) {
+      throw new LedgerException(
+          Code.MEMBER_MERGED,
+          "intoMemberId '%1$s' is merged into '%2$s'; split into '%2$s', or first split '%1$s' from it"
+              .formatted(targetId, survivorId));
+    }
   }
 
   /** A mistyped target id must not move the facts to a stranger. */

@@ -43,11 +43,19 @@ public final class IdentityService {
     this.disputes = disputes;
   }
 
+  public long commitChange(Principal user, IdentityChange requested) {
+    return commitChange(user, requested, OptionalLong.empty());
+  }
+
   /**
    * Applies a merge or split once, and returns its system time, also on a resend. A split's
    * disputes take earlier entries, so it never applies without them.
    */
-  public long commitChange(Principal user, IdentityChange requested) {
+  public long commitChange(Principal user, IdentityChange requested, OptionalLong previewAsOf) {
+    if (previewAsOf.isPresent()) {
+      // The check must see every acknowledged write, which the local snapshot may lack.
+      var _ = transactions.beginRead(user, OptionalLong.empty());
+    }
     var original = new AtomicLong();
     var isPreliminary = new AtomicBoolean();
     Function<Snapshot, Proposal> planner =
@@ -58,6 +66,7 @@ public final class IdentityService {
           if (saved == null) {
             var attributed = requested.toBuilder().setUserId(user.formatActor()).build();
             IdentityPlan plan = IdentityPlan.of(snapshot, attributed);
+            previewAsOf.ifPresent(time -> PreviewCheck.requireUnchanged(plan, time));
             // It checks the limits, which must refuse a change before its first item.
             Proposal change = plan.createProposal();
             Optional<Proposal> items = disputes.planDisputes(plan);

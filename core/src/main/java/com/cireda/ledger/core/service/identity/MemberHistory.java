@@ -312,7 +312,7 @@ record MemberHistory(Snapshot snapshot, String memberId) implements Reconciliati
             .map(member -> new MemberHistory(snapshot, member.getMemberId()));
   }
 
-  private MemberVersion findLastUnmerged() {
+  MemberVersion findLastUnmerged() {
     return streamVersions()
         .filter(version -> version.member().getMergedInto().isEmpty())
         .findFirst()

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Separation;
 import com.cireda.ledger.core.service.Snapshot;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -42,14 +43,14 @@ final class Separations {
   private final Snapshot before;
   private final IdentityChange change;
   private final Set<Identifier> moved;
-  private final boolean followsIdentifiers;
+  private final int engineVersion;
   private final List<Placement> placements = new ArrayList<>();
 
   private Separations(Snapshot before, IdentityChange change, int engineVersion) {
     this.before = before;
     this.change = change;
     moved = new LinkedHashSet<>(change.getIdentifiersList());
-    followsIdentifiers = engineVersion >= 3;
+    this.engineVersion = engineVersion;
   }
 
   /**
@@ -67,7 +68,8 @@ final class Separations {
         from, Iterables.skip(directory.iterateMergeTree(from, before.asOf()), 1));
     String targetId = change.getIntoMemberId();
     String survivorId = directory.resolveMerges(targetId, before.asOf());
-    if (separations.followsIdentifiers
+    // Later versions refuse such a target.
+    if (engineVersion == 3
         && !survivorId.equals(targetId)
         && !survivorId.equals(from.getMemberId())) {
       separations.addMembers(
@@ -112,16 +114,33 @@ final class Separations {
 
   /** A member stays with its parent unless only the other side has any of its identifiers. */
   private String findSurvivor(Member member, String parentSurvivorId, String rootId) {
-    if (!followsIdentifiers) {
+    if (engineVersion < 3) {
       return parentSurvivorId;
     }
     Set<String> holders =
-        new MemberHistory(before, member.getMemberId())
-            .findOwnIdentifiers().stream().map(this::getNextHolder).collect(Collectors.toSet());
+        findDecidingIdentifiers(member).stream()
+            .map(this::getNextHolder)
+            .collect(Collectors.toSet());
     return Stream.of(parentSurvivorId, change.getIntoMemberId(), rootId)
         .filter(holders::contains)
         .findFirst()
         .orElse(parentSurvivorId);
+  }
+
+  /**
+   * A member without identifiers of its own is the person that was merged into it, unless the split
+   * undoes that merge.
+   */
+  private Collection<Identifier> findDecidingIdentifiers(Member member) {
+    var history = new MemberHistory(before, member.getMemberId());
+    Set<Identifier> own = history.findOwnIdentifiers();
+    return engineVersion < 4
+            || !own.isEmpty()
+            || Iterables.any(
+                before.catalog().getDirectory().iterateMergeTree(member, before.asOf()),
+                merged -> merged.getMemberId().equals(change.getIntoMemberId()))
+        ? own
+        : history.findLastUnmerged().member().getIdentifiersList();
   }
 
   private String getNextHolder(Identifier identifier) {

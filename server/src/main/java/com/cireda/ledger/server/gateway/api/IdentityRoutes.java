@@ -1,7 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
 import com.cireda.ledger.core.model.Identifier;
-import com.cireda.ledger.core.model.IdentityChange;
 import com.cireda.ledger.core.service.api.Ledger;
 import com.cireda.ledger.core.service.identity.IdentityService;
 import com.cireda.ledger.server.gateway.admission.Priority;
@@ -46,12 +45,14 @@ public final class IdentityRoutes {
         Route.get("/v1/identity/changes/{changeId}/trace", Access.ANY_USER, this::getTrace));
   }
 
-  private Reply commitChange(Request request, Function<JsonFields, IdentityChange> decoder) {
+  private Reply commitChange(
+      Request request, Function<JsonFields, IdentityJson.ChangeRequest> decoder) {
+    IdentityJson.ChangeRequest body = request.decodeBody(decoder);
     return Replies.ofCommit(
         ledger
             .getRepeatableServices(request.computeRequestId())
             .identity()
-            .commitChange(request.getCaller(), request.decodeBody(decoder)));
+            .commitChange(request.getCaller(), body.change(), body.previewAsOf()));
   }
 
   private Reply previewSplit(Request request) {
@@ -59,7 +60,7 @@ public final class IdentityRoutes {
         request,
         identity.previewChange(
             request.getCaller(),
-            request.decodeBody(IdentityJson::readSplit),
+            request.decodeBody(IdentityJson::readSplit).change(),
             Queries.getLargePage(request)),
         IdentityJson::writePreview);
   }

@@ -7,24 +7,36 @@ import com.cireda.ledger.core.view.Trace;
 import com.cireda.ledger.server.gateway.json.JsonFields;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
 import com.cireda.ledger.server.gateway.json.Texts;
+import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /** Reads merges and splits, and writes them with their traces. */
 public final class IdentityJson {
   private IdentityJson() {}
 
-  public static IdentityChange readMerge(JsonFields fields) {
-    return readChange(fields, IdentityChange.Kind.MERGE, "fromMemberId").build();
+  /** A merge or split, with the time since which its members must be unchanged. */
+  public record ChangeRequest(IdentityChange change, OptionalLong previewAsOf) {}
+
+  public static ChangeRequest readMerge(JsonFields fields) {
+    return new ChangeRequest(
+        readChange(fields, IdentityChange.Kind.MERGE, "fromMemberId").build(),
+        OptionalLong.empty());
   }
 
-  public static IdentityChange readSplit(JsonFields fields) {
+  public static ChangeRequest readSplit(JsonFields fields) {
     IdentityChange.Builder change =
         readChange(fields, IdentityChange.Kind.SPLIT, "memberId")
             .addAllIdentifiers(
                 fields.getObjects(
                     "identifiers", MemberJson.MAX_IDENTIFIER_COUNT, MemberJson::readIdentifier));
     fields.findObject("member", MemberJson::readDemographics).ifPresent(change::setDemographics);
-    return change.build();
+    return new ChangeRequest(
+        change.build(),
+        fields
+            .find("previewAsOf", Times::parseTime)
+            .map(OptionalLong::of)
+            .orElseGet(OptionalLong::empty));
   }
 
   public static void writeChange(JsonWriter json, IdentityChange change) throws IOException {

@@ -1,0 +1,80 @@
+package com.cireda.ledger.core.service.identity;
+
+import com.cireda.ledger.core.model.Member;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.service.LedgerException;
+import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.Transactions;
+import com.cireda.ledger.core.storage.Keys;
+import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.timeline.ChartRecords;
+import com.cireda.ledger.core.timeline.RecordHistory;
+import com.cireda.ledger.core.timeline.Timeline;
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+
+/** Refuses a split whose members have changed since the steward previewed it. */
+final class PreviewCheck {
+  private PreviewCheck() {}
+
+  static void requireUnchanged(IdentityPlan plan, long previewAsOf) {
+    Snapshot snapshot = plan.snapshot();
+    if (previewAsOf > snapshot.asOf()) {
+      throw new LedgerException(
+          LedgerException.Code.FUTURE_SYSTEM_TIME,
+          "previewAsOf "
+              + Transactions.formatTime(previewAsOf)
+              + " is after the system time "
+              + Transactions.formatTime(snapshot.asOf()));
+    }
+    var memberIds =
+        new LinkedHashSet<>(List.of(plan.from().getMemberId(), plan.into().getMemberId()));
+    plan.placements().forEach(placement -> memberIds.add(placement.member().getMemberId()));
+    for (String memberId : memberIds) {
+      Member member = snapshot.findMember(memberId);
+      if (!Objects.equals(member, snapshot.rewindTo(previewAsOf).findMember(memberId))) {
+        throw createRefusal(memberId, "other identifiers or demographics");
+      }
+      if (member != null
+          && member.getIdentifiersCount() > 0
+          && hasFactsSince(snapshot, memberId, previewAsOf)) {
+        throw createRefusal(memberId, "new facts");
+      }
+      if (hasActionsSince(snapshot, memberId, previewAsOf)) {
+        throw createRefusal(memberId, "new actions");
+      }
+    }
+  }
+
+  /** A redelivery is no new fact. */
+  private static boolean hasFactsSince(Snapshot snapshot, String memberId, long systemTime) {
+    return snapshot.readChart(
+        memberId,
+        chart ->
+            new ChartRecords(chart, snapshot.getEnvironment().engineVersion())
+                .iterateRecords(snapshot.asOf())
+                .transformAndConcat(RecordHistory::getRevisions)
+                .anyMatch(
+                    fact -> fact.getSystemTime() > systemTime && Timeline.isObservation(fact)));
+  }
+
+  private static boolean hasActionsSince(Snapshot snapshot, String memberId, long systemTime) {
+    return Iterables.any(
+        FlatEvent.parseRows(
+            snapshot.scanRows(
+                Table.EVENTS,
+                memberId,
+                Keys.encode(memberId, systemTime + 1),
+                Keys.encode(memberId, snapshot.asOf() + 1))),
+        MemberEvent::hasActions);
+  }
+
+  private static LedgerException createRefusal(String memberId, String change) {
+    return new LedgerException(
+        LedgerException.Code.PREVIEW_OUTDATED,
+        "member '" + memberId + "' has " + change + " since previewAsOf; preview the split again");
+  }
+}
