@@ -11,6 +11,7 @@
 
   <modules>
     <module>testing</module>
+    <module>records</module>
     <module>core</module>
     <module>io</module>
     <module>log</module>

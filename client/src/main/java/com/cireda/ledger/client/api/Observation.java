@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param formerReading what release 0.1.0 read from the same record, which this row replaces
  * @param inherits start if {@code validFrom} is an upper bound; content for a retraction that only
  *     ends the record at {@code validTo}
+ * @param sentPatientId the patient number in the source's message, if it is not {@code patientId}
  */
 public record Observation(
     String patientId,
@@ -51,7 +52,78 @@ public record Observation(
     @Nullable Order order,
     @Nullable String inherits,
     @Nullable EarlierReading earlierReading,
-    @Nullable Clock clock) {
+    @Nullable Clock clock,
+    @Nullable Event event,
+    @Nullable Delivery delivery,
+    @Nullable String sentPatientId) {
+  /** Creates a row without an event or a delivery. */
+  public Observation(
+      String patientId,
+      String recordId,
+      long revision,
+      @Nullable Long reissueRevision,
+      @Nullable String status,
+      @Nullable Boolean prefix,
+      @Nullable String groupPrefix,
+      @Nullable Namespace namespace,
+      @Nullable Tie tie,
+      @Nullable Long restatementRevision,
+      @Nullable String type,
+      @Nullable String system,
+      @Nullable String code,
+      @Nullable String display,
+      @Nullable List<Coding> otherCodings,
+      @Nullable Object value,
+      @Nullable String unit,
+      @Nullable String comparator,
+      @Nullable String validFrom,
+      @Nullable String validTo,
+      @Nullable Integer daysSupply,
+      @Nullable Boolean negated,
+      @Nullable List<String> qualifiers,
+      @Nullable Patient patient,
+      @Nullable Observation formerReading,
+      @Nullable Instance instance,
+      @Nullable Order order,
+      @Nullable String inherits,
+      @Nullable EarlierReading earlierReading,
+      @Nullable Clock clock) {
+    this(
+        patientId,
+        recordId,
+        revision,
+        reissueRevision,
+        status,
+        prefix,
+        groupPrefix,
+        namespace,
+        tie,
+        restatementRevision,
+        type,
+        system,
+        code,
+        display,
+        otherCodings,
+        value,
+        unit,
+        comparator,
+        validFrom,
+        validTo,
+        daysSupply,
+        negated,
+        qualifiers,
+        patient,
+        formerReading,
+        instance,
+        order,
+        inherits,
+        earlierReading,
+        clock,
+        null,
+        null,
+        null);
+  }
+
   /** Creates a row that its record id and revision identify and order. */
   public Observation(
       String patientId,
@@ -175,6 +247,25 @@ public record Observation(
    */
   public record EarlierReading(@Nullable String recordId, @Nullable Long revision) {}
 
+  /**
+   * What happened to a visit, an order or a list at the time of the row's {@code clock}.
+   *
+   * @param kind visit, order or list
+   * @param action start, change, end, reopen, cancel, snapshot, mention or clear
+   * @param listId for a list, the prefix that the record ids of its items share
+   * @param sender the facility that sent the row
+   * @param inheritsQualifiers whether a visit keeps the qualifiers of its earlier end
+   */
+  public record Event(
+      String kind,
+      String action,
+      @Nullable String listId,
+      @Nullable String sender,
+      @Nullable Boolean inheritsQualifiers) {}
+
+  /** The {@code offset} of a row's message in the file or connection {@code id}. */
+  public record Delivery(String id, long offset) {}
+
   /** The person whom the sender means. Null fields are not stated. */
   public record Patient(@Nullable String name, @Nullable String birthDate, @Nullable String sex) {}
 
@@ -224,11 +315,24 @@ public record Observation(
   /** Release 0.1.0 kept only the first coding of {@code former}. */
   public Observation withFormerReading(Observation former) {
     return createCopy(
-        otherCodings, former.createCopy(null, null, null, former.tie), earlierReading, tie);
+        otherCodings,
+        former.createCopy(null, null, null, former.tie, null, null),
+        earlierReading,
+        tie,
+        delivery,
+        sentPatientId);
   }
 
   public Observation withEarlierReading(EarlierReading reading) {
-    return createCopy(otherCodings, formerReading, reading, tie);
+    return createCopy(otherCodings, formerReading, reading, tie, delivery, sentPatientId);
+  }
+
+  public Observation withDelivery(Delivery delivery) {
+    return createCopy(otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
+  }
+
+  public Observation withSentPatientId(@Nullable String sentPatientId) {
+    return createCopy(otherCodings, formerReading, earlierReading, tie, delivery, sentPatientId);
   }
 
   /** Marks a tied row as one that arrives out of its order. */
@@ -239,14 +343,18 @@ public record Observation(
             otherCodings,
             formerReading,
             earlierReading,
-            new Tie(tie.from(), tie.to(), tie.rule(), tie.prefix(), quarantinedAt, replayedAt));
+            new Tie(tie.from(), tie.to(), tie.rule(), tie.prefix(), quarantinedAt, replayedAt),
+            delivery,
+            sentPatientId);
   }
 
   private Observation createCopy(
       @Nullable List<Coding> otherCodings,
       @Nullable Observation formerReading,
       @Nullable EarlierReading earlierReading,
-      @Nullable Tie tie) {
+      @Nullable Tie tie,
+      @Nullable Delivery delivery,
+      @Nullable String sentPatientId) {
     return new Observation(
         patientId,
         recordId,
@@ -277,7 +385,10 @@ public record Observation(
         order,
         inherits,
         earlierReading,
-        clock);
+        clock,
+        event,
+        delivery,
+        sentPatientId);
   }
 
   /** Sets the optional fields by name. */
@@ -310,6 +421,7 @@ public record Observation(
     private @Nullable Order order;
     private @Nullable String inherits;
     private @Nullable Clock clock;
+    private @Nullable Event event;
 
     private Builder(String patientId, String recordId, long revision) {
       this.patientId = patientId;
@@ -440,6 +552,11 @@ public record Observation(
       return this;
     }
 
+    public Builder event(@Nullable Event event) {
+      this.event = event;
+      return this;
+    }
+
     public Observation build() {
       return new Observation(
           patientId,
@@ -471,7 +588,10 @@ public record Observation(
           order,
           inherits,
           null,
-          clock);
+          clock,
+          event,
+          null,
+          null);
     }
   }
 }

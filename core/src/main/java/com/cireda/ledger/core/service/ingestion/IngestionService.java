@@ -22,6 +22,7 @@ import com.cireda.ledger.core.service.Registers;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.IdentityPlan;
+import com.cireda.ledger.core.service.records.ClaimDirectory;
 import com.cireda.ledger.core.service.records.CorrectedRecords;
 import com.cireda.ledger.core.service.records.EarlierClaims;
 import com.cireda.ledger.core.service.records.MergedClaims;
@@ -410,7 +411,7 @@ public final class IngestionService {
       List<Fact> facts =
           tracksRecords
               ? RecordDirectory.trackRecords(snapshot, rows, proposal)
-              : RecordDirectory.trackClaims(snapshot, rows, proposal);
+              : ClaimDirectory.trackClaims(snapshot, rows, proposal);
       DecidedDisputes.closeItems(snapshot, batch.sourceId(), facts, proposal);
       return snapshot.cluster().runBulkComputation(() -> addFacts(snapshot, facts, proposal));
     }

@@ -9,7 +9,6 @@ import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 
 /**
  * Tracks which patients each source record has named, so that a correction naming another patient
@@ -109,32 +108,6 @@ public final class RecordDirectory {
     facts = RevisionTies.breakTies(facts, entries, releases, proposal);
     facts = GroupVersions.alignRevisions(facts, entries);
     return RecordVersions.orderVersions(snapshot, facts, entries, releases, proposal);
-  }
-
-  /** A claim's key includes its patient, so only its ties and moves need the directory. */
-  public static List<Fact> trackClaims(Snapshot snapshot, List<Fact> rows, Proposal proposal) {
-
-    ImplausibleDates.checkRows(rows, snapshot.asOf(), proposal);
-    var entries = new RecordEntries(snapshot, rows.getFirst().getSourceId(), proposal);
-    var zones = new SourceZones(snapshot, rows.getFirst().getSourceId());
-    var releases = new EarlierReleases(snapshot, rows.getFirst().getSourceId(), zones);
-    var zoneChanges = new TimeZoneChanges(zones, entries, /* isClaimsSource= */ true);
-    List<Fact> facts = zoneChanges.compareWithStored(zoneChanges.alignRows(rows), proposal);
-    facts = RevisionTies.breakClaimTies(facts, entries, releases, proposal);
-    facts = GroupVersions.alignRevisions(facts, entries);
-    facts = RecordVersions.orderClaimVersions(snapshot, facts, entries, releases, proposal);
-    facts =
-        Stream.concat(
-                facts.stream(),
-                new MergedPatients(snapshot, entries).listClaimWithdrawals(facts).stream())
-            .toList();
-    List<Fact> withdrawals = ClaimMoves.listWithdrawals(facts, entries, releases, zones, proposal);
-    entries.proposeChanges();
-    return releases.replaceVariants(
-        facts,
-        Stream.concat(facts.stream().map(RecordDirectory::removeFiling), withdrawals.stream())
-            .toList(),
-        entries::readRecords);
   }
 
   static Fact removeFiling(Fact fact) {

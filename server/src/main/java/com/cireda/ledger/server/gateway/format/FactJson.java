@@ -96,6 +96,11 @@ public final class FactJson {
       case "instance" -> FilingJson.readInstance(reader, fact.getFilingBuilder(), zone);
       case "order" -> FilingJson.readOrder(reader, fact.getFilingBuilder(), zone);
       case "clock" -> FilingJson.readClock(reader, fact.getFilingBuilder(), zone);
+      case "event" -> FilingJson.readEvent(reader, fact.getFilingBuilder());
+      case "delivery" -> FilingJson.readDelivery(reader, fact.getFilingBuilder());
+      case "sentPatientId" ->
+          fact.getFilingBuilder()
+              .setSentPatientId(Texts.checkIdentifier(reader.getString(), MAX_RECORD_ID_BYTES));
       case "inherits" -> FilingJson.readInheritance(reader, fact.getFilingBuilder());
       case "earlierReading" -> FilingJson.readEarlierReading(reader, fact.getFilingBuilder());
       case "restatementRevision" ->

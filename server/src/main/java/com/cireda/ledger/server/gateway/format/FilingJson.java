@@ -4,6 +4,7 @@ import com.cireda.ledger.core.model.EarlierReading;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.Inheritance;
+import com.cireda.ledger.core.model.RecordEvent;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.VersionOrder;
@@ -35,6 +36,10 @@ final class FilingJson {
 
   private static final EnumNames<RevisionClock.Zone> CLOCK_ZONES =
       new EnumNames<>(EnumSet.range(RevisionClock.Zone.SOURCE, RevisionClock.Zone.OWN));
+  private static final EnumNames<RecordEvent.Kind> EVENT_KINDS =
+      new EnumNames<>(EnumSet.range(RecordEvent.Kind.VISIT, RecordEvent.Kind.LIST));
+  private static final EnumNames<RecordEvent.Action> EVENT_ACTIONS =
+      new EnumNames<>(EnumSet.range(RecordEvent.Action.START, RecordEvent.Action.CLEAR));
   private static final long MAX_CLOCK_SECOND =
       Instant.parse("9999-12-31T23:59:59Z").getEpochSecond();
 
@@ -121,6 +126,38 @@ final class FilingJson {
     reader.requireField(clock.getSecond() >= 0, "second");
   }
 
+  static void readEvent(JsonReader reader, Filing.Builder filing) throws IOException {
+    RecordEvent.Builder event = filing.getEventBuilder();
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      switch (field) {
+        case "kind" -> event.setKind(EVENT_KINDS.parse(reader.getString()));
+        case "action" -> event.setAction(EVENT_ACTIONS.parse(reader.getString()));
+        case "listId" -> event.setListId(readRecordId(reader));
+        case "sender" -> event.setSender(Texts.checkNote(reader.getString()));
+        case "inheritsQualifiers" -> event.setInheritsQualifiers(reader.getBoolean());
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(event.getKind() != RecordEvent.Kind.KIND_UNSPECIFIED, "kind");
+    reader.requireField(event.getAction() != RecordEvent.Action.ACTION_UNSPECIFIED, "action");
+  }
+
+  static void readDelivery(JsonReader reader, Filing.Builder filing) throws IOException {
+    boolean hasOffset = false;
+    reader.beginObject();
+    for (String field = reader.nextField(); field != null; field = reader.nextField()) {
+      hasOffset |= field.equals("offset");
+      switch (field) {
+        case "id" -> filing.getDeliveryBuilder().setId(readRecordId(reader));
+        case "offset" -> filing.getDeliveryBuilder().setOffset(reader.getLong(0, Long.MAX_VALUE));
+        default -> throw InvalidValueException.ofUnknownField();
+      }
+    }
+    reader.requireField(!filing.getDelivery().getId().isEmpty(), "id");
+    reader.requireField(hasOffset, "offset");
+  }
+
   static void readInheritance(JsonReader reader, Filing.Builder filing) throws IOException {
     filing.setInherits(INHERITANCES.parse(reader.getString()));
   }
@@ -151,6 +188,45 @@ final class FilingJson {
     if (filing.getInherits() == Inheritance.CONTENT
         && (fact.getStatus() != Fact.Status.RETRACTED || !fact.hasValidTo())) {
       reader.failField("inherits", "content requires status retracted and validTo");
+    }
+    if (filing.hasEvent()) {
+      checkEvent(reader, fact);
+    }
+  }
+
+  private static void checkEvent(JsonReader reader, Fact.Builder fact) throws IOException {
+    RecordEvent event = fact.getFiling().getEvent();
+    boolean isList = event.getKind() == RecordEvent.Kind.LIST;
+    if (!fact.getFiling().hasClock()) {
+      reader.failField("event", "requires clock");
+    }
+    if (isList == event.getListId().isEmpty()
+        || !fact.getRecordId().startsWith(event.getListId())) {
+      reader.failField(
+          "event", "kind list, and no other, requires a listId that is a prefix of recordId");
+    }
+    boolean isActionOfKind =
+        switch (event.getAction()) {
+          case END -> event.getKind() == RecordEvent.Kind.ORDER;
+          case REOPEN -> event.getKind() == RecordEvent.Kind.VISIT;
+          case SNAPSHOT, MENTION, CLEAR -> isList;
+          default -> true;
+        };
+    if (!isActionOfKind) {
+      reader.failField(
+          "event",
+          "action end requires kind order, reopen kind visit, and snapshot, mention and clear kind list");
+    }
+    boolean hasExpectedStatus =
+        switch (event.getAction()) {
+          case END -> fact.getStatus() == Fact.Status.RETRACTED && fact.hasValidTo();
+          case CANCEL, CLEAR -> fact.getStatus() == Fact.Status.RETRACTED;
+          default -> fact.getStatus() == Fact.Status.ACTIVE;
+        };
+    if (!hasExpectedStatus) {
+      reader.failField(
+          "event",
+          "actions cancel and clear require status retracted, end also validTo, and the others status active");
     }
   }
 
