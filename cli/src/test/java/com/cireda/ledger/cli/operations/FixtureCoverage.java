@@ -233,6 +233,7 @@ final class FixtureCoverage {
       case REVIEWS -> parseMessage(ReviewItems.parser(), value);
       case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
+      case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
       case NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case REVIEW_PROGRESS -> parseMessage(ReviewProgress.parser(), value);
       case RECENT_ACCESSES -> parseMessage(RecentAccesses.parser(), value);
