@@ -10,6 +10,7 @@ import com.cireda.ledger.core.storage.ScanLimit;
 import com.cireda.ledger.core.storage.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that a source could not read. An item is open until it has a resolution. */
@@ -25,10 +26,24 @@ public final class Quarantine {
   }
 
   public List<QuarantineItem> listOpen(String sourceId, String afterId, long asOf, int limit) {
+    return listOpen(sourceId, afterId, asOf, limit, _ -> true);
+  }
+
+  public List<QuarantineItem> listOpen(
+      String sourceId, String afterId, long asOf, int limit, Predicate<QuarantineItem> filter) {
     byte[] from = Keys.getSuccessor(Keys.encode(sourceId, afterId));
     byte[] to = Keys.getPrefixEnd(Keys.encode(sourceId));
     return items.listValues(
-        from, to, asOf, ScanLimit.ofPage(limit), item -> item.getResolution().isEmpty());
+        from,
+        to,
+        asOf,
+        ScanLimit.ofPage(limit),
+        item -> item.getResolution().isEmpty() && filter.test(item));
+  }
+
+  /** Whether the item, while it is open, may concern any patient of its source. */
+  public static boolean holdsWatermark(QuarantineItem item) {
+    return item.getPatientIdsCount() == 0 || item.getHoldsWatermark();
   }
 
   /** Returns {@code source} with its updated counts. */
@@ -66,7 +81,7 @@ public final class Quarantine {
 
   private static void addToCounts(Source.Builder source, QuarantineItem item, int change) {
     source.setQuarantinedCount(source.getQuarantinedCount() + change);
-    if (item.getPatientIdsCount() > 0 && !item.getHoldsWatermark()) {
+    if (!holdsWatermark(item)) {
       source.setAttributedCount(source.getAttributedCount() + change);
     }
   }

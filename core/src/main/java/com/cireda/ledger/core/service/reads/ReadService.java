@@ -68,6 +68,11 @@ public final class ReadService {
   }
 
   public Page<QuarantineItem> listQuarantined(Principal user, String sourceId, PageRequest page) {
+    return listQuarantined(user, sourceId, _ -> true, page);
+  }
+
+  public Page<QuarantineItem> listQuarantined(
+      Principal user, String sourceId, Predicate<QuarantineItem> filter, PageRequest page) {
     Snapshot snapshot =
         transactions.beginAuditedRead(user, page.asOf(), "listQuarantine", "", sourceId);
     snapshot.getSource(sourceId);
@@ -75,7 +80,7 @@ public final class ReadService {
         snapshot
             .catalog()
             .getQuarantine()
-            .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit());
+            .listOpen(sourceId, page.cursor(), snapshot.asOf(), page.limit(), filter);
     transactions.auditMembers(
         user,
         "listQuarantine",

@@ -59,10 +59,12 @@ final class Queries {
 
   static ReadService.FactFilter getFactFilter(Request request) {
     return new ReadService.FactFilter(
-        request
-            .findQuery("history", text -> Texts.checkChoice(text, "true", "false").equals("true"))
-            .orElse(false),
+        findFlag(request, "history").orElse(false),
         toOptionalLong(request.findQuery("validAt", Queries::parseTime)));
+  }
+
+  static Optional<Boolean> findFlag(Request request, String name) {
+    return request.findQuery(name, text -> Texts.checkChoice(text, "true", "false").equals("true"));
   }
 
   /** Returns an identifier or prefix that narrows a list, or the empty string. */

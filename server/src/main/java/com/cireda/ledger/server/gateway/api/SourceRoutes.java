@@ -1,5 +1,6 @@
 package com.cireda.ledger.server.gateway.api;
 
+import com.cireda.ledger.core.catalog.Quarantine;
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.QuarantineItem;
 import com.cireda.ledger.core.model.Source;
@@ -23,6 +24,7 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Optional;
 
 /** Ingestion, and the state of each source. */
 public final class SourceRoutes {
@@ -167,12 +169,16 @@ public final class SourceRoutes {
   }
 
   private Reply listQuarantined(Request request) {
+    Optional<Boolean> holdsWatermark = Queries.findFlag(request, "holdsWatermark");
     Page<QuarantineItem> page =
         ledger
             .getReads()
             .listQuarantined(
                 request.getCaller(),
                 request.getPathIdentifier("sourceId"),
+                item ->
+                    holdsWatermark.isEmpty()
+                        || holdsWatermark.get() == Quarantine.holdsWatermark(item),
                 Queries.getPage(request));
     return Replies.ofPage(
         request,
