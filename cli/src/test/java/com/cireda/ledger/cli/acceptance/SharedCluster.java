@@ -2,7 +2,6 @@ package com.cireda.ledger.cli.acceptance;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.JavaProcesses;
-import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.simulator.cluster.ClusterProcesses;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
 /** Three node processes with the simulated clock, started once for all test classes. */
-public final class SharedCluster implements AutoCloseable {
+public final class SharedCluster implements RunningCluster, AutoCloseable {
   /** The order of a class that does not use this cluster, whose idle nodes would slow it down. */
   public static final int BEFORE_START = Order.DEFAULT - 1;
 
@@ -52,12 +51,9 @@ public final class SharedCluster implements AutoCloseable {
     return cluster;
   }
 
+  @Override
   public Path getDirectory() {
     return directory;
-  }
-
-  public ClusterFile readClusterFile() throws IOException {
-    return ClusterFile.read(directory);
   }
 
   /** Sends SIGKILL to a node and waits for its exit. */

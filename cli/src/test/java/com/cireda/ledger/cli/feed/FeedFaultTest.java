@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Imports and a listener, as processes, reach the expected state while they and nodes are killed.
  */
+@EndToEnd
 @Tag("slow")
 class FeedFaultTest {
   private static final int KILL_COUNT = 2;
@@ -70,7 +71,7 @@ class FeedFaultTest {
       if (!feed.readWatermark().equals("none")) {
         checkState();
       }
-      feed.cluster.startNodes();
+      feed.getProcesses().startNodes();
     }
     killRandomNode();
     feed.runCommand("import", arguments).requireSuccess();
@@ -86,12 +87,12 @@ class FeedFaultTest {
       try (Socket socket = startListener()) {
         sendUntilSaved(socket, part.subList(0, killIndex));
         writeMessage(socket, part.get(killIndex));
-        feed.cluster.killNode("n1");
+        feed.getProcesses().killNode("n1");
         killConnector();
       }
       try (Socket socket = startListener()) {
         sendUntilSaved(socket, part.subList(killIndex, killIndex + 10));
-        feed.cluster.killNode("n" + random.nextInt(2, 4));
+        feed.getProcesses().killNode("n" + random.nextInt(2, 4));
         // Without a quorum, these reach only the spool, and their sender never repeats them.
         for (String message : part.subList(killIndex + 10, part.size() - 1)) {
           writeMessage(socket, message.replace("2.5.1", "2.5.1|||NE|NE"));
@@ -99,7 +100,7 @@ class FeedFaultTest {
         assertThat(exchangeMessage(socket, part.getLast())).contains("MSA|AR");
         killConnector();
       }
-      feed.cluster.startNodes();
+      feed.getProcesses().startNodes();
     }
     try (Socket socket = startListener()) {
       sendUntilSaved(socket, List.of(FeedFixture.createMessage("NMD^N02", 0, "ZWM|202603060000")));
@@ -128,7 +129,7 @@ class FeedFaultTest {
   }
 
   private void killRandomNode() throws IOException, InterruptedException {
-    feed.cluster.killNode("n" + random.nextInt(1, 4));
+    feed.getProcesses().killNode("n" + random.nextInt(1, 4));
   }
 
   private void startConnector(String command, Object... arguments) throws IOException {

@@ -2,7 +2,9 @@ package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.cli.CommandResult;
 import com.cireda.ledger.cli.JavaProcesses;
+import com.cireda.ledger.cli.acceptance.RunningCluster;
 import com.cireda.ledger.cli.acceptance.SharedCluster;
+import com.cireda.ledger.cli.operations.SharedNode;
 import com.cireda.ledger.client.AdminClient;
 import com.cireda.ledger.client.ClusterFile;
 import com.cireda.ledger.client.api.Json;
@@ -23,18 +25,21 @@ import org.junit.jupiter.api.extension.AfterEachCallback;
 import org.junit.jupiter.api.extension.BeforeEachCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 
-/** One test's source on the shared cluster. In input texts, {@code @} becomes the source's id. */
+/** One test's source on a shared cluster. In input texts, {@code @} becomes the source's id. */
 final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
   private static final AtomicInteger TEST_COUNT = new AtomicInteger();
 
   final String sourceId = "feed" + TEST_COUNT.incrementAndGet() + "s";
-  SharedCluster cluster;
+  RunningCluster cluster;
   AdminClient admin;
   Transport transport;
 
   @Override
   public void beforeEach(ExtensionContext context) throws IOException {
-    cluster = SharedCluster.getRunning(context);
+    cluster =
+        context.getTags().contains(EndToEnd.TAG)
+            ? SharedCluster.getRunning(context)
+            : SharedNode.getRunning(context);
     ClusterFile clusterFile = cluster.readClusterFile();
     transport = new Transport(clusterFile.toTransportOptions());
     admin = new AdminClient(transport, clusterFile.adminToken());
@@ -48,6 +53,11 @@ final class FeedFixture implements BeforeEachCallback, AfterEachCallback {
         .ifPresent(
             source -> admin.putSource(sourceId, new Source(source.kind(), null, "linked", null)));
     transport.close();
+  }
+
+  /** Requires a test that is {@link EndToEnd}. */
+  SharedCluster getProcesses() {
+    return (SharedCluster) cluster;
   }
 
   /** Returns the source's token. */

@@ -248,6 +248,7 @@ class Hl7ImportTest {
     assertThat(feed.readFactField("@old", "value")).containsExactlyInAnyOrder("1", "2");
   }
 
+  @EndToEnd
   @Test
   void messagesAcknowledgedOverMllpSurviveKillingEveryProcess() throws Exception {
     List<String> arguments =
@@ -279,9 +280,9 @@ class Hl7ImportTest {
       adapter.destroyForcibly().waitFor();
     }
     for (ClusterFile.Node node : feed.cluster.readClusterFile().nodes()) {
-      feed.cluster.killNode(node.id());
+      feed.getProcesses().killNode(node.id());
     }
-    feed.cluster.startNodes();
+    feed.getProcesses().startNodes();
     assertThat(feed.readFacts("@")).hasSize(3);
     assertThat(feed.readQuarantine()).hasSize(1);
   }

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@EndToEnd
 class ImportCommandTest {
   private static final String HEADER = "patientId,recordId,type,system,code,validFrom,validTo\n";
   private static final String WATERMARK = "2026-03-06T00:00:00Z";
