@@ -1,0 +1,24 @@
+package com.cireda.ledger.cli.records;
+
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * One message, resource or row about a record.
+ *
+ * @param template the input, with {@code $patient} and {@code $number} for the ids
+ * @param reading the record after this event, or empty if the event withdraws it
+ */
+record Event(Action action, Instant time, String template, Optional<Reading> reading) {
+  enum Action {
+    ISSUE,
+    CHANGE,
+    END,
+    RESUME,
+    WITHDRAW
+  }
+
+  String formatInput(String patientId, String recordNumber) {
+    return template.replace("$patient", patientId).replace("$number", recordNumber);
+  }
+}

@@ -1,0 +1,98 @@
+package com.cireda.ledger.cli.records;
+
+import com.cireda.ledger.cli.records.Event.Action;
+import com.cireda.ledger.cli.records.RecordModel.State;
+
+/** Formats a record's state as one line of FHIR NDJSON. */
+final class FhirInputs {
+  private static final String RXNORM = "http://www.nlm.nih.gov/research/umls/rxnorm";
+  private static final String CODE_SYSTEMS = "http://terminology.hl7.org/CodeSystem/";
+  private static final String SUBJECT = "'subject':{'reference':'Patient/$patient'}";
+
+  private FhirInputs() {}
+
+  static String formatVisit(State state) {
+    return formatResource(
+        "Encounter",
+        state,
+        SUBJECT,
+        "'status':'%s'".formatted(selectStatus(state, "in-progress", "finished")),
+        "'class':{'system':'%sv3-ActCode','code':'%s'}"
+            .formatted(CODE_SYSTEMS, RecordKind.getVisitClass(state)),
+        "'period':{'start':'%s'%s}".formatted(state.start(), formatEnd(state, "end")));
+  }
+
+  static String formatAllergy(State state) {
+    String clinicalStatus =
+        formatConcept(
+            "clinicalStatus",
+            CODE_SYSTEMS + "allergyintolerance-clinical",
+            selectStatus(state, "active", "resolved"));
+    String verificationStatus =
+        formatConcept(
+            "verificationStatus",
+            CODE_SYSTEMS + "allergyintolerance-verification",
+            "entered-in-error");
+    return formatResource(
+        "AllergyIntolerance",
+        state,
+        "'patient':{'reference':'Patient/$patient'}",
+        state.action() == Action.WITHDRAW ? verificationStatus : clinicalStatus,
+        formatConcept("code", RXNORM, RecordKind.PENICILLIN),
+        "'onsetDateTime':'%s'".formatted(state.start()));
+  }
+
+  static String formatOrder(State state) {
+    return formatResource(
+        "MedicationRequest",
+        state,
+        SUBJECT,
+        "'intent':'order','status':'%s'".formatted(selectStatus(state, "active", "on-hold")),
+        formatConcept("medicationCodeableConcept", RXNORM, RecordKind.getDrug(state)),
+        "'authoredOn':'%s'".formatted(state.start()));
+  }
+
+  static String formatResult(State state) {
+    String status = state.action() == Action.CHANGE ? "corrected" : "final";
+    return formatResource(
+        "Observation",
+        state,
+        SUBJECT,
+        "'status':'%s'".formatted(selectStatus(state, status, status)),
+        formatConcept("code", "http://loinc.org", RecordKind.EGFR),
+        "'effectiveDateTime':'%s'".formatted(state.start()),
+        "'valueQuantity':{'value':%d,'unit':'mL/min'}".formatted(RecordKind.getValue(state)));
+  }
+
+  static String formatMerge(String retiredId, String survivorId) {
+    return formatLine(
+        "'resourceType':'Patient','id':'%s'".formatted(retiredId),
+        "'link':[{'type':'replaced-by','other':{'reference':'Patient/%s'}}]".formatted(survivorId));
+  }
+
+  private static String selectStatus(State state, String activeStatus, String endedStatus) {
+    if (state.action() == Action.WITHDRAW) {
+      return "entered-in-error";
+    }
+    return state.end().isPresent() ? endedStatus : activeStatus;
+  }
+
+  private static String formatEnd(State state, String name) {
+    return state.end().map(end -> ",'%s':'%s'".formatted(name, end)).orElse("");
+  }
+
+  private static String formatConcept(String name, String system, String code) {
+    return "'%s':{'coding':[{'system':'%s','code':'%s'}]}".formatted(name, system, code);
+  }
+
+  private static String formatResource(String type, State state, String... elements) {
+    return formatLine(
+        "'resourceType':'%s','id':'$number','meta':{'lastUpdated':'%s'}"
+            .formatted(type, state.time()),
+        String.join(",", elements));
+  }
+
+  private static String formatLine(String... elements) {
+    return ("{" + String.join(",", elements) + "}\n").replace('\'', '"');
+  }
+}
