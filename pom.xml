@@ -280,6 +280,22 @@
         <maven.test.skip>true</maven.test.skip>
       </properties>
     </profile>
+    <!-- -Dprebuilt writes no class or resource, so several Maven processes can test one build. -->
+    <profile>
+      <id>prebuilt</id>
+      <activation>
+        <property>
+          <name>prebuilt</name>
+        </property>
+      </activation>
+      <properties>
+        <exec.skip>true</exec.skip>
+        <maven.main.skip>true</maven.main.skip>
+        <maven.resources.skip>true</maven.resources.skip>
+        <protobuf.skip>true</protobuf.skip>
+        <spotless.check.skip>true</spotless.check.skip>
+      </properties>
+    </profile>
 
     <profile>
       <id>lint</id>
