@@ -7,6 +7,8 @@ import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.EarlierClaims;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
@@ -20,7 +22,7 @@ import java.util.Map;
  * a patient, and two patients can have equal claims. So a claim is withdrawn only if its source
  * marks the higher revision as a version of the same claim, and is otherwise disputed.
  */
-final class ClaimMoves {
+public final class ClaimMoves {
   /** No source can send a control character, so no record has such an id. */
   private static final String KEY_PREFIX = "\u0003";
 
@@ -205,7 +207,7 @@ final class ClaimMoves {
     return entry.getHoldersCount() > 0 && entry.getInstancesCount() == 0;
   }
 
-  static boolean mayBeCorrection(Fact row) {
+  public static boolean mayBeCorrection(Fact row) {
     return getRole(row) != Role.ORIGINAL && !hasTemporaryId(row);
   }
 

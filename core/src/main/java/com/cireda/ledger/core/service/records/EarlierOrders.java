@@ -1,6 +1,8 @@
 package com.cireda.ledger.core.service.records;
 
 import com.cireda.ledger.core.model.Fact;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;

@@ -10,16 +10,16 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds, among the instances of one base id, those of the record that a row describes. */
-record InstanceMatcher(RecordInstance row, boolean isRecurring) {
+public record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /** A report may restate its time by this much, which also covers an error of the time zone. */
-  static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
+  public static final long TIME_TOLERANCE_MICROS = TimeUnit.HOURS.toMicros(14);
 
-  boolean isChange() {
+  public boolean isChange() {
     return row.getRole() == Role.UPDATE || row.getRole() == Role.CORRECTION;
   }
 
   /** Selects from {@code own}, the instances of the row's member. */
-  List<RecordInstance> matchOwn(List<RecordInstance> own) {
+  public List<RecordInstance> matchOwn(List<RecordInstance> own) {
     List<RecordInstance> identified = selectCompatible(own, RecordInstance::getId);
     if (!row.getId().isEmpty() && identified.stream().anyMatch(known -> !known.getId().isEmpty())) {
       return identified;
@@ -51,7 +51,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
   /**
    * Selects from {@code others}, the instances of other members, a record that changes its patient.
    */
-  List<RecordInstance> matchOthers(List<RecordInstance> others) {
+  public List<RecordInstance> matchOthers(List<RecordInstance> others) {
     List<RecordInstance> numbered = select(others, this::hasSameSentId);
     List<RecordInstance> equal =
         select(
@@ -89,7 +89,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     return !row.hasTime() || (known.hasTime() && known.getTime() == row.getTime());
   }
 
-  boolean hasSameSentId(RecordInstance known) {
+  public boolean hasSameSentId(RecordInstance known) {
     return known.getSentSuffix().equals(row.getSentSuffix());
   }
 
@@ -135,7 +135,7 @@ record InstanceMatcher(RecordInstance row, boolean isRecurring) {
     return selected.isEmpty() ? instances : selected;
   }
 
-  static List<RecordInstance> select(
+  public static List<RecordInstance> select(
       List<RecordInstance> instances, Predicate<RecordInstance> filter) {
     return instances.stream().filter(filter).toList();
   }

@@ -6,15 +6,15 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 
 /** Compares what the revisions of a record state. */
-final class RecordContents {
+public final class RecordContents {
   private RecordContents() {}
 
-  static boolean isActive(Fact fact) {
+  public static boolean isActive(Fact fact) {
     return fact.getStatus() == Fact.Status.ACTIVE;
   }
 
   /** Returns {@code fact} without what orders it. Every withdrawal has the same effect. */
-  static Fact getContent(Fact fact) {
+  public static Fact getContent(Fact fact) {
     return isActive(fact)
         ? fact.toBuilder()
             .clearRevision()
@@ -28,7 +28,7 @@ final class RecordContents {
   }
 
   /** Hashes what stays the same when a record is only moved to another patient. */
-  static HashCode hashEssentials(Fact fact) {
+  public static HashCode hashEssentials(Fact fact) {
     return Hashing.murmur3_128()
         .newHasher()
         .putInt(fact.getTypeValue())
@@ -41,7 +41,7 @@ final class RecordContents {
   }
 
   /** Whether {@code stored} and {@code row} differ at most by the zones in which they were read. */
-  static boolean hasSameInput(SourceZones zones, Fact stored, Fact row) {
+  public static boolean hasSameInput(SourceZones zones, Fact stored, Fact row) {
     return getContent(SourceZones.copyTimes(stored, row)).equals(getContent(stored))
         && zones.hasSameLocalTimes(stored, row);
   }

@@ -5,6 +5,7 @@ import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.List;

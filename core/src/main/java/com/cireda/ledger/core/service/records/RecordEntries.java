@@ -37,7 +37,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** The entries of a source's record directory that one proposal reads, claims and changes. */
-final class RecordEntries {
+public final class RecordEntries {
   private static final int LARGE_ENTRY_BYTES = 2048;
   private static final int SMALL_ENTRIES_PER_READ = 10_000;
   private static final int LARGE_ENTRIES_PER_READ = 8;
@@ -64,14 +64,14 @@ final class RecordEntries {
   private final Set<String> selectedPrefixes = new HashSet<>();
   private final BitSet prefixLengths = new BitSet();
 
-  RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
+  public RecordEntries(Snapshot snapshot, String sourceId, Proposal proposal) {
     this.snapshot = snapshot;
     this.sourceId = sourceId;
     this.proposal = proposal;
   }
 
   /** Claims and reads the entries that are not loaded yet. */
-  void loadEntries(List<String> recordIds) {
+  public void loadEntries(List<String> recordIds) {
     var missingIds = new ArrayList<String>();
     for (String recordId : recordIds) {
       if (stored.putIfAbsent(recordId, RecordHolders.getDefaultInstance()) == null) {
@@ -125,18 +125,18 @@ final class RecordEntries {
     }
   }
 
-  RecordHolders getEntry(String recordId) {
+  public RecordHolders getEntry(String recordId) {
     RecordHolders entry = changed.get(recordId);
     return entry != null ? entry : getStoredEntry(recordId);
   }
 
   /** Returns the entry without this proposal's changes. */
-  RecordHolders getStoredEntry(String recordId) {
+  public RecordHolders getStoredEntry(String recordId) {
     return Objects.requireNonNull(stored.get(recordId));
   }
 
   /** Reads the stored revisions of loaded records, under every patient that they have named. */
-  List<Fact> readRevisions(Collection<String> recordIds) {
+  public List<Fact> readRevisions(Collection<String> recordIds) {
     return readRecords(
         recordIds.stream()
             .flatMap(id ->
@@ -146,7 +146,7 @@ final class RecordEntries {
   }
 
   /** Reads the stored revisions of {@code records}, from each chart once. */
-  List<Fact> readRecords(List<RecordKey> records) {
+  public List<Fact> readRecords(List<RecordKey> records) {
     Map<String, List<RecordKey>> keysByHolder =
         records.stream()
             .collect(
@@ -185,7 +185,7 @@ final class RecordEntries {
    * Reads the stored revisions of the patient's records whose ids start with that of {@code
    * prefix}.
    */
-  List<Fact> readPrefix(RecordKey prefix) {
+  public List<Fact> readPrefix(RecordKey prefix) {
     selectRecords(List.of(), List.of(prefix.recordId()));
     List<Fact> revisions =
         revisionsByHolder
@@ -210,7 +210,7 @@ final class RecordEntries {
         .max();
   }
 
-  void putEntry(String recordId, RecordHolders entry) {
+  public void putEntry(String recordId, RecordHolders entry) {
     changed.put(recordId, entry);
   }
 
@@ -218,7 +218,7 @@ final class RecordEntries {
     changed.forEach(action);
   }
 
-  void proposeChanges() {
+  public void proposeChanges() {
     changed.forEach((recordId, entry) ->
         proposal
             .editSlice(snapshot.catalog().getPartition(recordId))

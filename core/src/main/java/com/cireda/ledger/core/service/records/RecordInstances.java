@@ -8,6 +8,8 @@ import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
+import com.cireda.ledger.core.service.legacy.ReusedNumbers;
 import com.cireda.ledger.core.storage.Keys;
 import java.util.ArrayList;
 import java.util.HashMap;

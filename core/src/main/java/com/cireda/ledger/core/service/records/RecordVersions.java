@@ -13,6 +13,7 @@ import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;

@@ -8,6 +8,7 @@ import com.cireda.ledger.core.model.Filing;
 import com.cireda.ledger.core.model.RecordHolders;
 import com.cireda.ledger.core.service.ClaimKeys;
 import com.cireda.ledger.core.service.Proposal;
+import com.cireda.ledger.core.service.legacy.EarlierReleases;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;

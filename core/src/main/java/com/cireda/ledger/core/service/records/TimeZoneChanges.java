@@ -11,6 +11,7 @@ import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.model.VersionOrder;
 import com.cireda.ledger.core.service.Proposal;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.legacy.EarlierClaims;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.math.LongMath;
 import java.time.Instant;

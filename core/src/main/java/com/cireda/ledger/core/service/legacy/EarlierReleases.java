@@ -1,4 +1,4 @@
-package com.cireda.ledger.core.service.records;
+package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.catalog.Environments;
 import com.cireda.ledger.core.model.EarlierReading;
@@ -7,6 +7,9 @@ import com.cireda.ledger.core.model.FormerReading;
 import com.cireda.ledger.core.model.RevisionClock;
 import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
+import com.cireda.ledger.core.service.records.InstanceMatcher;
+import com.cireda.ledger.core.service.records.RecordContents;
+import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.timeline.FormerReadings;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.base.Suppliers;
@@ -29,7 +32,7 @@ import java.util.stream.Stream;
  * Matches rows with what earlier releases stored for the same input, under another record id,
  * revision or content. {@link RecordVersions} compares the revisions.
  */
-final class EarlierReleases {
+public final class EarlierReleases {
   private static final int ENGINE_VERSION = 3;
 
   /** The system time at which release 0.1.0 ended, or 0 if it did not have the source. */
@@ -40,7 +43,7 @@ final class EarlierReleases {
 
   private final SourceZones zones;
 
-  EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
+  public EarlierReleases(Snapshot snapshot, String sourceId, SourceZones zones) {
     this.zones = zones;
     Environments environments = snapshot.catalog().getEnvironments();
     IntFunction<Long> findUpgradeTime =
@@ -53,16 +56,16 @@ final class EarlierReleases {
     lastUpgradeTime = Suppliers.memoize(() -> findUpgradeTime.apply(ENGINE_VERSION));
   }
 
-  boolean isFromFirstRelease(Fact stored) {
+  public boolean isFromFirstRelease(Fact stored) {
     return stored.getSystemTime() != 0 && stored.getSystemTime() < firstUpgradeTime.get();
   }
 
-  boolean isFromEarlierRelease(Fact stored) {
+  public boolean isFromEarlierRelease(Fact stored) {
     return stored.getSystemTime() != 0 && stored.getSystemTime() < lastUpgradeTime.get();
   }
 
   /** Whether an earlier release may have read {@code stored} from the input of {@code row}. */
-  boolean isEarlierReading(Fact stored, Fact row) {
+  public boolean isEarlierReading(Fact stored, Fact row) {
     return row.getFiling().hasEarlierReading()
         && isFromEarlierRelease(stored)
         && RecordContents.isActive(stored)
@@ -73,11 +76,11 @@ final class EarlierReleases {
         && mayHaveSameInput(stored, row);
   }
 
-  boolean hasFirstReleaseData() {
+  public boolean hasFirstReleaseData() {
     return firstUpgradeTime.get() != 0;
   }
 
-  boolean hasUpgraded() {
+  public boolean hasUpgraded() {
     return lastUpgradeTime.get() != 0;
   }
 
@@ -85,7 +88,7 @@ final class EarlierReleases {
    * A reader derives the revision of release 0.1.0 in the source's present zone. This converts it
    * to the zone that the source had under that release.
    */
-  List<Fact> convertEarlierRevisions(List<Fact> rows) {
+  public List<Fact> convertEarlierRevisions(List<Fact> rows) {
     if (!zones.hasChanged() || firstUpgradeTime.get() == 0) {
       return rows;
     }
@@ -111,7 +114,7 @@ final class EarlierReleases {
   }
 
   /** Gives a row the id under which release 0.1.0 stored its record. */
-  List<Fact> adoptRecordIds(List<Fact> rows, RecordEntries entries) {
+  public List<Fact> adoptRecordIds(List<Fact> rows, RecordEntries entries) {
     Predicate<Fact> differs =
         row -> !row.getFiling().getEarlierReading().equals(EarlierReading.getDefaultInstance());
     if (rows.stream().noneMatch(differs)) {
@@ -154,7 +157,7 @@ final class EarlierReleases {
    * Adds the retraction of each result of release 0.1.0 whose correction release 0.2.0 stored under
    * the id with its namespace.
    */
-  List<Fact> withdrawUnqualified(List<Fact> rows, RecordEntries entries) {
+  public List<Fact> withdrawUnqualified(List<Fact> rows, RecordEntries entries) {
     var result = new ArrayList<>(rows);
     var plainIds = new HashSet<String>();
     for (Fact row : rows) {
@@ -192,7 +195,7 @@ final class EarlierReleases {
    * Replaces the retraction of a list by that of each item, if the shift of release 0.1.0 puts one
    * on the wrong side of it. {@link RecordVersions} then compares them one by one.
    */
-  List<Fact> expandListRetractions(List<Fact> rows, RecordEntries entries) {
+  public List<Fact> expandListRetractions(List<Fact> rows, RecordEntries entries) {
     var result = new ArrayList<Fact>(rows.size());
     for (Fact row : rows) {
       EarlierReading reading = row.getFiling().getEarlierReading();
@@ -242,7 +245,7 @@ final class EarlierReleases {
    *
    * @param rows the rows, with their filing, from which {@code facts} follow
    */
-  List<Fact> replaceVariants(
+  public List<Fact> replaceVariants(
       List<Fact> rows, List<Fact> facts, Function<List<RecordKey>, List<Fact>> readRevisions) {
     Set<RecordKey> rereadKeys =
         rows.stream()

@@ -1,10 +1,12 @@
-package com.cireda.ledger.core.service.records;
+package com.cireda.ledger.core.service.legacy;
 
 import static com.cireda.ledger.core.service.records.InstanceMatcher.select;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordInstance;
 import com.cireda.ledger.core.model.RecordInstance.Role;
+import com.cireda.ledger.core.service.records.InstanceMatcher;
+import com.cireda.ledger.core.service.records.RecordContents;
 import com.cireda.ledger.core.timeline.RecordKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,7 +24,7 @@ import java.util.stream.Collectors;
  * share a number. The latest keeps the stored id. Each other gets an id under which its repeat or
  * correction is saved.
  */
-record ReusedNumbers(
+public record ReusedNumbers(
     EarlierReleases releases,
     boolean isRecurring,
     BiPredicate<RecordInstance, Fact> hasSameMember) {
@@ -37,18 +39,19 @@ record ReusedNumbers(
   private static final int RANK_COUNT = 4;
 
   /** Whether no row has been saved for the record of {@code instance} since it was separated. */
-  static boolean isOverwritten(RecordInstance instance) {
+  public static boolean isOverwritten(RecordInstance instance) {
     return instance.getSentAt() == 0 && instance.getStoredSuffix().contains(SUFFIX_MARK);
   }
 
-  static boolean isChange(Fact stored) {
+  public static boolean isChange(Fact stored) {
     return !RecordContents.isActive(stored)
         || stored.getRevision() % RANK_COUNT != 0
         || (!isResult(stored) && stored.getRevision() >= TIER);
   }
 
   /** Returns the {@code instances} of the active stored revisions, with their stored suffixes. */
-  List<RecordInstance> separateRecords(Map<Fact, RecordInstance> instances, List<Fact> history) {
+  public List<RecordInstance> separateRecords(
+      Map<Fact, RecordInstance> instances, List<Fact> history) {
     if (!instances.keySet().stream()
         .allMatch(stored ->
             releases.isFromEarlierRelease(stored)

@@ -1,4 +1,4 @@
-package com.cireda.ledger.core.service.records;
+package com.cireda.ledger.core.service.legacy;
 
 import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.RecordHolders;
@@ -10,6 +10,9 @@ import com.cireda.ledger.core.service.Snapshot;
 import com.cireda.ledger.core.service.SourceZones;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.identity.UnlinkedPatients;
+import com.cireda.ledger.core.service.records.ClaimMoves;
+import com.cireda.ledger.core.service.records.RecordContents;
+import com.cireda.ledger.core.service.records.RecordEntries;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.timeline.RecordKey;
 import com.google.common.collect.FluentIterable;
@@ -70,13 +73,13 @@ public final class EarlierClaims {
   }
 
   /** Whether the index has a third patient with the id of the claim of {@code row}. */
-  static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
+  public static boolean hasPatientScopedId(Fact row, RecordEntries entries) {
     String entryId = formatEntryId(row.getRecordId());
     entries.loadEntries(List.of(entryId));
     return entries.getEntry(entryId).getHoldersCount() >= MAX_PATIENT_COUNT;
   }
 
-  static String formatEntryId(String recordId) {
+  public static String formatEntryId(String recordId) {
     Matcher resourceId = RESOURCE_ID.matcher(recordId);
     return KEY_PREFIX + (resourceId.lookingAt() ? resourceId.group() : recordId);
   }
@@ -85,7 +88,7 @@ public final class EarlierClaims {
    * Reads the claim of the only other patient with the id of {@code row}, whose entry must be
    * loaded.
    */
-  static List<Fact> readOtherClaim(Fact row, RecordEntries entries) {
+  public static List<Fact> readOtherClaim(Fact row, RecordEntries entries) {
     List<String> patientIds =
         entries.getEntry(formatEntryId(row.getRecordId())).getHoldersList().stream()
             .map(Holder::getPatientId)
