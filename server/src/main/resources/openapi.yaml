@@ -145,6 +145,24 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/FactPage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/listener-sessions:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+    post:
+      operationId: saveListenerSession
+      summary: Register, advance or end a listener's session
+      description: The source's watermark does not rise above the `drainedThrough` of any of its sessions, of which it can have 256.
+      security: [token: [source]]
+      parameters:
+        - $ref: "#/components/parameters/idempotencyKey"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SessionReport"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/Commit"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/dependencies:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -1427,6 +1445,9 @@ components:
         scope: {enum: [all, linked]}
         timeZone: {type: string, description: "For dates, and for a file's times without an offset. Without it, dates are in UTC and such times are quarantined."}
         mayEnroll: {type: boolean, description: Lets the source's own token enrol its unknown patients.}
+        completeExports: {type: boolean, description: "Declares that its Bulk Data exports have no filter that their manifests omit."}
+        unterminatedFiles: {type: boolean, description: "Declares that its complete files end without a line break."}
+        acknowledgedMllp: {type: boolean, description: "Declares that its MLLP senders resend every message until it is acknowledged."}
     Source:
       type: object
       required: [sourceId, kind, watermark, stale, maxLag, scope, timeZone, quarantinedCount]
@@ -1439,8 +1460,27 @@ components:
         scope: {enum: [all, linked]}
         timeZone: {type: [string, "null"]}
         mayEnroll: {const: true}
+        completeExports: {const: true}
+        unterminatedFiles: {const: true}
+        acknowledgedMllp: {const: true}
+        listenerSessions:
+          type: array
+          items:
+            type: object
+            required: [sessionId, drainedThrough]
+            properties:
+              sessionId: {$ref: "#/components/schemas/Id"}
+              drainedThrough: {oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]}
+              behindSince: {$ref: "#/components/schemas/SystemTime", description: Present while the session holds the watermark.}
         quarantinedCount: {type: integer}
-        statedWatermark: {$ref: "#/components/schemas/Time", description: Present while a quarantine item holds the watermark below it.}
+        statedWatermark: {$ref: "#/components/schemas/Time", description: Present while a quarantine item or a listener session holds the watermark below it.}
+    SessionReport:
+      type: object
+      required: [sessionId]
+      properties:
+        sessionId: {$ref: "#/components/schemas/Id"}
+        drainedThrough: {$ref: "#/components/schemas/Time", description: "A stated watermark, after reading which the listener saved all that it had received."}
+        ended: {type: boolean}
     SourcePatientId:
       type: object
       required: [patientId]
@@ -1949,6 +1989,8 @@ components:
           description: >-
             The patients that the row names, whose dependent rules show `cannotAssess`; at most 80,000 in a batch. An item without one
             holds the source's watermark.
+        disputedRecordIds: {type: array, items: {type: string}, description: "Saved records of its patients that may be wrong. A request can name up to 256, of one patient."}
+        latent: {type: boolean, description: "The item opens only once its one patient id is linked. Past 2 KiB of items per unlinked id, content is archived instead. Not returned by reads."}
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
         corrects:
           description: Records that the row may correct; at most 40,000 in a batch. Their patients are added to `patientIds`, if the item has any and a `content`. More than 16 set `holdsWatermark`. Not returned by reads.

@@ -38,6 +38,7 @@ import com.cireda.ledger.core.model.SigningKeys;
 import com.cireda.ledger.core.model.Slice;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.model.SourcePatient;
+import com.cireda.ledger.core.model.SourceProgress;
 import com.cireda.ledger.core.model.StrongIdHolders;
 import com.cireda.ledger.core.model.UnclassifiedCodes;
 import com.cireda.ledger.core.model.Visit;
@@ -251,7 +252,7 @@ final class FixtureCoverage {
       case CREDENTIALS -> parseHistory(Credential.parser(), value);
       case IDENTITY_CHANGES -> parseHistory(IdentityChange.parser(), value);
       case QUARANTINE -> parseHistory(QuarantineItem.parser(), value);
-      case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
+      case LATENT_ITEMS -> parseMessage(SourceProgress.parser(), value);
       case LINKS, ARCHIVED_HISTORIES -> parseMessage(History.parser(), value);
       case APPLIED_REQUESTS, ENGINE_VERSIONS, PENDING, SOURCE_IDS, NOTICE_TIMES, RULE_BUNDLES ->
           List.of();

@@ -55,7 +55,7 @@ public final class Catalog {
     schedule = new Schedule(reader, directory);
     reviewIndex = new ReviewIndex(reader);
     credentials = new Credentials(reader);
-    quarantine = new Quarantine(reader);
+    quarantine = new Quarantine(reader, new LatentItems(reader, directory));
     disputes = new DisputeIndex(reader, quarantine);
     appliedRequests = new AppliedRequests(reader);
     environments =

@@ -217,12 +217,24 @@ public final class Environments {
       after = holdWatermarks(after, systemTime, writer);
     }
     if (change.hasProgress()) {
-      Source source = applyProgress(after, change.getProgress(), systemTime, writer);
+      Source source =
+          applyProgress(
+              after,
+              quarantine.getLatentItems().deferItems(change.getProgress(), systemTime, writer),
+              systemTime,
+              writer);
       after = putSource(after, source, systemTime, writer);
       if (Freshness.isBehind(
               before.sources().getOrDefault(source.getSourceId(), source), systemTime)
           && !Freshness.isBehind(source, systemTime)) {
         invalidatedAt = systemTime;
+      }
+    }
+    if (after.engineVersion() >= 4) {
+      for (SourceProgress opening :
+          quarantine.getLatentItems().listOpenings(change.getLinksList())) {
+        after =
+            putSource(after, applyProgress(after, opening, systemTime, writer), systemTime, writer);
       }
     }
     if (change.hasStagedRules()) {
@@ -276,9 +288,11 @@ public final class Environments {
     QuarantineItem item = RestoreItems.createForRestoredSource(lost);
     Environment held = environment;
     for (Source source : environment.sources().values()) {
+      // The item covers what the backup's listeners lost, and a running one registers again.
+      Source restored = source.toBuilder().clearListenerSessions().build();
       held =
           putSource(
-              held, quarantine.openItem(source, item, systemTime, writer), systemTime, writer);
+              held, quarantine.openItem(restored, item, systemTime, writer), systemTime, writer);
     }
     return held;
   }
@@ -426,16 +440,9 @@ public final class Environments {
     var source =
         Objects.requireNonNull(environment.sources().get(progress.getSourceId())).toBuilder();
     disputes.applyProgress(progress, environment.engineVersion(), systemTime, writer);
-    quarantine.applyProgress(progress, source, systemTime, writer);
-    if (progress.hasWatermark()
-        && (!source.hasStatedWatermark()
-            || progress.getWatermark() > source.getStatedWatermark())) {
-      source.setStatedWatermark(progress.getWatermark());
-    }
-    if (source.hasStatedWatermark()
-        && source.getQuarantinedCount() == source.getAttributedCount()) {
-      source.setWatermark(source.getStatedWatermark());
-    }
+    quarantine.applyProgress(
+        Watermarks.applyStatements(progress, source, systemTime), source, systemTime, writer);
+    Watermarks.raiseWatermark(source);
     return source.build();
   }
 

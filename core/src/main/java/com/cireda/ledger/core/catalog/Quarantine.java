@@ -17,8 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class Quarantine {
   private final VersionedTable<QuarantineItem> items;
 
-  Quarantine(KeyValueReader reader) {
+  private final LatentItems latentItems;
+
+  Quarantine(KeyValueReader reader, LatentItems latentItems) {
+    this.latentItems = latentItems;
     items = VersionedTable.of(reader, Table.QUARANTINE, QuarantineItem.parser());
+  }
+
+  public LatentItems getLatentItems() {
+    return latentItems;
   }
 
   public @Nullable QuarantineItem get(String sourceId, String quarantineId, long asOf) {

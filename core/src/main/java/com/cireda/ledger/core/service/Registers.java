@@ -38,4 +38,8 @@ public final class Registers {
   public static String formatDependencies(String sourceId) {
     return "dependencies/" + sourceId;
   }
+
+  public static String formatListenerSessions(String sourceId) {
+    return "listeners/" + sourceId;
+  }
 }

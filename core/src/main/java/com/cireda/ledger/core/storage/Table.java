@@ -116,6 +116,8 @@ public enum Table {
   IDENTITY_CHANGES(41),
   /** Catalog: source and quarantine id to a history of {@code QuarantineItem}. */
   QUARANTINE(42),
+  /** Catalog: identifier to a {@code SourceProgress} with the items that its link opens. */
+  LATENT_ITEMS(65),
   /** Catalog: identifier and record id to the {@code QuarantineIds} that have disputed it. */
   DISPUTES(64),
   /** Catalog: system time and partition to the {@code Slice} of facts that the catalog routed. */

@@ -9,6 +9,7 @@ import com.cireda.ledger.server.gateway.api.DependencyRoutes;
 import com.cireda.ledger.server.gateway.api.ExplanationRoutes;
 import com.cireda.ledger.server.gateway.api.FingerprintRoutes;
 import com.cireda.ledger.server.gateway.api.IdentityRoutes;
+import com.cireda.ledger.server.gateway.api.ListenerSessionRoutes;
 import com.cireda.ledger.server.gateway.api.MemberRoutes;
 import com.cireda.ledger.server.gateway.api.NodeRoutes;
 import com.cireda.ledger.server.gateway.api.OperationsRoutes;
@@ -52,6 +53,7 @@ final class RoutingTable {
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
             new DependencyRoutes(ledger).getRoutes(),
+            new ListenerSessionRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),
             new ExplanationRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SetupRoutes(ledger, config.simulatedClock()).getRoutes(),

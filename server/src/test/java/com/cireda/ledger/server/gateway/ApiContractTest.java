@@ -254,6 +254,10 @@ class ApiContractTest {
             node.get(source + "/archived-messages", patient.labToken)
                 .listTexts("/messages", "content"))
         .containsExactly("y");
+    node.post(source + "/listener-sessions", patient.labToken, "{'sessionId': 's'}");
+    assertThat(node.get(source, ADMIN).listTexts("/listenerSessions", "sessionId"))
+        .containsExactly("s");
+    node.post(source + "/listener-sessions", patient.labToken, "{'sessionId': 's', 'ended': true}");
     node.post(
         source + "/dependencies",
         patient.labToken,

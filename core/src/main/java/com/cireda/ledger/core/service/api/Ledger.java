@@ -14,6 +14,7 @@ import com.cireda.ledger.core.service.identity.PatientService;
 import com.cireda.ledger.core.service.identity.SetupService;
 import com.cireda.ledger.core.service.ingestion.DependencyService;
 import com.cireda.ledger.core.service.ingestion.IngestionService;
+import com.cireda.ledger.core.service.ingestion.ListenerSessionService;
 import com.cireda.ledger.core.service.reads.AuditTrail;
 import com.cireda.ledger.core.service.reads.ExplanationService;
 import com.cireda.ledger.core.service.reads.ReadService;
@@ -109,13 +110,19 @@ public final class Ledger {
     return new TerminologyService(new Transactions(cluster, requestId));
   }
 
+  /** A report through the result is applied at most once if {@code requestId} is given. */
+  public ListenerSessionService getListenerSessions(@Nullable String requestId) {
+    return new ListenerSessionService(new Transactions(cluster, requestId));
+  }
+
   /** See {@link com.cireda.ledger.core.catalog.Environments#hasFirstReleaseForm}. */
   public boolean hasFirstReleaseForm(long asOf) {
     return cluster.getCatalog().getEnvironments().hasFirstReleaseForm(asOf);
   }
 
   /**
-   * Whether a quarantine item holds the watermark of {@code source} below the one that it stated.
+   * Whether an item or a listener holds the watermark of {@code source} below the one that it
+   * stated.
    */
   public boolean hasHeldWatermark(Source source, long asOf) {
     return source.getStatedWatermark() != source.getWatermark()

@@ -315,6 +315,10 @@ public final class IngestionService {
     private Batch batch;
     private long plannedAt = Long.MAX_VALUE;
     private int staleRoutingCount;
+
+    /** How many of the proposal's first items are the batch's own. */
+    private int statedItemCount;
+
     private List<QuarantineItem> quarantinedRows = List.of();
 
     Plan(Principal principal, Source source, Function<String, Batch> decoder) {
@@ -364,7 +368,7 @@ public final class IngestionService {
       return change == null
           ? List.of()
           : change.getProgress().getQuarantinedList().stream()
-              .skip(batch.quarantined().size())
+              .skip(statedItemCount)
               .filter(item -> item.getDisputedRecordIdsCount() == 0)
               .filter(item ->
                   Objects.requireNonNullElse(
@@ -468,7 +472,7 @@ public final class IngestionService {
         Set<String> replayedIds = Set.copyOf(batch.resolvedIds());
         var resolvedIds = new LinkedHashSet<>(progress.getResolvedIdsList());
         progress.getQuarantinedList().stream()
-            .skip(batch.quarantined().size())
+            .skip(statedItemCount)
             .filter(item -> replayedIds.contains(item.getQuarantineId()))
             .forEach(item -> resolvedIds.remove(item.getQuarantineId()));
         progress.clearResolvedIds().addAllResolvedIds(resolvedIds);
@@ -481,13 +485,18 @@ public final class IngestionService {
           SourceProgress.newBuilder()
               .setSourceId(snapshot.getSource(batch.sourceId()).getSourceId())
               .addAllQuarantined(
-                  CorrectedRecords.addPatients(
-                          snapshot, batch.sourceId(), batch.quarantined(), proposal)
-                      .stream()
-                      .map(item -> assignId(snapshot, item, firstById))
-                      .toList())
+                  LatentItemLimit.limitItems(
+                      snapshot,
+                      batch.sourceId(),
+                      CorrectedRecords.addPatients(
+                              snapshot, batch.sourceId(), batch.quarantined(), proposal)
+                          .stream()
+                          .map(item -> assignId(snapshot, item, firstById))
+                          .toList(),
+                      proposal))
               .addAllResolvedIds(batch.resolvedIds())
               .setResolution("replayed");
+      statedItemCount = progress.getQuarantinedCount();
       batch.watermark().ifPresent(progress::setWatermark);
       if (progress.getWatermark() > snapshot.asOf() + MAX_WATERMARK_SKEW_MICROS) {
         throw new LedgerException(

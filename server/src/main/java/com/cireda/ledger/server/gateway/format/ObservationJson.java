@@ -25,6 +25,7 @@ public final class ObservationJson {
   private static final int MAX_CONTENT_BYTES = 1 << 20;
   private static final int MAX_QUARANTINED_PATIENT_COUNT = 80_000;
   private static final int MAX_CORRECTED_COUNT = 40_000;
+  private static final int MAX_DISPUTED_COUNT = 256;
 
   private ObservationJson() {}
 
@@ -148,6 +149,13 @@ public final class ObservationJson {
         case "patientIds" -> readPatientIds(reader, item::addPatientIds);
         case "corrects" ->
             reader.readArray(MAX_ROW_COUNT, () -> readCorrected(reader, item.addCorrectsBuilder()));
+        case "latent" -> item.setLatent(reader.getBoolean());
+        case "disputedRecordIds" ->
+            reader.readArray(
+                MAX_DISPUTED_COUNT,
+                () ->
+                    item.addDisputedRecordIds(
+                        Texts.checkIdentifier(reader.getString(), FactJson.MAX_RECORD_ID_BYTES)));
         case "holdsWatermark" -> item.setHoldsWatermark(reader.getBoolean());
         case "namespace" -> item.setNamespace(Texts.checkLabel(reader.getString()));
         case "types" ->
@@ -160,6 +168,15 @@ public final class ObservationJson {
     }
     reader.requireField(!item.getQuarantineId().isEmpty(), "quarantineId");
     reader.requireField(!item.getCause().isEmpty(), "cause");
+    if ((item.getLatent() || item.getDisputedRecordIdsCount() > 0)
+        && (item.getPatientIdsCount() != 1 || item.getCorrectsCount() > 0)) {
+      reader.failField(
+          "patientIds",
+          "must have exactly one id, and corrects none, with latent or disputedRecordIds");
+    }
+    if (item.getLatent() && item.getDisputedRecordIdsCount() > 0) {
+      reader.failField("disputedRecordIds", "must be empty in a latent item");
+    }
     return item.build();
   }
 }

@@ -1,6 +1,7 @@
 package com.cireda.ledger.server.gateway.format;
 
 import com.cireda.ledger.core.freshness.Freshness;
+import com.cireda.ledger.core.model.ListenerSession;
 import com.cireda.ledger.core.model.Source;
 import com.cireda.ledger.core.service.access.SourcePatch;
 import com.cireda.ledger.server.gateway.json.EnumNames;
@@ -26,11 +27,22 @@ public final class SourceJson {
 
   private static final Map<Integer, String> OPTIONAL_NAMES_BY_FIELD_NUMBER =
       Map.of(
-          Source.MAX_LAG_MICROS_FIELD_NUMBER, "maxLag",
-          Source.SCOPE_FIELD_NUMBER, "scope",
-          Source.TIME_ZONE_FIELD_NUMBER, "timeZone",
-          Source.TIME_ZONE_UNSTATED_FIELD_NUMBER, "timeZone",
-          Source.MAY_ENROLL_FIELD_NUMBER, "mayEnroll");
+          Source.MAX_LAG_MICROS_FIELD_NUMBER,
+          "maxLag",
+          Source.SCOPE_FIELD_NUMBER,
+          "scope",
+          Source.TIME_ZONE_FIELD_NUMBER,
+          "timeZone",
+          Source.TIME_ZONE_UNSTATED_FIELD_NUMBER,
+          "timeZone",
+          Source.MAY_ENROLL_FIELD_NUMBER,
+          "mayEnroll",
+          Source.COMPLETE_EXPORTS_FIELD_NUMBER,
+          "completeExports",
+          Source.UNTERMINATED_FILES_FIELD_NUMBER,
+          "unterminatedFiles",
+          Source.ACKNOWLEDGED_MLLP_FIELD_NUMBER,
+          "acknowledgedMllp");
 
   private SourceJson() {}
 
@@ -55,6 +67,9 @@ public final class SourceJson {
         .setTimeZone(timeZone.orElse("UTC"))
         .setTimeZoneUnstated(timeZone.isEmpty())
         .setMayEnroll(fields.getFlag("mayEnroll"))
+        .setCompleteExports(fields.getFlag("completeExports"))
+        .setUnterminatedFiles(fields.getFlag("unterminatedFiles"))
+        .setAcknowledgedMllp(fields.getFlag("acknowledgedMllp"))
         .build();
   }
 
@@ -66,10 +81,29 @@ public final class SourceJson {
     json.put("maxLag", Times.formatDuration(source.getMaxLagMicros()));
     json.put("scope", source.getScope());
     json.putOrNull("timeZone", source.getTimeZoneUnstated() ? "" : source.getTimeZone());
-    if (source.getMayEnroll()) {
-      json.put("mayEnroll", true);
-    }
+    putIfTrue(json, "mayEnroll", source.getMayEnroll());
+    putIfTrue(json, "completeExports", source.getCompleteExports());
+    putIfTrue(json, "unterminatedFiles", source.getUnterminatedFiles());
+    putIfTrue(json, "acknowledgedMllp", source.getAcknowledgedMllp());
     json.put("quarantinedCount", source.getQuarantinedCount());
+    if (source.getListenerSessionsCount() > 0) {
+      json.putObjects(
+          "listenerSessions", source.getListenerSessionsList(), SourceJson::writeSession);
+    }
+  }
+
+  private static void writeSession(JsonWriter json, ListenerSession session) throws IOException {
+    json.put("sessionId", session.getSessionId());
+    json.putTimeOrNull("drainedThrough", session.hasDrainedThrough(), session.getDrainedThrough());
+    if (session.getBehindSince() != 0) {
+      json.putSystemTime("behindSince", session.getBehindSince());
+    }
+  }
+
+  private static void putIfTrue(JsonWriter json, String name, boolean value) throws IOException {
+    if (value) {
+      json.put(name, true);
+    }
   }
 
   private static Duration getDefaultMaxLag(Source.Kind kind) {
