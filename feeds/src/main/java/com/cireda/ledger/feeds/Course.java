@@ -4,12 +4,15 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,12 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
 
   private static final Duration DURATION_MAX = Duration.ofDays(36_500);
   private static final int REFILL_COUNT_MAX = 99;
+  private static final int GAP_COUNT_MAX = 16;
+  private static final ZoneId WESTERNMOST_OFFSET = ZoneOffset.ofHours(-12);
+  private static final ZoneId EASTERNMOST_OFFSET = ZoneOffset.ofHours(14);
+
+  /** A step may end with its last daily dose. */
+  private static final Duration DOSE_INTERVAL = Duration.ofDays(1);
 
   /**
    * One timing. Without a start, it begins with the previous step or, if {@code isSequential},
@@ -94,12 +103,54 @@ public record Course(List<Step> steps, @Nullable ZoneId zone) {
 
   /** Returns the latest end of a course that begins at {@code start}, unless a step has none. */
   public Optional<String> findEnd(String start) {
+    return visitSteps(start, (_, _) -> {});
+  }
+
+  /** Returns the qualifiers for the intervals between steps, in which the drug is not taken. */
+  public List<String> listGapQualifiers(String start) {
+    var qualifiers = new ArrayList<String>();
+    List<Step> ordered =
+        steps.stream().allMatch(step -> step.start != null)
+            ? steps.stream()
+                .sorted(
+                    Comparator.comparing(
+                        step -> Times.toInstant(Objects.requireNonNull(step.start), zone)))
+                .toList()
+            : steps;
+    var _ =
+        new Course(ordered, zone)
+            .visitSteps(
+                start,
+                (previousEnd, nextStart) -> {
+                  // Without a zone, a gap between two dates has the instants that it has in every
+                  // zone.
+                  Instant from =
+                      Times.toEndInstant(
+                          previousEnd, Objects.requireNonNullElse(zone, WESTERNMOST_OFFSET));
+                  Instant to =
+                      Times.toInstant(
+                          nextStart, Objects.requireNonNullElse(zone, EASTERNMOST_OFFSET));
+                  if (Duration.between(from, to).compareTo(DOSE_INTERVAL) > 0) {
+                    qualifiers.add(Qualifiers.GAP + ":" + from + "/" + to);
+                  }
+                });
+    return qualifiers.size() <= GAP_COUNT_MAX ? qualifiers : List.of(Qualifiers.GAP);
+  }
+
+  /**
+   * Returns the result of {@link #findEnd(String)}. {@code visitor} receives each stated start
+   * after the latest end of the steps before it.
+   */
+  private Optional<String> visitSteps(String start, BiConsumer<String, String> visitor) {
     Instant stepStart = Times.toEndInstant(start, zone);
     String latestEnd = null;
     for (int index = 0; index < steps.size(); index++) {
       Step step = steps.get(index);
       if (step.start != null) {
         stepStart = Times.toEndInstant(step.start, zone);
+        if (latestEnd != null) {
+          visitor.accept(latestEnd, step.start);
+        }
       } else if (step.isSequential && latestEnd != null) {
         stepStart = Times.toEndInstant(latestEnd, zone);
       }

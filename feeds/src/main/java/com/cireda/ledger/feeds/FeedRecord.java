@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds;
 
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -46,6 +47,11 @@ public record FeedRecord(
         translation.refuseRecord(cause);
       }
     });
+  }
+
+  public FeedRecord withDelivery(Observation.Delivery delivery) {
+    Consumer<Translation> setDelivery = translation -> translation.setDelivery(delivery);
+    return withTranslator(setDelivery.andThen(translator));
   }
 
   public FeedRecord withTranslator(Consumer<Translation> newTranslator) {

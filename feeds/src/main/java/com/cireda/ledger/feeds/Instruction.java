@@ -48,10 +48,10 @@ public sealed interface Instruction {
   }
 
   /**
-   * A line above a header that is no valid row. It is quarantined if {@code patientId}, which it
-   * has in the patient's column, is linked to a member.
+   * A line that is text or a damaged row. It is quarantined for {@code cause} if and when {@code
+   * patientId}, which it has in the patient's column, is linked to a member.
    */
-  record TitleLine(String patientId) implements Instruction {}
+  record SkippedLine(String patientId, String cause) implements Instruction {}
 
   /** The sender's statement that it has sent everything through {@code time}. */
   record Watermark(Instant time) implements Instruction {}

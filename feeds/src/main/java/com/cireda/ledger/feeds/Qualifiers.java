@@ -19,6 +19,14 @@ public final class Qualifiers {
   /** The result's local time occurs twice, and is stored as the earlier instant. */
   public static final String REPEATED_HOUR = "repeatedHour";
 
+  /** The course may have ended at any time before its end. */
+  public static final String INFERRED_END = "inferredEnd";
+
+  /**
+   * As {@code gap:START/END}, when the drug is not taken. Alone, it says that there are such times.
+   */
+  public static final String GAP = "gap";
+
   /** The stay ended in death. */
   public static final String DIED = "died";
 

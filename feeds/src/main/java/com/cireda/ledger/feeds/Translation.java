@@ -44,6 +44,7 @@ public final class Translation {
   private boolean hasUnknownPatients;
   private boolean changesIdentity;
   private @Nullable String subjectId;
+  private Observation.@Nullable Delivery delivery;
   private @Nullable RecordVersion version;
   private Observation.@Nullable Namespace namespace;
   private List<String> partTypes = List.of();
@@ -108,6 +109,10 @@ public final class Translation {
     subjectId = patientId;
   }
 
+  void setDelivery(Observation.Delivery delivery) {
+    this.delivery = delivery;
+  }
+
   public void setVersion(RecordVersion version) {
     this.version = version;
   }
@@ -156,7 +161,7 @@ public final class Translation {
 
   public void addObservation(Observation observation) {
     PlausibleDates.checkDates(observation, present);
-    observations.add(observation);
+    observations.add(delivery == null ? observation : observation.withDelivery(delivery));
     if (observation.value() instanceof String && observation.unit() != null) {
       addInstruction(
           new Instruction.Warning("results with a unit but no number, which rules cannot compare"));

@@ -8,7 +8,6 @@ import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
 import com.cireda.ledger.feeds.csv.DelimitedReader;
 import com.cireda.ledger.feeds.csv.Mapping;
-import com.cireda.ledger.testing.KnownIssue;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.StringReader;
@@ -40,7 +39,8 @@ class DelimitedReaderTest {
 
   private static Translated translateText(String text) throws IOException {
     return Translated.translateText(
-        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, false), text);
+        new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, TextEnd.COMPLETE),
+        text);
   }
 
   @Test
@@ -178,7 +178,7 @@ class DelimitedReaderTest {
             """);
     Translated result =
         Translated.translateText(
-            new DelimitedReader(Mapping.read(file), null, ZoneOffset.UTC, false, false),
+            new DelimitedReader(Mapping.read(file), null, ZoneOffset.UTC, false, TextEnd.COMPLETE),
             """
             Member;Rx;Fill;Transaction;Processed;Drug;Filled;Days
             m;7;1;B2;03/09/2026;;;
@@ -211,7 +211,8 @@ class DelimitedReaderTest {
             """);
     Translated result =
         Translated.translateText(
-            new DelimitedReader(Mapping.read(file), "dd.MM.yyyy", ZoneOffset.UTC, false, false),
+            new DelimitedReader(
+                Mapping.read(file), "dd.MM.yyyy", ZoneOffset.UTC, false, TextEnd.COMPLETE),
             "Member;Draw;Date;K;eGFR\nm;1;05.03.2026;4,2;\n");
     assertThat(result.getSingleEffective())
         .extracting(Observation::code, Observation::value, Observation::validFrom)
@@ -285,11 +286,11 @@ class DelimitedReaderTest {
   }
 
   @Test
-  void reportsAnInvalidRowAboveTheHeader() throws IOException {
-    assertThat(translateText("p-0,r-0,1,lab,LOINC,2823-3,4,2026-02-30,K\n" + CLEAN).errors())
+  void keepsAnInvalidRowAboveTheHeaderWithItsCause() throws IOException {
+    assertThat(translateText("p-0,r-0,1,lab,LOINC,2823-3,4,2026-02-30,K\n" + CLEAN).instructions())
         .singleElement()
         .asString()
-        .startsWith("1: validFrom '2026-02-30' is not a date");
+        .contains("p-0", "validFrom '2026-02-30' is not a date");
   }
 
   @Test
@@ -308,16 +309,25 @@ class DelimitedReaderTest {
   @ValueSource(
       strings = {
         "p-0,,1,lab,LOINC,2823-3,4,2026-03-05,K",
-        ",r-0,1,lab,LOINC,2823-3,4,2026-03-05,K",
         "p-0,r-0,1,lab,LOINC,2823-3,4,2,2026-03-05,K",
         "p-0,r-0,1,lab,LOINC,2823-3",
         "p-0,\"r-0,1,lab,LOINC,2823-3,4,2026-03-05,K",
         "p-0,r-0,1,lab,LOINC,2823-3,4,2026-03-05,\"K\" serum"
       })
-  void reportsADamagedRowAboveTheHeader(String row) throws IOException {
+  void keepsADamagedRowAboveTheHeaderUnderItsPatient(String row) throws IOException {
     Translated result = translateText(row + "\n" + CLEAN);
-    assertThat(result.errors()).singleElement().asString().startsWith("1: ");
-    assertThat(result.observations()).hasSize(2);
+    assertThat(result.listSkippedIds()).containsExactly("p-0");
+    assertThat(result.getEffective()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1.2E+11"})
+  void reportsARowAboveTheHeaderWithoutAUsablePatientId(String patientId) throws IOException {
+    assertThat(
+            translateText(patientId + ",r-0,1,lab,LOINC,2823-3,4,2026-03-05,K\n" + CLEAN).errors())
+        .singleElement()
+        .asString()
+        .startsWith("1: patientId is");
   }
 
   @ParameterizedTest
@@ -339,10 +349,10 @@ class DelimitedReaderTest {
         "K\np-3,,2,vital,X,3,7,unknown,Weight\n1/2",
         "K\np-3,2,vital,X,3,7,unknown,Needle 1/2"
       })
-  void loadsAndReportsARowWhoseQuotedLineMayBeAnotherRow(String display) throws IOException {
+  void keepsAQuotedLineThatMayBeAnotherRow(String display) throws IOException {
     Translated result = translateText(CLEAN.replace("Potassium", '"' + display + '"'));
-    assertThat(result.errors()).singleElement().asString().contains("2: ", "may be another row");
-    assertThat(result.observations()).hasSize(2);
+    assertThat(result.listSkippedIds()).singleElement().isIn("120", "p-3");
+    assertThat(result.getEffective()).hasSize(2);
   }
 
   @Test
@@ -354,7 +364,7 @@ class DelimitedReaderTest {
             + line.formatted(2)
             + line.formatted(1).replace("INSERT", "DELETE");
     List<FeedRecord> records = new ArrayList<>();
-    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, true, false)
+    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, true, TextEnd.COMPLETE)
         .readRecords(new BufferedReader(new StringReader(text)), records::add);
     var expected = records.stream().map(record -> record.translate().getObservations()).toList();
     assertThat(expected.getFirst()).hasSize(2);
@@ -367,17 +377,18 @@ class DelimitedReaderTest {
         CLEAN
             + "BENE_ID,BENE_GVN_NAME,BENE_SRNM_NAME,BENE_BIRTH_DT,BENE_SEX_IDENT_CD\np-1,Jo,Doe,1950-01-02,2\n";
     List<FeedRecord> records = new ArrayList<>();
-    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, false)
+    new DelimitedReader(Mapping.readBuiltIn(), null, ZoneOffset.UTC, false, TextEnd.COMPLETE)
         .readPatients(new BufferedReader(new StringReader(text)), records::add);
     assertThat(records).map(FeedRecord::line).containsExactly(5L);
   }
 
   /** The same bytes are one valid row whose display has two lines. */
   @Test
-  @KnownIssue("LA12")
-  void reportsAFragmentOfARowBetweenStrayQuotes() throws IOException {
-    assertThat(translateText(CLEAN.replace("Potassium", "\"Potassium\np-3,r-3,1/2\"")).errors())
-        .isNotEmpty();
+  void keepsAFragmentOfARowBetweenStrayQuotes() throws IOException {
+    assertThat(
+            translateText(CLEAN.replace("Potassium", "\"Potassium\np-3,r-3,1/2\""))
+                .listSkippedIds())
+        .containsExactly("p-3");
   }
 
   @ParameterizedTest
@@ -396,8 +407,11 @@ class DelimitedReaderTest {
 
   /** The same bytes are an invalid row of the patient H01. */
   @Test
-  @KnownIssue("LD3")
-  void ignoresAControlRecordWithANumberInThePatientsColumn() throws IOException {
-    ignoresAControlRecordAboveAShortHeader("H01,ACMEPBM,20270105,0600,2,P");
+  void keepsAControlRecordWithANumberInThePatientsColumnWithoutAnError() throws IOException {
+    Translated result =
+        translateText(
+            "H01,ACMEPBM,20270105,0600,2,P\npatientId,recordId,type,system,code,validFrom\np,1,lab,L,K,2026\n");
+    assertThat(result.getEffective()).hasSize(1);
+    assertThat(result.listSkippedIds()).containsExactly("H01");
   }
 }

@@ -20,7 +20,9 @@ class DelimitedValuesTest {
   private static Translated translateText(@Nullable String dateFormat, String text)
       throws IOException {
     return Translated.translateText(
-        new DelimitedReader(Mapping.readBuiltIn(), dateFormat, ZoneOffset.UTC, false, false), text);
+        new DelimitedReader(
+            Mapping.readBuiltIn(), dateFormat, ZoneOffset.UTC, false, TextEnd.COMPLETE),
+        text);
   }
 
   @Test

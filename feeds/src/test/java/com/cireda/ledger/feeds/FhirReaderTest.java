@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.client.api.PatientStatement;
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.load.ExportWatermark;
@@ -308,7 +309,9 @@ class FhirReaderTest {
     Files.writeString(directory.resolve("1"), "{}\n");
     assertThat(
             ExportWatermark.of(
-                    ImportPlan.create(List.of(manifest), null, UTF_8), "clinic", Instant.MIN)
+                    ImportPlan.create(List.of(manifest), null, UTF_8),
+                    new Source("clinic", null, null, null, true, null, null),
+                    Instant.MIN)
                 .time())
         .isEqualTo("2026-03-05T00:00:00Z");
     for (String field : List.of("error", "outcome")) {
@@ -319,7 +322,9 @@ class FhirReaderTest {
               .replace("\"error\"", '"' + field + '"'));
       assertThat(
               ExportWatermark.of(
-                      ImportPlan.create(List.of(manifest), null, UTF_8), "clinic", Instant.MIN)
+                      ImportPlan.create(List.of(manifest), null, UTF_8),
+                      new Source("clinic", null, null, null, true, null, null),
+                      Instant.MIN)
                   .time())
           .as(field)
           .isNull();

@@ -1,41 +1,46 @@
 package com.cireda.ledger.feeds;
 
+import static com.cireda.ledger.feeds.hl7.MllpServer.CONNECTION_COUNT_MAX;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.hl7v2.llp.MinLLPReader;
+import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.hl7.MllpServer;
-import com.cireda.ledger.feeds.hl7.SpoolDirectory;
-import com.cireda.ledger.testing.KnownIssue;
 import com.cireda.ledger.testing.Polling;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A listener loses no frame that its sender may never resend. */
 class MllpDeliveryTest {
   private static final String ANSWERED = createMessage("last", "|");
+  private static final Instant WATERMARK = Instant.parse("2026-03-05T00:00:00Z");
   private static final Polling POLLING = new Polling(Duration.ofMillis(10), Duration.ofMinutes(1));
 
+  private final FakeSessionRegistry registry = new FakeSessionRegistry();
+  private final Map<String, Observation.Delivery> deliveries = new ConcurrentHashMap<>();
   private final List<String> saved = new CopyOnWriteArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
 
@@ -43,7 +48,7 @@ class MllpDeliveryTest {
 
   @AfterEach
   void closeResources() throws Exception {
-    for (AutoCloseable resource : resources) {
+    for (AutoCloseable resource : resources.reversed()) {
       resource.close();
     }
   }
@@ -101,7 +106,7 @@ class MllpDeliveryTest {
         IntStream.range(0, 10).mapToObj(index -> createMessage("result" + index, "NE|NE")).toList();
     try (MllpServer server = startServer(new AtomicBoolean(true))) {
       // Connections without acknowledgements never give way, so these use all the capacity.
-      for (int index = 0; index < 64; index++) {
+      for (int index = 0; index < CONNECTION_COUNT_MAX; index++) {
         writeFrames(openConnection(server), List.of(createMessage("open" + index, "NE|NE")));
       }
       for (String message : expected) {
@@ -164,8 +169,8 @@ class MllpDeliveryTest {
     }
 
     assertThat(exchangeText(openConnection(server), toFrame(heartbeat))).contains("MSA|AA");
-    expected.add(heartbeat);
-    assertThat(saved).isEqualTo(expected);
+    awaitWatermark();
+    assertThat(List.copyOf(saved)).containsSubsequence(expected).hasSize(101);
   }
 
   @ParameterizedTest
@@ -186,92 +191,114 @@ class MllpDeliveryTest {
     writeFrames(later, expected);
     writeFrames(earlier, List.of(heartbeat));
 
-    POLLING.waitUntil("the heartbeat is saved", () -> saved.contains(heartbeat));
-    expected.add(heartbeat);
-    assertThat(saved).containsSequence(expected);
+    awaitWatermark();
+    assertThat(List.copyOf(saved)).containsSubsequence(expected);
   }
 
   @Test
-  void aHeartbeatFollowsTheMessagesOfWaitingConnections() throws Exception {
+  void aWatermarkFollowsTheMessagesOfWaitingConnections() throws Exception {
     MllpServer server = startServer(new AtomicBoolean(true));
     var sockets = new ArrayList<Socket>();
-    for (int index = 0; index < 70; index++) {
-      sockets.add(openConnection(server));
-      writeFrames(sockets.getLast(), List.of(createMessage("result" + index, "NE|NE")));
-    }
-    POLLING.waitUntil("the served connections' messages are saved", () -> saved.size() >= 64);
-    String heartbeat = ANSWERED + "ZWM|20260305\r";
-
-    assertThat(exchangeText(sockets.getFirst(), toFrame(heartbeat))).contains("MSA|AA");
-    assertThat(saved).hasSize(71).endsWith(heartbeat);
-  }
-
-  @Test
-  void aConnectionThatHasWaitedIsNotClosedUnread() throws Exception {
-    MllpServer server = startServer(new AtomicBoolean(true));
-    var sockets = new ArrayList<Socket>();
-    for (int index = 0; index < 66; index++) {
+    for (int index = 0; index < CONNECTION_COUNT_MAX + 2; index++) {
       sockets.add(openConnection(server));
       // The next connection is accepted while a long frame is still being read.
-      String note = index < 64 ? "" : "NTE|1||" + "x".repeat(30_000) + "\r";
+      String note = index < CONNECTION_COUNT_MAX ? "" : "NTE|1||" + "x".repeat(30_000) + "\r";
       writeFrames(sockets.getLast(), List.of(createMessage("result" + index, "NE|NE") + note));
     }
-    POLLING.waitUntil("the served connections' messages are saved", () -> saved.size() >= 64);
+    POLLING.waitUntil(
+        "the served connections' messages are saved", () -> saved.size() >= CONNECTION_COUNT_MAX);
+    registry.stateWatermark(WATERMARK);
     // Longer than the idle time after which a connection may be closed.
     Thread.sleep(Duration.ofMillis(2500));
+    assertThat(registry.isEffective(WATERMARK)).isFalse();
+
     sockets.get(0).close();
-    POLLING.waitUntil("a waiting connection's message is saved", () -> saved.size() >= 65);
-
-    assertThat(saved.get(64)).contains("result64");
+    POLLING.waitUntil(
+        "a waiting connection's message is saved", () -> saved.size() > CONNECTION_COUNT_MAX);
+    assertThat(saved.getLast()).contains("result" + CONNECTION_COUNT_MAX);
+    sockets.get(1).close();
+    awaitWatermark();
+    assertThat(saved).hasSize(CONNECTION_COUNT_MAX + 2);
   }
 
   @Test
-  void anImportWaitsForFramesThatAreSpooledDuringItsWait() throws Exception {
-    Files.createDirectory(directory.resolve("rejected"));
-    Path queued = Files.createDirectory(directory.resolve("queued"));
-    Path first = Files.createFile(queued.resolve("1".repeat(18) + ".hl7"));
-    var messages =
-        new PrintWriter(Writer.nullWriter()) {
-          // Called after the first listing: the listener saves one frame and spools another.
-          @Override
-          public void println(String message) {
-            assertThat(first.toFile().renameTo(queued.resolve("2".repeat(18) + ".hl7").toFile()))
-                .isTrue();
-          }
-        };
+  void eachConnectionIsADeliveryThatSurvivesARestart() throws Exception {
+    List<String> messages = Stream.of("1", "2", "3").map(id -> createMessage(id, "NE|NE")).toList();
+    try (MllpServer server = startServer(new AtomicBoolean(false));
+        Socket first = openConnection(server);
+        Socket second = openConnection(server)) {
+      writeFrames(first, messages.subList(0, 2));
+      writeFrames(second, messages.subList(2, 3));
+    }
+    registry.stateWatermark(WATERMARK);
+    assertThat(registry.isEffective(WATERMARK)).isFalse();
 
-    assertThatThrownBy(() -> new SpoolDirectory(directory).awaitFrames(Duration.ZERO, messages))
-        .hasMessageContaining("unsaved MLLP messages");
+    startServer(new AtomicBoolean(true));
+    awaitWatermark();
+
+    assertThat(messages)
+        .map(message -> deliveries.get(message).offset())
+        .containsExactly(0L, 1L, 0L);
+    assertThat(deliveries.get(messages.get(0)).id())
+        .isEqualTo(deliveries.get(messages.get(1)).id())
+        .isNotEqualTo(deliveries.get(messages.get(2)).id());
   }
 
   @Test
-  @KnownIssue("TG3")
-  void theMessagesOfSuccessiveConnectionsKeepTheirOrder() throws Exception {
-    MllpServer server = startServer(new AtomicBoolean(true));
-    var expected = new ArrayList<String>();
-    for (int index = 0; index < 40; index++) {
-      // A long message fits the socket's buffer, and takes longer to read than the next one.
-      expected.add(
-          createMessage("result" + index, "NE|NE") + "NTE|1\r".repeat(index % 2 == 0 ? 10_000 : 0));
-      try (Socket socket = openConnection(server)) {
-        writeFrames(socket, List.of(expected.getLast()));
+  void aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool() throws Exception {
+    String result = createMessage("1", "ER|NE");
+    var isAvailable = new AtomicBoolean(false);
+    exchangeText(openConnection(startServer(isAvailable)), toFrame(result));
+    directory = directory.resolve("other");
+    exchangeText(
+        openConnection(startServer(new AtomicBoolean(true))), toFrame(ANSWERED + "ZWM|20260305\r"));
+    assertThat(registry.isEffective(WATERMARK)).isFalse();
+
+    isAvailable.set(true);
+    awaitWatermark();
+    assertThat(saved).contains(result);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"NE|NE,false,1", "NE|NE,true,0", "AL|NE,false,0"})
+  void aStopReportsASenderThatMayStillWriteUnacknowledged(
+      String mode, boolean isClosed, int expectedLossCount) throws Exception {
+    try (MllpServer server = startServer(new AtomicBoolean(true))) {
+      Socket socket = openConnection(server);
+      writeFrames(socket, List.of(createMessage("1", mode)));
+      if (isClosed) {
+        socket.close();
       }
     }
 
-    POLLING.waitUntil("all messages are saved", () -> saved.size() == expected.size());
-    assertThat(saved.stream().map(expected::indexOf).toList()).isSorted();
+    assertThat(saved).hasSize(1);
+    assertThat(registry.listLosses()).hasSize(expectedLossCount);
+    assertThat(registry.readStatus().drainedThroughBySession()).isEmpty();
   }
 
-  @Test
-  @KnownIssue("LE1")
-  void aWatermarkFollowsTheMessagesOfAListenerWithAnotherSpool() throws Exception {
-    String result = createMessage("1", "ER|NE");
-    String heartbeat = ANSWERED + "ZWM|20260305\r";
-    exchangeText(openConnection(startServer(new AtomicBoolean(false))), toFrame(result));
-    directory = directory.resolve("other");
-    exchangeText(openConnection(startServer(new AtomicBoolean(true))), toFrame(heartbeat));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aResetIsReportedOnlyAfterAnUnacknowledgedMessage(int messageCount) throws Exception {
+    try (MllpServer server = startServer(new AtomicBoolean(true));
+        Socket socket = openConnection(server)) {
+      writeFrames(socket, Collections.nCopies(messageCount, createMessage("1", "NE|NE")));
+      socket.setSoLinger(true, 0);
+    }
 
-    assertThat(saved).isNotEqualTo(List.of(heartbeat));
+    assertThat(registry.listLosses()).hasSize(messageCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 20})
+  void aFrameThatEndsInsideItsHeaderIsReported(int length) throws Exception {
+    try (MllpServer server = startServer(new AtomicBoolean(true));
+        Socket socket = openConnection(server)) {
+      socket
+          .getOutputStream()
+          .write(toFrame(createMessage("1", "NE|NE")).getBytes(UTF_8), 0, length);
+    }
+
+    assertThat(registry.listLosses()).singleElement().asString().contains("inside its MSH");
   }
 
   @Test
@@ -288,7 +315,7 @@ class MllpDeliveryTest {
   @Test
   void idleConnectionsDoNotExcludeANewSender() throws Exception {
     MllpServer server = startServer(new AtomicBoolean(true));
-    for (int index = 0; index < 64; index++) {
+    for (int index = 0; index < CONNECTION_COUNT_MAX; index++) {
       openConnection(server);
     }
 
@@ -300,13 +327,24 @@ class MllpDeliveryTest {
         new MllpServer(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             directory,
-            frame -> {
+            (frame, delivery) -> {
               if (!isAvailable.get()) {
                 throw new IOException("no quorum");
               }
-              saved.add(new String(frame, UTF_8));
+              var text = new String(frame, UTF_8);
+              if (delivery != null) {
+                deliveries.put(text, delivery);
+              }
+              saved.add(text);
+              if (text.contains("ZWM|")) {
+                registry.stateWatermark(
+                    text.contains("ZWM|20260305")
+                        ? WATERMARK
+                        : WATERMARK.minus(Duration.ofDays(1)));
+              }
               return List.of();
-            });
+            },
+            registry);
     resources.add(server);
     var _ =
         Executors.newVirtualThreadPerTaskExecutor()
@@ -315,6 +353,10 @@ class MllpDeliveryTest {
               return null;
             });
     return server;
+  }
+
+  private void awaitWatermark() {
+    POLLING.waitUntil("the watermark is effective", () -> registry.isEffective(WATERMARK));
   }
 
   private Socket openConnection(MllpServer server) throws IOException {

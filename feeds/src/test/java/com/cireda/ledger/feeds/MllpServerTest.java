@@ -60,7 +60,7 @@ class MllpServerTest {
       throws Exception {
     var commitCount = new AtomicInteger();
     MllpServer.Handler handler =
-        _ -> {
+        (_, _) -> {
           String current = commitCount.getAndIncrement() == 0 ? outcome : "saved";
           if (current.equals("unavailable")) {
             throw new IOException("no quorum");
@@ -69,7 +69,10 @@ class MllpServerTest {
         };
     try (var server =
             new MllpServer(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory, handler);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                directory,
+                handler,
+                new FakeSessionRegistry());
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       startServing(server);
       var writer = new MinLLPWriter(socket.getOutputStream(), UTF_8);
@@ -92,7 +95,7 @@ class MllpServerTest {
   @Test
   void answersEachFrameWithTheOutcomeOfItsCommit() throws Exception {
     MllpServer.Handler handler =
-        frame -> {
+        (frame, _) -> {
           String text = new String(frame, UTF_8);
           if (text.contains("unavailable")) {
             throw new IOException("no quorum");
@@ -101,7 +104,10 @@ class MllpServerTest {
         };
     try (var server =
             new MllpServer(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), directory, handler);
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                directory,
+                handler,
+                new FakeSessionRegistry());
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort())) {
       startServing(server);
       var writer = new MinLLPWriter(socket.getOutputStream(), UTF_8);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The combined translation of a text's records, with each error prefixed by its line. */
 record Translated(
@@ -56,5 +57,14 @@ record Translated(
   Observation getSingleEffective() {
     assertThat(getEffective()).hasSize(1);
     return getEffective().getFirst();
+  }
+
+  List<String> listSkippedIds() {
+    return instructions.stream()
+        .flatMap(instruction ->
+            instruction instanceof Instruction.SkippedLine line
+                ? Stream.of(line.patientId())
+                : Stream.empty())
+        .toList();
   }
 }

@@ -6,11 +6,11 @@ import com.cireda.ledger.feeds.load.Format;
 import com.cireda.ledger.feeds.load.ImportPlan;
 import com.cireda.ledger.feeds.load.Importer;
 import com.cireda.ledger.feeds.load.ReadOptions;
+import com.cireda.ledger.feeds.load.SessionClient;
 import com.cireda.ledger.feeds.load.SourceSession;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
@@ -84,7 +84,7 @@ public final class ImportCommand implements Callable<Integer> {
             source.getStateDirectory().resolve("imports"),
             restart,
             messages);
-    var exported = ExportWatermark.of(plan, session.source().kind(), session.readWatermark());
+    var exported = ExportWatermark.of(plan, session.source(), session.readWatermark());
     Instant completeThrough = watermark != null ? watermark.toInstant() : exported.time();
     int failedFileCount = importer.importFiles(completeThrough != null);
     PrintWriter output = spec.commandLine().getOut();
@@ -103,11 +103,25 @@ public final class ImportCommand implements Callable<Integer> {
     }
     Optional<Instant> stated = Optional.ofNullable(completeThrough).or(importer::findWatermark);
     if (stated.isPresent()) {
-      new SpoolDirectory(source.resolveSpoolDirectory(session))
-          .awaitFrames(Duration.ofSeconds(source.timeoutSeconds), messages);
-      session.feed().sendWatermark(stated.get());
+      sendWatermark(session, stated.get(), output);
     }
     QuarantineCommand.printSourceStatus(session, output);
     return importer.hasQuarantined() ? 1 : 0;
+  }
+
+  private void sendWatermark(SourceSession session, Instant time, PrintWriter output)
+      throws IOException {
+    var listeners = new SessionClient(session);
+    var spool = new SpoolDirectory(source.resolveSpoolDirectory(session));
+    if (spool.hasFrames() && listeners.readStatus().drainedThroughBySession().isEmpty()) {
+      throw new IOException(
+          spool.path()
+              + " has unsaved MLLP messages, so the watermark is unchanged; start `cireda mllp` for this source and repeat the import");
+    }
+    session.feed().sendWatermark(time);
+    if (!listeners.awaitConfirmation(time)) {
+      output.println(
+          "The watermark takes effect once the source's MLLP listeners have saved what they received; start `cireda mllp` again if one has stopped");
+    }
   }
 }

@@ -2,6 +2,7 @@ package com.cireda.ledger.cli.feed;
 
 import com.cireda.ledger.feeds.hl7.MllpServer;
 import com.cireda.ledger.feeds.load.ReadOptions;
+import com.cireda.ledger.feeds.load.SessionClient;
 import com.cireda.ledger.feeds.load.TextLoader;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -54,9 +55,12 @@ public final class MllpCommand implements Callable<Integer> {
               new MllpServer(
                   new InetSocketAddress(bindAddress, port),
                   source.resolveSpoolDirectory(session),
-                  frame ->
+                  (frame, delivery) ->
                       loader.commitFrame(
-                          frame, counts -> counts.formatNotes().forEach(messages::println)))) {
+                          frame,
+                          delivery,
+                          counts -> counts.formatNotes().forEach(messages::println)),
+                  new SessionClient(session))) {
             Runtime.getRuntime().addShutdownHook(new Thread(() -> closeServer(server), "shutdown"));
             spec.commandLine()
                 .getOut()

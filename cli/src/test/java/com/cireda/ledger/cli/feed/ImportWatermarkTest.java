@@ -6,8 +6,9 @@ import static com.cireda.ledger.cli.feed.LoadingInputs.importExport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.testing.KnownIssue;
+import com.cireda.ledger.client.api.Source;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -40,7 +41,7 @@ class ImportWatermarkTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1", "20"})
+  @CsvSource({"2", "20"})
   void truncatedNdjsonWithholdsTheWatermark(int missingLength) throws IOException {
     String text = RESULT.substring(0, RESULT.length() - missingLength);
 
@@ -64,7 +65,8 @@ class ImportWatermarkTest {
   void anExportSetsTheWatermarkOnlyIfItLeavesNoGap(String request, String expectedDay)
       throws IOException {
     feed.createSource("lab");
-    feed.runCommand("import", "--watermark", "2026-03-01T00:00:00Z").requireSuccess();
+    feed.runCommand("import", "--complete-exports", "--watermark", "2026-03-01T00:00:00Z")
+        .requireSuccess();
     importExport(feed, "https://east.example/" + request, RESULT).requireSuccess();
 
     assertThat(feed.readWatermark()).startsWith("2026-03-" + expectedDay);
@@ -134,15 +136,50 @@ class ImportWatermarkTest {
     assertThat(feed.readWatermark()).isEqualTo(isComplete ? WATERMARK : "none");
   }
 
-  /** The export was started by a POST with _type in its body, which the manifest omits. */
+  /**
+   * The export may have been started by a POST with _type in its body, which the manifest omits.
+   */
   @Test
-  @KnownIssue("K26")
-  void anExportWithAFilterInItsRequestBodySetsNoWatermark() throws IOException {
-    LoadingInputs.importExport(
-        feed,
-        "https://ehr.example/$export",
-        LoadingInputs.createPatient("@", "Ann Lee", "1958-03-04"));
-
+  void anExportWithoutParametersSetsTheWatermarkOnlyIfItIsDeclaredComplete() throws IOException {
+    assertThat(importExport(feed, "https://ehr.example/$export", RESULT).output())
+        .contains("completeExports");
     assertThat(feed.readWatermark()).isEqualTo("none");
+
+    feed.admin.putSource(feed.sourceId, new Source("clinic", null, null, null, true, null, null));
+    importExport(feed, "https://ehr.example/$export", RESULT).requireSuccess();
+    assertThat(feed.readWatermark()).isEqualTo(WATERMARK);
+  }
+
+  @Test
+  void completeNdjsonNeedsNoFinalLineBreak() throws IOException {
+    feed.runCommand("import", "--watermark", WATERMARK, feed.writeFile("a.ndjson", RESULT.strip()))
+        .requireSuccess();
+    assertThat(feed.readWatermark()).isEqualTo(WATERMARK);
+  }
+
+  @Test
+  void eachFailedDownloadOpensItsOwnItem() throws IOException {
+    String errorText = "{\"message\":\"Internal server error\"}\n";
+    Path first = feed.writeFile("first.ndjson", errorText);
+    feed.runCommand("import", first);
+    LoadingInputs.resolveItems(feed);
+    feed.runCommand("import", first);
+    assertThat(feed.readQuarantine()).isEmpty();
+
+    feed.runCommand("import", "--watermark", WATERMARK, feed.writeFile("second.ndjson", errorText));
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3", "40"})
+  void aTruncatedBundleHoldsTheWatermarkUntilItIsImportedWhole(int missingLength)
+      throws IOException {
+    String bundle = LoadingInputs.createBundle(LoadingInputs.createEntry("urn:uuid:1", RESULT));
+    feed.importText("part.json", bundle.substring(0, bundle.length() - missingLength));
+    feed.runCommand("import", "--watermark", WATERMARK);
+    assertThat(feed.readWatermark()).isEqualTo("none");
+
+    feed.importText("complete.json", bundle).requireSuccess();
+    assertThat(feed.readWatermark()).isEqualTo(WATERMARK);
   }
 }

@@ -5,17 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.hl7v2.llp.MinLLPReader;
+import com.cireda.ledger.client.FeedClient;
 import com.cireda.ledger.feeds.hl7.MllpServer;
-import com.cireda.ledger.feeds.hl7.SpoolDirectory;
+import com.cireda.ledger.feeds.load.SessionClient;
+import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.cireda.ledger.testing.Polling;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.Writer;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,11 +27,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Messages that a listener has received precede the watermark of a later import. */
+/** No watermark passes a message that a listener has received and not saved. */
 class ListenerSpoolTest {
-  private static final String WATERMARK = "--watermark=2026-03-06T00:00:00Z";
+  private static final Instant WATERMARK_TIME = Instant.parse("2026-03-06T00:00:00Z");
+  private static final String WATERMARK = "--watermark=" + WATERMARK_TIME;
 
   @RegisterExtension final FeedFixture feed = new FeedFixture();
   private Process process;
@@ -44,26 +50,74 @@ class ListenerSpoolTest {
   void anImportsWatermarkWaitsForTheSpool(String mode) throws Exception {
     feed.createSource("lab");
     spoolResult(mode);
-    startProcess("Waiting for a listener", "import", WATERMARK);
+    openSession().feed().sendWatermark(WATERMARK_TIME);
     assertThat(feed.readWatermark()).isEqualTo("none");
 
     try (var _ = startListener()) {
-      assertThat(process.waitFor()).isZero();
+      awaitWatermark();
       assertThat(feed.readFacts("@")).hasSize(1);
+    }
+    assertThat(feed.readQuarantine()).isEmpty();
+    assertThat(feed.readJson("/v1/sources/@").has("listenerSessions")).isFalse();
+  }
+
+  /** An earlier release's listener leaves such a spool. */
+  @Test
+  void anImportSetsNoWatermarkWhileASpoolHasNoSession() throws Exception {
+    feed.createSource("lab");
+    spoolResult("AL|NE");
+    openSession()
+        .feed()
+        .endListenerSession(
+            feed.readJson("/v1/sources/@").at("/listenerSessions/0/sessionId").asText());
+
+    assertThat(feed.runCommand("import", WATERMARK).errorOutput())
+        .contains("unsaved MLLP messages");
+    assertThat(feed.readWatermark()).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--no-acknowledged-mllp,1", "--acknowledged-mllp,0"})
+  void aKillHoldsTheWatermarkUnlessSendersResend(String declaration, int expectedItemCount)
+      throws Exception {
+    feed.createSource("lab");
+    startProcess("Listening", "mllp", "--port=0", declaration);
+    process.destroyForcibly().waitFor();
+
+    try (var _ = startListener()) {
+      feed.runCommand("import", WATERMARK).requireSuccess();
+    }
+
+    List<JsonNode> items = feed.readQuarantine();
+    assertThat(items).hasSize(expectedItemCount);
+    for (JsonNode item : items) {
+      assertThat(item.required("cause").asText()).contains("resend", "acknowledgedMllp");
+      assertThat(feed.readWatermark()).isEqualTo("none");
+      LoadingInputs.resolveItems(feed);
     }
     assertThat(feed.readWatermark()).startsWith("2026-03-06");
   }
 
   @Test
-  void theWaitFailsWithoutAListener() throws Exception {
-    spoolResult("AL|NE");
+  void theWatermarkRisesToTheLowestConfirmationAndNeverFalls() {
+    feed.createSource("lab");
+    FeedClient client = openSession().feed();
+    Instant earlier = WATERMARK_TIME.minusSeconds(60);
+    client.saveListenerSession("first", null);
+    client.saveListenerSession("second", null);
+    client.sendWatermark(WATERMARK_TIME);
+    client.saveListenerSession("first", WATERMARK_TIME);
+    assertThat(feed.readWatermark()).isEqualTo("none");
 
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() ->
-              new SpoolDirectory(resolveSpool())
-                  .awaitFrames(Duration.ZERO, new PrintWriter(Writer.nullWriter())))
-          .hasMessageContaining("unsaved MLLP messages");
-    }
+    client.saveListenerSession("second", earlier);
+    client.saveListenerSession("third", null);
+    client.endListenerSession("second");
+    assertThat(feed.readWatermark()).isEqualTo(earlier.toString());
+    assertThatThrownBy(() -> client.saveListenerSession("third", WATERMARK_TIME.plusSeconds(1)))
+        .hasMessageContaining("after every watermark");
+
+    client.endListenerSession("third");
+    assertThat(feed.readWatermark()).isEqualTo(WATERMARK_TIME.toString());
   }
 
   @Test
@@ -80,12 +134,14 @@ class ListenerSpoolTest {
               .mapToObj(index -> formatFrame(index, "NE|NE"))
               .collect(Collectors.joining());
       socket.getOutputStream().write(backlog.getBytes(UTF_8));
+      socket.shutdownOutput();
       process.toHandle().destroy();
       process.waitFor();
     }
 
     try (var _ = startListener()) {
       feed.runCommand("import", WATERMARK).requireSuccess();
+      awaitWatermark();
       assertThat(feed.readFacts("@")).hasSize(30);
     }
   }
@@ -104,7 +160,7 @@ class ListenerSpoolTest {
 
   private void spoolResult(String mode) throws Exception {
     try (MllpServer server =
-            startServer(_ -> {
+            startServer((_, _) -> {
               throw new IOException("the cluster is unavailable");
             });
         Socket socket = openConnection(server.getPort())) {
@@ -114,19 +170,33 @@ class ListenerSpoolTest {
 
   private MllpServer startListener() throws IOException {
     TextLoader loader = LoadingInputs.createLoader(feed, feed.admin.getSourceToken(feed.sourceId));
-    return startServer(frame -> loader.commitFrame(frame, _ -> {}));
+    return startServer((frame, delivery) -> loader.commitFrame(frame, delivery, _ -> {}));
   }
 
   private MllpServer startServer(MllpServer.Handler handler) throws IOException {
     var server =
         new MllpServer(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), resolveSpool(), handler);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            resolveSpool(),
+            handler,
+            new SessionClient(openSession()));
     Thread.startVirtualThread(
         new FutureTask<>(() -> {
           server.serveConnections();
           return true;
         }));
     return server;
+  }
+
+  private SourceSession openSession() {
+    return SourceSession.open(
+        feed.transport, feed.sourceId, feed.admin.getSourceToken(feed.sourceId), null);
+  }
+
+  private void awaitWatermark() {
+    new Polling(Duration.ofMillis(20), Duration.ofMinutes(2))
+        .waitUntil(
+            "the watermark is effective", () -> feed.readWatermark().startsWith("2026-03-06"));
   }
 
   private Path resolveSpool() {

@@ -5,6 +5,7 @@ import com.cireda.ledger.feeds.csv.Mapping;
 import com.cireda.ledger.feeds.load.ReadOptions;
 import com.cireda.ledger.feeds.load.SourceSession;
 import com.cireda.ledger.feeds.load.TextLoader;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -53,6 +54,14 @@ final class LoadingInputs {
         formatJson(
             "{'transactionTime': '2026-03-06T00:00:00Z', 'request': '%s', 'output': [{'url': 'resources'}]}",
             request));
+  }
+
+  static void resolveItems(FeedFixture feed) {
+    for (JsonNode item : feed.readQuarantine()) {
+      feed.runCommand(
+              "quarantine resolve", "--reason=sent again", item.required("quarantineId").asText())
+          .requireSuccess();
+    }
   }
 
   /** Returns the loader of {@code cireda mllp --dir D --enroll}. */

@@ -3,9 +3,12 @@ package com.cireda.ledger.cli.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.cireda.ledger.cli.CommandResult;
-import com.cireda.ledger.testing.KnownIssue;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +49,7 @@ class TitleLineTest {
   @ValueSource(
       strings = {
         "HDR,ACMEPBM,20270105,0600,2,P",
+        "H01,ACMEPBM,20270105,0600,2,P",
         "HDR,ACMEPBM,20270105,0600,2,P,v1,EAST",
         "RX100,Daily fills,2027-01-05,,,",
         "..",
@@ -59,11 +63,50 @@ class TitleLineTest {
   }
 
   /** The same bytes are the title of a report whose number is {@code @b}. */
-  @Test
-  @KnownIssue("TA13")
-  void aShortRowFlagsAPatientWhoIsLinkedLater() throws IOException {
-    importBelow("@b,2,lab");
-    feed.importText("later.csv", TABLE.replace("@a,1", "@b,3"));
+  @ParameterizedTest
+  @ValueSource(strings = {"@b,2,lab", "@b,2,lab,LOINC,2823-3,never"})
+  void anInvalidRowFlagsAPatientWhoIsLinkedLater(String line) throws IOException {
+    importBelow(line).requireSuccess();
+    assertThat(feed.readQuarantine()).isEmpty();
+    assertThat(feed.readJson("/v1/sources/@/unlinked-patients").path("patients")).isEmpty();
+
+    enrollSecondPatient();
+    importBelow(line);
+
     assertThat(listFlaggedPatients()).containsExactly("@b");
+    LoadingInputs.resolveItems(feed);
+    assertThat(feed.readJson("/v1/sources/@").required("quarantinedCount").asInt()).isZero();
+  }
+
+  @Test
+  void aQuotedLineFlagsAPatientWhoIsLinkedLater() throws IOException {
+    feed.importText(
+            "a.csv",
+            TABLE.replace("validFrom", "validFrom,note").replace("2026", "2026,\"K\n@b,2,lab\""))
+        .requireSuccess();
+    enrollSecondPatient();
+    assertThat(listFlaggedPatients()).containsExactly("@b");
+  }
+
+  @Test
+  void theLinesOfOneIdPastTheLimitAreArchived() throws IOException {
+    importBelow(
+        IntStream.range(0, 20).mapToObj(index -> "@b," + index).collect(Collectors.joining("\n")));
+    enrollSecondPatient();
+
+    List<JsonNode> items = feed.readQuarantine();
+    assertThat(items).hasSizeBetween(1, 10);
+    assertThat(
+            Stream.concat(
+                items.stream(),
+                feed.readJson("/v1/sources/@/archived-messages")
+                    .required("messages")
+                    .valueStream()))
+        .filteredOn(kept -> !kept.path("content").asText().isEmpty())
+        .hasSize(20);
+  }
+
+  private void enrollSecondPatient() throws IOException {
+    feed.importText("later.csv", TABLE.replace("@a,1", "@b,3"));
   }
 }

@@ -3,7 +3,6 @@ package com.cireda.ledger.cli.feed;
 import static com.cireda.ledger.cli.feed.FeedFixture.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.cireda.ledger.testing.KnownIssue;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import without a watermark loads a file that has no final line break. */
 class UnterminatedFileTest {
@@ -110,7 +110,7 @@ class UnterminatedFileTest {
   @MethodSource("listFiles")
   void theCompleteFileFlagsThePatientOfATruncatedRecord(String extension, String text)
       throws IOException {
-    feed.importText("part." + extension, text.substring(0, text.length() - 3)).requireSuccess();
+    feed.importText("part." + extension, text.substring(0, text.length() - 3));
     Path complete = feed.writeFile("complete." + extension, text);
 
     assertThat(
@@ -137,9 +137,11 @@ class UnterminatedFileTest {
   @Test
   void aCompleteLastRowIsNotFlaggedWhenItsFileGrows() throws IOException {
     String text = "\ufeff" + ROWS.strip().replace("\n", "\r\n");
-    for (String version : List.of(text, text, text + "\r\n@,2,lab,LOINC,33914-3,2026-03-06,99")) {
-      feed.importText("a.csv", version).requireSuccess();
+    for (String version :
+        List.of(text, text, text + "\r\n@,2,lab,LOINC,33914-3,2026-03-06,99\r\n")) {
+      feed.importText("a.csv", version);
     }
+    assertThat(feed.readQuarantine()).isEmpty();
     assertThat(feed.readFactField("@", "value")).containsExactlyInAnyOrder("105", "99");
   }
 
@@ -164,10 +166,41 @@ class UnterminatedFileTest {
   }
 
   /** The same bytes are a complete file whose value is 10. */
+  @ParameterizedTest
+  @MethodSource("listFiles")
+  void aRecordThatMayBeTruncatedLoadsAndHoldsTheWatermarkUntilTheDeclaration(
+      String extension, String text) throws IOException {
+    Path file = feed.writeFile("a." + extension, text.substring(0, text.length() - 2));
+    feed.runCommand("import", "--enroll", file);
+    feed.runCommand("import", "--watermark=2026-03-06T00:00:00Z");
+
+    assertThat(feed.readFacts("@")).hasSize(1);
+    assertThat(feed.readQuarantine())
+        .singleElement()
+        .asString()
+        .contains("a." + extension, "unterminatedFiles", "patientIds");
+    assertThat(feed.readWatermark()).isEqualTo("none");
+
+    feed.runCommand("import", "--unterminated-files", file).requireSuccess();
+    assertThat(feed.readWatermark()).startsWith("2026-03-06");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"value,note\n%s105,Called", "value\n%s\"105\""})
+  void aRowWhoseValuesAreCompleteOpensNoItem(String format) throws IOException {
+    feed.importText(
+            "a.csv",
+            "patientId,recordId,type,system,code,validFrom,"
+                + format.formatted("@,1,lab,LOINC,33914-3,2026-03-05,"))
+        .requireSuccess();
+    assertThat(feed.readFactField("@", "value")).containsExactly("105");
+  }
+
   @Test
-  @KnownIssue("LA4")
-  void aTruncatedValueIsNeverLoaded() throws IOException {
-    feed.importText("a.csv", ROWS.substring(0, ROWS.length() - 2));
-    assertThat(feed.readFactField("@", "value")).doesNotContain("10");
+  void aRowThatEndsInItsPatientIdIsNotLoaded() throws IOException {
+    feed.importText(
+        "a.csv", "recordId,type,system,code,validFrom,patientId\n1,lab,LOINC,33914-3,2026-03-05,@");
+    assertThat(feed.readQuarantine()).singleElement().asString().contains("may be truncated");
+    assertThat(feed.admin.find("/v1/members/" + feed.sourceId)).isEmpty();
   }
 }

@@ -3,7 +3,11 @@ package com.cireda.ledger.feeds.csv;
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
+import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.Translation;
+import com.cireda.ledger.feeds.UnterminatedRecord;
+import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -22,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class DelimitedReader implements FeedReader {
   private static final int TITLE_LINE_COUNT_MAX = 20;
   private static final int FIELD_OVERHEAD_BYTES = 48;
+  private static final String TITLE_CAUSE =
+      "the line above the header names a patient, but is no valid row";
+  private static final String QUOTED_LINE_CAUSE =
+      "a line of a quoted field names a patient, so it may be another row; if it is, replay the whole row with --file, and otherwise resolve this item";
   private static final List<Character> SEPARATORS = List.of(',', '|', '\t', ';');
 
   /** Blank lines that follow the text, and become part of its last field only in an open quote. */
@@ -37,7 +46,7 @@ public final class DelimitedReader implements FeedReader {
   private final Mapping mapping;
   private final DateParser dates;
   private final boolean claimsSource;
-  private final boolean mayBeTruncated;
+  private final TextEnd end;
 
   private record Table(
       char separator,
@@ -53,17 +62,16 @@ public final class DelimitedReader implements FeedReader {
    * Creates a reader for a source in {@code zone}.
    *
    * @param dateFormat overrides the mapping's
-   * @param mayBeTruncated whether the last field of the text must not be trusted
    */
   public DelimitedReader(
       Mapping mapping,
       @Nullable String dateFormat,
       @Nullable ZoneId zone,
       boolean claimsSource,
-      boolean mayBeTruncated) {
+      TextEnd end) {
     this.mapping = mapping;
     this.claimsSource = claimsSource;
-    this.mayBeTruncated = mayBeTruncated;
+    this.end = end;
     dates = new DateParser(dateFormat != null ? dateFormat : mapping.dateFormat(), zone);
   }
 
@@ -160,7 +168,7 @@ public final class DelimitedReader implements FeedReader {
     long line = 1;
     // Sorting a file moves rows above its header.
     for (String title : preamble.titleLines()) {
-      readTitleLine(table, line++, title).ifPresent(consumer);
+      readTitleLine(table, line++, title).forEach(consumer);
     }
     long headerLine = line;
     try (CsvReader<CsvRecord> rows =
@@ -168,15 +176,14 @@ public final class DelimitedReader implements FeedReader {
             .ofCsvRecord(new SequenceReader(text, new StringReader(END_MARK)))) {
       for (Iterator<CsvRecord> iterator = rows.iterator(); iterator.hasNext(); ) {
         CsvRecord row = iterator.next();
-        boolean suspect =
-            mayBeTruncated && table.header().isLastColumnBound() && !iterator.hasNext();
+        boolean isUnterminated = end != TextEnd.COMPLETE && !iterator.hasNext();
         line = headerLine + row.getStartingLineNumber();
         boolean isUnclosed = row.getFields().getLast().endsWith(END_MARK);
         List<String> fields =
             isUnclosed
                 ? row.getFields().stream().map(field -> field.replace(END_MARK, "")).toList()
                 : row.getFields();
-        List<Translation> quotedRows = table.detector().findQuotedRows(fields, line);
+        List<RowDetector.QuotedLine> quotedLines = table.detector().listQuotedLines(fields, line);
         if (isBlank(fields) || fields.equals(table.names())) {
           continue;
         }
@@ -187,14 +194,17 @@ public final class DelimitedReader implements FeedReader {
           table = nextTable.get();
           continue;
         }
-        FeedRecord record = reportQuotedRows(createRecord(table, line, fields), quotedRows);
+        FeedRecord record = createRecord(table, line, fields);
         if (isUnclosed) {
           record = record.markTruncated("the last field has no closing quote, so it");
+        } else if (isUnterminated) {
+          record = checkEnd(table, record, fields);
         }
-        consumer.accept(
-            suspect
-                ? record.markTruncated("the last row has no line break, so its last field")
-                : record);
+        for (RowDetector.QuotedLine quoted : quotedLines) {
+          createSkippedLines(table, line, quoted.cells(), quoted.patientIds(), QUOTED_LINE_CAUSE)
+              .forEach(consumer);
+        }
+        consumer.accept(record);
       }
     } catch (CsvParseException e) {
       throw new IOException(
@@ -206,25 +216,51 @@ public final class DelimitedReader implements FeedReader {
     }
   }
 
-  private static Optional<FeedRecord> readTitleLine(Table table, long line, String title)
+  private FeedRecord checkEnd(Table table, FeedRecord record, List<String> fields) {
+    if (fields.size() >= table.names().size() && !table.header().isLastColumnBound()) {
+      return record;
+    }
+    Translation stated = table.detector().translator().apply(fields);
+    if (!stated.getErrors().isEmpty()) {
+      return end == TextEnd.DECLARED ? record : UnterminatedRecord.refuseRecord(record);
+    }
+    var longer = new ArrayList<>(fields);
+    longer.add(longer.removeLast() + "1");
+    return new UnterminatedRecord(
+            record, stated, table.detector().translator().apply(longer), Stream::empty)
+        .selectRecord(end);
+  }
+
+  private static List<FeedRecord> readTitleLine(Table table, long line, String title)
       throws IOException {
+    RowDetector detector = table.detector();
     List<String> fields = splitLine(title, table.separator());
-    List<String> cells = table.detector().splitCells(title);
-    if (table.detector().mayBeRow(fields)) {
-      return Optional.of(createRecord(table, line, fields));
+    if (detector.isRow(fields)) {
+      return List.of(createRecord(table, line, fields));
     }
-    if (table.detector().mayBeRow(cells)) {
-      return Optional.of(
-          createRecord(table, line, cells).withRefusal("the row has malformed quoting"));
-    }
-    List<String> values = fields.isEmpty() ? cells : fields;
-    return Optional.of(table.detector().getPatientId(values))
-        .filter(patientId -> !patientId.isEmpty())
+    boolean hasStrayQuote = fields.isEmpty() || CharMatcher.is('"').countIn(title) % 2 != 0;
+    List<String> cells = hasStrayQuote ? detector.splitCells(title) : fields;
+    return createSkippedLines(
+        table,
+        line,
+        cells,
+        detector.listPatientIds(cells),
+        String.join(
+            ": ",
+            Iterables.concat(
+                List.of(TITLE_CAUSE), detector.translator().apply(cells).getErrors())));
+  }
+
+  private static List<FeedRecord> createSkippedLines(
+      Table table, long line, List<String> cells, List<String> patientIds, String cause) {
+    return patientIds.stream()
         .map(patientId ->
             FeedRecord.of(
                 line,
-                formatRows(table.separator(), table.names(), values),
-                translation -> translation.addInstruction(new Instruction.TitleLine(patientId))));
+                formatRows(table.separator(), table.names(), cells),
+                translation ->
+                    translation.addInstruction(new Instruction.SkippedLine(patientId, cause))))
+        .toList();
   }
 
   private static FeedRecord createRecord(Table table, long line, List<String> fields) {
@@ -246,26 +282,6 @@ public final class DelimitedReader implements FeedReader {
       }
     }
     return true;
-  }
-
-  /** The result is loaded, and its item also names the patients of {@code quotedRows}. */
-  private static FeedRecord reportQuotedRows(FeedRecord record, List<Translation> quotedRows) {
-    if (quotedRows.isEmpty()) {
-      return record;
-    }
-    Consumer<Translation> reporter =
-        translation -> {
-          for (Translation row : quotedRows) {
-            row.listPatientIds().forEach(translation::addPossiblePatient);
-            if (row.hasUnknownPatients() || row.listPatientIds().isEmpty()) {
-              translation.markUnknownPatients();
-            }
-          }
-          translation.setPartTypes(Translation.ALL_TYPES);
-          translation.addError(
-              "a line of a quoted field may be another row; if it is, close the quote and replay the item with --file, and otherwise resolve it");
-        };
-    return record.withTranslator(reporter.andThen(record.translator()));
   }
 
   private static boolean isBlank(List<String> fields) {

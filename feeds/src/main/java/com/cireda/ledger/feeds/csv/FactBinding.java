@@ -55,6 +55,7 @@ final class FactBinding {
   private final Cell route;
   private final Cell negated;
   private final Cell qualifiers;
+  private final Cell disposition;
 
   /** {@code number} replaces {@code #} in column names. */
   FactBinding(
@@ -83,6 +84,7 @@ final class FactBinding {
     route = binder.apply(columns.route());
     negated = binder.apply(columns.negated());
     qualifiers = binder.apply(columns.qualifiers());
+    disposition = binder.apply(columns.disposition());
     perLine = columns.perLine();
     slot = code.name();
   }
@@ -134,6 +136,9 @@ final class FactBinding {
     if (!route.readValue(row).isEmpty() && Qualifiers.isTopicalRoute(route.readValue(row))) {
       fact.qualifier(Qualifiers.TOPICAL);
     }
+    if (factType.equals("encounter")) {
+      Qualifiers.findDisposition(disposition.readValue(row)).ifPresent(fact::qualifier);
+    }
     fact.negated(
         switch (negated.readValue(row).toLowerCase(Locale.ROOT)) {
           case "true", "yes", "y", "1" -> true;
@@ -144,7 +149,11 @@ final class FactBinding {
       Pattern.compile("[\\s,;]+")
           .splitAsStream(qualifiers.readValue(row).toLowerCase(Locale.ROOT))
           .map(name ->
-              Stream.of(Qualifiers.NON_DRUG, Qualifiers.REPEATED_HOUR)
+              Stream.of(
+                      Qualifiers.NON_DRUG,
+                      Qualifiers.REPEATED_HOUR,
+                      Qualifiers.NOT_DISCHARGED,
+                      Qualifiers.INFERRED_END)
                   .filter(name::equalsIgnoreCase)
                   .findFirst()
                   .orElse(name))

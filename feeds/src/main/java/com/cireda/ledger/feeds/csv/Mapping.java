@@ -60,7 +60,9 @@ public record Mapping(
             layouts.stream()
                 .map(layout -> Arrays.asList(layout.patientId(), layout.recordId(), layout.facts()))
                 .toList())
-        .toString();
+        .toString()
+        // Earlier releases stored digests of this text, which had no such setting.
+        .replaceAll(", disposition=(null|\\$\\w+\\?)", "");
   }
 
   /** What a row does to its record, in ascending precedence. */
@@ -118,6 +120,7 @@ public record Mapping(
       @Nullable String route,
       @Nullable String negated,
       @Nullable String qualifiers,
+      @Nullable String disposition,
       boolean perLine) {
     public FactColumns {
       requireField(type, "type");

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param baseUrl the server that was asked for the export, or null
  * @param request the URL that started the export, or an empty string
- * @param uncountedFiles the output files without a count
  * @param incompleteReason why {@code transactionTime} must not become the watermark, or null
  */
 public record BulkManifest(
@@ -33,7 +32,6 @@ public record BulkManifest(
     String request,
     List<Path> outputFiles,
     List<Path> deletionFiles,
-    List<Path> uncountedFiles,
     @Nullable String incompleteReason) {
   /** Returns empty if {@code file} is not a manifest. */
   public static Optional<BulkManifest> read(Path file, Charset charset) throws IOException {
@@ -78,7 +76,6 @@ public record BulkManifest(
               manifest.path("request").asText(),
               outputFiles,
               locateFiles(file, manifest.path("deleted"), charset),
-              uncountedFiles,
               incompleteReason));
     } catch (DateTimeParseException e) {
       throw new IOException(

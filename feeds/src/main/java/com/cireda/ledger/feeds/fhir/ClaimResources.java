@@ -2,7 +2,6 @@ package com.cireda.ledger.feeds.fhir;
 
 import static com.cireda.ledger.feeds.fhir.ResourceFacts.getTime;
 
-import com.cireda.ledger.client.api.Observation;
 import com.cireda.ledger.feeds.Coding;
 import com.cireda.ledger.feeds.InvalidRecordException;
 import com.cireda.ledger.feeds.Translation;
@@ -89,7 +88,7 @@ final class ClaimResources {
                         findChild(line, "date"),
                         period))
                 .daysSupply(fill ? findDaysSupply(claim, line) : null)
-                .tie(createTie(facts))
+                .tie(facts.createArrivalTie())
                 .groupPrefix(facts.recordId + "/"));
       }
     }
@@ -98,11 +97,14 @@ final class ClaimResources {
         addRefusal(facts, "/stay");
       } else if (active) {
         facts.addFact(
-            Coding.of(Coding.ACT_CODE, "IMP", null)
-                .startObservation("encounter", facts.patientId, facts.recordId + "/stay", revision)
+            ClinicalResources.addDisposition(
+                    Coding.of(Coding.ACT_CODE, "IMP", null)
+                        .startObservation(
+                            "encounter", facts.patientId, facts.recordId + "/stay", revision),
+                    findDischargeStatus(claim))
                 .validFrom(getTime("billablePeriod", period))
                 .validTo(ResourceFacts.findTime(ResourceFacts.getEnd(period)))
-                .tie(createTie(facts))
+                .tie(facts.createArrivalTie())
                 .groupPrefix(facts.recordId + "/"));
       } else {
         facts.addRetraction("/stay");
@@ -135,21 +137,17 @@ final class ClaimResources {
     }
   }
 
-  /** Unlike a cancellation, a refusal can be reversed by a later version. */
   private static void addRefusal(ResourceFacts facts, String suffix) {
-    long revision =
-        facts.isUndated() ? Stage.RETRACTED.toRevision(0) : facts.getRevision(Stage.RETRACTED);
-    facts.addFact(
-        Observation.builder(facts.patientId, facts.recordId + suffix, revision)
-            .status("retracted")
-            .tie(createTie(facts))
-            .groupPrefix(facts.recordId + "/"));
+    facts.addFact(facts.startReversibleRetraction(suffix).groupPrefix(facts.recordId + "/"));
   }
 
-  private static Observation.@Nullable Tie createTie(ResourceFacts facts) {
-    return facts.isUndated()
-        ? new Observation.Tie(0, ResourceFacts.UNDATED_REVISION_LIMIT, "arrival")
-        : null;
+  /** CARIN Blue Button's category is discharge-status, and FHIR's own is discharge. */
+  private static @Nullable Type findDischargeStatus(Resource claim) {
+    return listChildren(claim, "supportingInfo").stream()
+        .filter(information -> hasCode(information, "category", "discharge-status", "discharge"))
+        .flatMap(information -> Stream.ofNullable(findChild(information, "code")))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

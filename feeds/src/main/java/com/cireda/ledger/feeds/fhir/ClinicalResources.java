@@ -256,15 +256,26 @@ final class ClinicalResources {
       case "planned" -> facts.addUnsupported(status);
       default ->
           facts.addFact(
-              facts
-                  .startFact(
-                      "encounter",
-                      status.equals("finished") ? Stage.CURRENT : Stage.PROVISIONAL,
-                      new CodeableConcept(encounter.getClass_())
-                          .setText(encounter.getTypeFirstRep().getText()))
+              addDisposition(
+                      facts.startFact(
+                          "encounter",
+                          status.equals("finished") ? Stage.CURRENT : Stage.PROVISIONAL,
+                          new CodeableConcept(encounter.getClass_())
+                              .setText(encounter.getTypeFirstRep().getText())),
+                      encounter.getHospitalization().getDischargeDisposition())
                   .validFrom(getTime("period.start", encounter.getPeriod()))
                   .validTo(findEncounterEnd(encounter, translation)));
     }
+  }
+
+  static Observation.Builder addDisposition(Observation.Builder stay, @Nullable Type disposition) {
+    if (disposition instanceof CodeableConcept concept) {
+      ResourceFacts.streamTexts(concept)
+          .flatMap(text -> Qualifiers.findDisposition(text).stream())
+          .findFirst()
+          .ifPresent(stay::qualifier);
+    }
+    return stay;
   }
 
   private static @Nullable String findEncounterEnd(Encounter encounter, Translation translation) {

@@ -39,6 +39,9 @@ public final class FhirReader implements FeedReader {
   public static final String TEST_BUNDLE_CAUSE =
       "the label HTEST marks its bundle as test data, which is not loaded";
 
+  /** Jackson's words for a document that ends too early. */
+  public static final String TRUNCATION_MESSAGE = "Unexpected end-of-input";
+
   /** What the default heap can copy a few times. */
   private static final int STRING_LENGTH_MAX = 48_000_000;
 
@@ -164,12 +167,17 @@ public final class FhirReader implements FeedReader {
     boolean hasTime = resource.path("meta").has("lastUpdated") || resource.has("issued");
     boolean hasCounter = Ints.tryParse(resource.path("meta").path("versionId").asText()) != null;
     boolean isPatient = outline.type().equals("Patient");
+    List<String> possiblePatientIds = references.listPossiblePatients(resource);
     return new FeedRecord(
         line,
         json.length(),
         () -> isPosted ? formatPost(json) : json,
         translation -> {
           addNamespace(translation, server, "implied");
+          for (String patientId : possiblePatientIds) {
+            translation.addPossiblePatient(patientId);
+            translation.markUnknownPatients();
+          }
           if (!isPosted) {
             translation.addCorrectedRecord(recordId, translation.getNamespace());
             setVersion(translation, recordId, hasTime, hasCounter);
@@ -308,9 +316,9 @@ public final class FhirReader implements FeedReader {
         if (parser.nextToken() == JsonToken.START_ARRAY
             && field.equals("entry")
             && document.path("resourceType").asText("Bundle").equals("Bundle")) {
-          hasEntries = true;
           List<String> bundleIds = List.of(textIndex + "." + documentIndex);
           for (long index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
+            hasEntries = true;
             emitEntry(
                 parser.currentTokenLocation().getLineNr(),
                 MAPPER.readTree(parser),

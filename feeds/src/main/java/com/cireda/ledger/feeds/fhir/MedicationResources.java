@@ -70,21 +70,42 @@ final class MedicationResources {
           request.getMedication(),
           request.getDosageInstruction(),
           start,
-          findOrderEnd(request, course, start, facts));
+          findOrderEnd(
+              request,
+              course,
+              start,
+              facts.findUpdateTime() == null
+                  ? null
+                  : Objects.requireNonNullElse(facts.findEnd(start), start)),
+          findExpectedEnd(request, course, start));
     }
   }
 
   /** A duration counts from the first day of dispensing, and a later fill extends it. */
   private static @Nullable String findOrderEnd(
-      MedicationRequest request, Course course, String start, ResourceFacts facts) {
+      MedicationRequest request, Course course, String start, @Nullable String updatedAt) {
     String firstFill = findLater(start, findTime(request.getDispenseRequest().getValidityPeriod()));
     Integer repeatCount =
         request.getDispenseRequest().getNumberOfRepeatsAllowedElement().getValue();
     return course
         .findEnd(firstFill, Objects.requireNonNullElse(repeatCount, 0))
         .map(end ->
-            course.hasStatedEnd() ? end : findLater(end, findSupplyEnd(request, firstFill, facts)))
-        .orElseGet(() -> findSupplyEnd(request, firstFill, facts));
+            course.hasStatedEnd()
+                ? end
+                : findLater(end, findSupplyEnd(request, firstFill, updatedAt)))
+        .orElseGet(() -> findSupplyEnd(request, firstFill, updatedAt));
+  }
+
+  /** Returns the latest end that the request itself supports, whatever its last update. */
+  private static String findExpectedEnd(MedicationRequest request, Course course, String start) {
+    return Objects.requireNonNullElseGet(
+        findOrderEnd(request, course, start, null),
+        () -> Course.addSupply(Course.addSupply(start, readSupply(request)), readSupply(request)));
+  }
+
+  private static @Nullable Duration readSupply(MedicationRequest request) {
+    return Dosages.readDuration(
+        request.getDispenseRequest().getExpectedSupplyDuration(), "expectedSupplyDuration");
   }
 
   private static String findLater(String first, @Nullable String second) {
@@ -98,18 +119,12 @@ final class MedicationResources {
    * Returns when the last fill runs out. An order may be completed as soon as that is dispensed.
    */
   private static @Nullable String findSupplyEnd(
-      MedicationRequest request, String start, ResourceFacts facts) {
+      MedicationRequest request, String start, @Nullable String updatedAt) {
     var dispensing = request.getDispenseRequest();
-    Duration supply =
-        Dosages.readDuration(dispensing.getExpectedSupplyDuration(), "expectedSupplyDuration");
+    Duration supply = readSupply(request);
     String lastFill = findTime(getEnd(dispensing.getValidityPeriod()));
     if (request.getStatus() == MedicationRequest.MedicationRequestStatus.COMPLETED) {
-      lastFill =
-          findEarlier(
-              lastFill,
-              facts.findUpdateTime() == null
-                  ? null
-                  : Objects.requireNonNullElse(facts.findEnd(start), start));
+      lastFill = findEarlier(lastFill, updatedAt);
     }
     Integer repeatCount = dispensing.getNumberOfRepeatsAllowedElement().getValue();
     if (findTime(getEnd(dispensing.getValidityPeriod())) == null
@@ -154,7 +169,12 @@ final class MedicationResources {
             start,
             end != null || status.equals("stopped") || status.equals("on-hold")
                 ? end
-                : Dosages.readCourse(statement.getDosage()).findEnd(start).orElse(null));
+                : Dosages.readCourse(statement.getDosage()).findEnd(start).orElse(null),
+            end != null
+                ? end
+                : Dosages.readCourse(statement.getDosage())
+                    .findEnd(start)
+                    .orElseGet(() -> Course.addSupply(start, null)));
       }
     }
   }
@@ -203,7 +223,11 @@ final class MedicationResources {
     }
   }
 
-  /** A course that ended at an unknown time is negated, or it would count as taken for ever. */
+  /**
+   * A course that ended at an unknown time is negated, or it would count as taken for ever.
+   *
+   * @param expectedEnd a later end rests only on the last update, which a migration may have set
+   */
   private static void addCourse(
       ResourceFacts facts,
       String type,
@@ -212,7 +236,8 @@ final class MedicationResources {
       @Nullable Type medication,
       List<Dosage> dosages,
       String start,
-      @Nullable String plannedEnd) {
+      @Nullable String plannedEnd,
+      String expectedEnd) {
     boolean interrupted = status.equals("stopped") || status.equals("on-hold");
     boolean ended = interrupted || status.equals("completed");
     String end = plannedEnd;
@@ -231,6 +256,12 @@ final class MedicationResources {
     // Without the qualifier, a negated statement says that the drug was not taken.
     if (!negated && (end == null ? ended && type.equals("medicationStatement") : interrupted)) {
       fact.qualifier(Qualifiers.STOPPED);
+    }
+    if (status.equals("completed") && !findLater(expectedEnd, end).equals(expectedEnd)) {
+      fact.qualifier(Qualifiers.INFERRED_END);
+    }
+    if (dosages.size() > 1) {
+      Dosages.readCourse(dosages).listGapQualifiers(start).forEach(fact::qualifier);
     }
     facts.addFact(fact.validFrom(start).validTo(end).negated(negated || (ended && end == null)));
   }
@@ -300,11 +331,6 @@ final class MedicationResources {
   }
 
   private static boolean isTopical(CodeableConcept route) {
-    return Stream.concat(
-            Stream.of(route.getText()),
-            route.getCoding().stream()
-                .flatMap(coding -> Stream.of(coding.getCode(), coding.getDisplay())))
-        .filter(Objects::nonNull)
-        .anyMatch(Qualifiers::isTopicalRoute);
+    return ResourceFacts.streamTexts(route).anyMatch(Qualifiers::isTopicalRoute);
   }
 }

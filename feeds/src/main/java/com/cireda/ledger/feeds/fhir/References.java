@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.FluentIterable;
+import com.google.common.collect.ImmutableSet;
 import java.io.UncheckedIOException;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -33,6 +34,8 @@ public final class References {
   /** Keeps a reference from matching a resource of the other type. */
   private static final String PATIENT_PREFIX = "Patient ";
 
+  private static final String IDENTIFIER_PREFIX = "Identifier ";
+
   private static final Set<String> MEDICATION_FIELDS =
       Set.of("code", "status", "ingredient", "modifierExtension");
 
@@ -46,14 +49,19 @@ public final class References {
   private final Map<String, String> medicationUses;
   private final List<String> fileScopes;
   private final Downloads downloads;
+  private final PatientIdentifiers identifiers;
   private final List<String> baseUrls = new ArrayList<>();
 
   /** The base URLs of all of the import's files. */
   private final Set<String> knownBaseUrls;
 
-  /** Keeps everything in memory, which suits a short text. */
   public References() {
-    this(new HashMap<>(), new HashMap<>());
+    this(PatientIdentifiers.NONE);
+  }
+
+  /** Keeps the targets in memory, which suits a short text. */
+  public References(PatientIdentifiers identifiers) {
+    this(new HashMap<>(), new HashMap<>(), identifiers);
   }
 
   /**
@@ -62,8 +70,17 @@ public final class References {
    * @param medicationUses receives, by resource URL, the input of {@link #findMedicationChange}, or
    *     an empty string if the resource depends on no Medication
    */
-  public References(Map<String, String> targets, Map<String, String> medicationUses) {
-    this(targets, medicationUses, List.of(IMPORT_SCOPE), new HashSet<>(), new Downloads());
+  public References(
+      Map<String, String> targets,
+      Map<String, String> medicationUses,
+      PatientIdentifiers identifiers) {
+    this(
+        targets,
+        medicationUses,
+        List.of(IMPORT_SCOPE),
+        new HashSet<>(),
+        new Downloads(),
+        identifiers);
   }
 
   private References(
@@ -71,7 +88,9 @@ public final class References {
       Map<String, String> medicationUses,
       List<String> fileScopes,
       Set<String> knownBaseUrls,
-      Downloads downloads) {
+      Downloads downloads,
+      PatientIdentifiers identifiers) {
+    this.identifiers = identifiers;
     this.downloads = downloads;
     this.targets = targets;
     this.medicationUses = medicationUses;
@@ -82,7 +101,12 @@ public final class References {
   /** Returns the view of one file. The ids are unique in the import and have no spaces. */
   public References selectFile(String fileId, String exportId) {
     return new References(
-        targets, medicationUses, List.of(fileId, exportId, IMPORT_SCOPE), knownBaseUrls, downloads);
+        targets,
+        medicationUses,
+        List.of(fileId, exportId, IMPORT_SCOPE),
+        knownBaseUrls,
+        downloads,
+        identifiers);
   }
 
   /**
@@ -153,6 +177,8 @@ public final class References {
       }
     } else if (!type.equals("Patient")) {
       return;
+    } else if (!id.isEmpty() && !isTestData(bundleIds)) {
+      addIdentifiers(resource, id, listScopes(bundleIds));
     }
     if (!fullUrl.isEmpty() && !fullUrl.equals(formatUrl(getServer(entry), "Medication", id))) {
       // Any other URL, such as resource:0, has a meaning only in its bundle.
@@ -163,6 +189,35 @@ public final class References {
           type.equals("Patient") ? PATIENT_PREFIX + fullUrl : fullUrl,
           new ReferenceTarget(false, 0, value));
     }
+  }
+
+  private void addIdentifiers(JsonNode patient, String patientId, List<String> scopes) {
+    for (JsonNode identifier : patient.path("identifier")) {
+      var token = IdentifierToken.of(identifier);
+      if (token.value().isEmpty()) {
+        continue;
+      }
+      for (String key : ImmutableSet.of(token.format(), token.value())) {
+        putTarget(
+            List.of(scopes.getFirst(), IMPORT_SCOPE),
+            IDENTIFIER_PREFIX + key,
+            new ReferenceTarget(false, 0, patientId));
+      }
+      identifiers.addIdentifier(token.format(), patientId);
+    }
+  }
+
+  /**
+   * Returns the patients that an identifier in {@code resource} may name, if it did not resolve.
+   */
+  List<String> listPossiblePatients(JsonNode resource) {
+    return IdentifierToken.findInReference(
+            resource.path(resource.has("patient") ? "patient" : "subject"))
+        .stream()
+        .flatMap(token ->
+            Stream.concat(
+                Stream.of(token.value()), identifiers.listPatientIds(token.format()).stream()))
+        .toList();
   }
 
   /** Throws {@link InvalidRecordException} if a reference has several targets. */
@@ -308,11 +363,36 @@ public final class References {
   }
 
   private void resolvePatient(JsonNode reference, String server, List<String> scopes) {
-    if (reference instanceof ObjectNode object && object.path("reference").isTextual()) {
-      String url = toLocalUrl(object.get("reference").asText(), server);
+    if (!(reference instanceof ObjectNode object)) {
+      return;
+    }
+    String stated = object.path("reference").textValue();
+    if (stated != null && stated.contains("?")) {
+      object.put(
+          "reference",
+          (stated.startsWith(server + "/") ? stated.substring(server.length() + 1) : stated)
+              .replaceFirst("^Patient\\?_id=([\\w.-]+)$", "Patient/$1"));
+    } else if (stated != null) {
+      String url = toLocalUrl(stated, server);
       Match match = findMatch(scopes, List.of(PATIENT_PREFIX + url));
       object.put("reference", match == null ? url : "Patient/" + match.target().value());
     }
+    IdentifierToken.findInReference(object)
+        .flatMap(token -> findPatientId(token.format(), scopes))
+        .ifPresent(patientId -> object.put("reference", "Patient/" + patientId));
+  }
+
+  private Optional<String> findPatientId(String token, List<String> scopes) {
+    for (String scope : scopes) {
+      String target = targets.get(formatKey(scope, IDENTIFIER_PREFIX + token));
+      if (target != null) {
+        return Optional.of(ReferenceTarget.parse(target))
+            .filter(patient -> !patient.equals(ReferenceTarget.AMBIGUOUS))
+            .map(ReferenceTarget::value);
+      }
+    }
+    List<String> storedIds = identifiers.listPatientIds(token);
+    return storedIds.size() == 1 ? Optional.of(storedIds.getFirst()) : Optional.empty();
   }
 
   private @Nullable Match findMatch(List<String> scopes, List<String> urls) {

@@ -10,6 +10,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.BaseDateTimeType;
 import org.hl7.fhir.r4.model.CodeableConcept;
 import org.hl7.fhir.r4.model.IdType;
@@ -186,6 +187,18 @@ final class ResourceFacts {
             .status("retracted"));
   }
 
+  /** Unlike a cancellation, the result is replaced by a later version without a time. */
+  Observation.Builder startReversibleRetraction(String recordIdSuffix) {
+    long revision = isUndated() ? Stage.RETRACTED.toRevision(0) : getRevision(Stage.RETRACTED);
+    return Observation.builder(patientId, recordId + recordIdSuffix, revision)
+        .status("retracted")
+        .tie(createArrivalTie());
+  }
+
+  Observation.@Nullable Tie createArrivalTie() {
+    return isUndated() ? new Observation.Tie(0, UNDATED_REVISION_LIMIT, "arrival") : null;
+  }
+
   void addPrefixRetraction(String recordIdPrefix, long revision) {
     addFact(Observation.builder(patientId, recordIdPrefix, revision).status("retracted").prefix());
   }
@@ -223,11 +236,18 @@ final class ResourceFacts {
   }
 
   static String getPatientId(Reference patient) {
+    String reference = Objects.toString(patient.getReference(), "");
+    if (reference.contains("?") || (reference.isEmpty() && patient.hasIdentifier())) {
+      throw new InvalidRecordException(
+          "the patient reference '"
+              + (reference.isEmpty() ? patient.getIdentifier().getValue() : reference)
+              + "' is not the identifier of exactly one Patient; import that Patient, then replay this item");
+    }
     var id = new IdType(patient.getReference());
     if (!"Patient".equals(id.getResourceType()) || !id.hasIdPart()) {
       throw new InvalidRecordException(
           "the patient reference '"
-              + Objects.toString(patient.getReference(), "")
+              + reference
               + "' is neither Patient/ID nor the fullUrl of a Patient in the import");
     }
     if (id.hasBaseUrl()) {
@@ -311,5 +331,14 @@ final class ResourceFacts {
     return concept.getCoding().stream()
         .anyMatch(coding ->
             Arrays.stream(codes).anyMatch(code -> code.equalsIgnoreCase(coding.getCode())));
+  }
+
+  /** Returns the text, codes and displays of {@code concept}. */
+  static Stream<String> streamTexts(CodeableConcept concept) {
+    return Stream.concat(
+            Stream.of(concept.getText()),
+            concept.getCoding().stream()
+                .flatMap(coding -> Stream.of(coding.getCode(), coding.getDisplay())))
+        .filter(Objects::nonNull);
   }
 }

@@ -233,7 +233,9 @@ final class ResourceTranslator {
             throw new InvalidRecordException(
                 "the label HTEST marks test data, which is not loaded");
           }
-          translator.accept(resource, translation);
+          if (!EmptyLists.translateIfEmpty(resource, translation)) {
+            translator.accept(resource, translation);
+          }
         });
   }
 

@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.hl7;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.cireda.ledger.client.api.Observation.Delivery;
 import com.cireda.ledger.client.transport.ApiException;
 import com.cireda.ledger.feeds.hl7.Acknowledgements.Outcome;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -22,6 +23,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ final class FrameCommitter implements AutoCloseable {
   private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final MllpServer.Handler handler;
+  private final SpoolDirectory directory;
 
   /** Locked by the listener that commits queued frames. */
   private final Path lockFile;
@@ -58,14 +61,19 @@ final class FrameCommitter implements AutoCloseable {
   FrameCommitter(Path spoolDirectory, MllpServer.Handler handler) throws IOException {
     this.handler = handler;
     lockFile = spoolDirectory.resolve("lock");
-    var directory = new SpoolDirectory(spoolDirectory);
+    directory = new SpoolDirectory(spoolDirectory);
     queued = new FrameSpool(directory.resolveQueued());
     rejected = new FrameSpool(directory.resolveRejected());
     worker = Thread.startVirtualThread(this::runWorker);
   }
 
-  /** Passes the acknowledgements to {@code replier}, after this returns if the frame is queued. */
-  void acceptFrame(String frame, Consumer<List<String>> replier) throws InterruptedException {
+  /**
+   * Passes the acknowledgements to {@code replier}, after this returns if the frame is queued. Only
+   * a queued frame keeps its {@code delivery}: acknowledgements order the others across
+   * connections.
+   */
+  void acceptFrame(String frame, Delivery delivery, Consumer<List<String>> replier)
+      throws InterruptedException {
     var acknowledgements = new Acknowledgements(frame);
     if (acknowledgements.isSuccessAnswered()) {
       replier.accept(answerFrame(frame));
@@ -74,7 +82,7 @@ final class FrameCommitter implements AutoCloseable {
     while (isOpen) {
       try {
         synchronized (queued) {
-          Path file = queued.appendFrame(frame);
+          Path file = queued.appendFrame(frame, delivery);
           if (acknowledgements.isAnyRequested()) {
             repliersByFile.put(file, replier);
           }
@@ -86,13 +94,23 @@ final class FrameCommitter implements AutoCloseable {
       }
       try {
         drainQueue();
-        replier.accept(formatReplies(frame, commitFrame(frame)));
+        replier.accept(formatReplies(frame, commitFrame(frame, delivery)));
         return;
       } catch (IOException | RuntimeException e) {
         logFailure(e);
         Thread.sleep(RETRY_DELAY);
       }
     }
+  }
+
+  boolean hasSpooledFrames() throws IOException {
+    return directory.hasFrames();
+  }
+
+  /** Commits the frames that were queued or rejected before this call. */
+  void commitSpooled() throws IOException {
+    drainQueue();
+    commitRejected();
   }
 
   @Override
@@ -168,7 +186,8 @@ final class FrameCommitter implements AutoCloseable {
     Optional<String> frame = readFrame(file);
     if (frame.isPresent() && replier != null) {
       try {
-        replier.accept(formatReplies(frame.get(), commitFrame(frame.get())));
+        replier.accept(
+            formatReplies(frame.get(), commitFrame(frame.get(), FrameSpool.findDelivery(file))));
       } catch (IOException | RuntimeException e) {
         replier.accept(formatFailure(frame.get(), e));
         // The sender may never read that reply, so the frame stays queued.
@@ -177,7 +196,7 @@ final class FrameCommitter implements AutoCloseable {
         }
       }
     } else if (frame.isPresent()) {
-      commitFrame(frame.get());
+      commitFrame(frame.get(), FrameSpool.findDelivery(file));
     }
     queued.removeFile(file);
   }
@@ -185,7 +204,7 @@ final class FrameCommitter implements AutoCloseable {
   private List<String> answerFrame(String frame) {
     try {
       drainQueueWithRetry();
-      return formatReplies(frame, commitFrame(frame));
+      return formatReplies(frame, commitFrame(frame, null));
     } catch (IOException | RuntimeException e) {
       logFailure(e);
       if (!isRevocation(e)) {
@@ -209,26 +228,30 @@ final class FrameCommitter implements AutoCloseable {
     try {
       synchronized (rejected) {
         rejected.removeCopies(frame);
-        rejected.appendFrame(frame);
+        rejected.appendFrame(frame, null);
       }
     } catch (IOException e) {
       LOGGER.warn("A message that was not saved depends on its resend: {}", e.getMessage());
     }
   }
 
-  private List<String> commitFrame(String frame) throws IOException {
+  private List<String> commitFrame(String frame, @Nullable Delivery delivery) throws IOException {
     if (Hl7Reader.hasWatermark(frame)) {
-      for (Path file : rejected.listFiles()) {
-        Optional<String> earlier = readFrame(file);
-        if (earlier.isPresent()) {
-          handler.commitFrame(earlier.get().getBytes(ISO_8859_1));
-        }
-        rejected.removeFile(file);
-      }
+      commitRejected();
     }
-    List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1));
+    List<String> causes = handler.commitFrame(frame.getBytes(ISO_8859_1), delivery);
     rejected.removeCopies(frame);
     return causes;
+  }
+
+  private void commitRejected() throws IOException {
+    for (Path file : rejected.listFiles()) {
+      Optional<String> frame = readFrame(file);
+      if (frame.isPresent()) {
+        handler.commitFrame(frame.get().getBytes(ISO_8859_1), null);
+      }
+      rejected.removeFile(file);
+    }
   }
 
   /** Returns empty if a resend or an operator has removed {@code file}. */

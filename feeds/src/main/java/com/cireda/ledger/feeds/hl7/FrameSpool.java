@@ -3,6 +3,7 @@ package com.cireda.ledger.feeds.hl7;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.cireda.ledger.client.AtomicFiles;
+import com.cireda.ledger.client.api.Observation.Delivery;
 import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -16,6 +17,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Frames on disk that are not yet in the cluster, one file each, by arrival. Threads and processes
@@ -23,6 +27,7 @@ import java.util.TreeSet;
  */
 final class FrameSpool {
   private static final int SEQUENCE_LENGTH = 18;
+  private static final Pattern DELIVERY = Pattern.compile("_(.+)_(\\d+)-");
   private static final long SIZE_BYTES_MAX = 1L << 30;
 
   /** Added to each frame's size, which also bounds their number. */
@@ -41,7 +46,7 @@ final class FrameSpool {
     listFiles();
   }
 
-  synchronized Path appendFrame(String frame) throws IOException {
+  synchronized Path appendFrame(String frame, @Nullable Delivery delivery) throws IOException {
     if (sizeBytes >= SIZE_BYTES_MAX) {
       throw new IOException(directory + " exceeds " + SIZE_BYTES_MAX + " bytes");
     }
@@ -50,10 +55,20 @@ final class FrameSpool {
     Path file =
         directory.resolve(
             String.format(
-                Locale.ROOT, "%0" + SEQUENCE_LENGTH + "d%s", sequence, formatSuffix(frame)));
+                Locale.ROOT,
+                "%0" + SEQUENCE_LENGTH + "d%s%s",
+                sequence,
+                delivery == null ? "" : "_" + delivery.id() + "_" + delivery.offset(),
+                formatSuffix(frame)));
     AtomicFiles.writeFile(file, frame.getBytes(ISO_8859_1));
     addFile(file);
     return file;
+  }
+
+  /** Returns the delivery with which {@code file} was appended. */
+  static @Nullable Delivery findDelivery(Path file) {
+    Matcher name = DELIVERY.matcher(file.getFileName().toString());
+    return name.find() ? new Delivery(name.group(1), Long.parseLong(name.group(2))) : null;
   }
 
   /** Returns the files of all processes, by arrival. */

@@ -2,32 +2,38 @@ package com.cireda.ledger.feeds.hl7;
 
 import com.cireda.ledger.feeds.FeedReader;
 import com.cireda.ledger.feeds.FeedRecord;
-import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.Translation;
+import com.cireda.ledger.feeds.UnterminatedRecord;
 import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits text into messages at each MSH. Segments may end in CR, LF or CRLF. */
 public final class Hl7Reader implements FeedReader {
   static final int MESSAGE_LENGTH_MAX = 16 << 20;
+
+  /** No later field or component is read. */
+  private static final int FIELD_COUNT_MAX = 45;
+
+  private static final int COMPONENT_COUNT_MAX = 6;
+  private static final Pattern FACT_MESSAGE_HEADER =
+      Pattern.compile("MSH(.)(?:(?>.*?\\1)){7}(?:ORU|OUL|RDE|RDS|ADT.A60)");
+  private static final Pattern FACT_SEGMENT = Pattern.compile("\r(?:OBX|RXE|RXD|IAM)");
 
   private static final CharMatcher FRAMING =
       CharMatcher.anyOf("\u000b\u001c\u001a\ufeff").precomputed();
@@ -64,26 +70,6 @@ public final class Hl7Reader implements FeedReader {
 
   public static boolean hasWatermark(String messages) {
     return WATERMARK_SEGMENT.matcher(messages).find();
-  }
-
-  /** Returns the highest watermark in {@code frame}, with local times read as UTC. */
-  static Instant readWatermark(String frame) {
-    var times = new TreeSet<>(Set.of(Instant.MIN));
-    try {
-      new Hl7Reader(ZoneOffset.UTC, false)
-          .readRecords(
-              new BufferedReader(new StringReader(frame)),
-              record -> {
-                for (Instruction instruction : record.translate().getInstructions()) {
-                  if (instruction instanceof Instruction.Watermark(Instant time)) {
-                    times.add(time);
-                  }
-                }
-              });
-    } catch (IOException _) {
-      return Instant.MIN; // The frame is quarantined, and sets none.
-    }
-    return times.last();
   }
 
   /**
@@ -166,39 +152,48 @@ public final class Hl7Reader implements FeedReader {
     if (firstLine == 0 && !hasBatchSegment) {
       throw new IOException("the file is empty");
     }
-    boolean suspect =
-        !message.isEmpty()
-            && switch (end) {
-              case COMPLETE -> false;
-              case UNTERMINATED -> dependsOnLastValue(message.toString());
-              case UNTRUSTED ->
-                  dependsOnLastSegment(message.toString())
-                      || dependsOnLastValue(message.toString());
-            };
+    String lastMessage = message.toString();
     emitMessage(
         firstLine,
         message,
-        last ->
-            consumer.accept(
-                suspect ? last.markTruncated("the last segment has no line break, so it") : last));
+        last -> consumer.accept(end == TextEnd.COMPLETE ? last : checkEnd(last, lastMessage)));
   }
 
-  private boolean dependsOnLastSegment(String message) {
+  private FeedRecord checkEnd(FeedRecord record, String message) {
     String head = removeLastSegment(message);
-    Translation whole = translateText(message);
-    return head.isEmpty()
-        || !whole.getErrors().isEmpty()
-        || !listEffects(whole).equals(listEffects(translateText(head)));
+    Translation stated = translateText(message);
+    if (head.isEmpty()
+        || !Set.copyOf(translateText(head).getErrors()).containsAll(stated.getErrors())
+        || lacksSegments(message, stated)) {
+      return end == TextEnd.DECLARED && stated.getErrors().isEmpty()
+          ? record
+          : UnterminatedRecord.refuseRecord(record);
+    }
+    String start = message.substring(0, message.length() - 1);
+    var last =
+        new UnterminatedRecord(
+            record,
+            stated,
+            translateText(start + "1\r"),
+            () -> streamPaddings(message).map(padding -> translateText(start + padding + "1\r")));
+    return end == TextEnd.UNTRUSTED && last.differsFrom(translateText(head))
+        ? UnterminatedRecord.refuseRecord(record)
+        : last.selectRecord(end);
   }
 
-  /** Whether the last segment causes an error, or a longer last value would read differently. */
-  private boolean dependsOnLastValue(String message) {
-    String head = removeLastSegment(message);
-    Translation whole = translateText(message);
-    Translation longer = translateText(message.substring(0, message.length() - 1) + "1\r");
-    return head.isEmpty()
-        || !Set.copyOf(translateText(head).getErrors()).containsAll(whole.getErrors())
-        || !listEffects(whole).equals(listEffects(longer));
+  /** Whether the message states no fact although it has errors, or a type that requires one. */
+  private static boolean lacksSegments(String message, Translation stated) {
+    return stated.getObservations().isEmpty()
+        && (!stated.getErrors().isEmpty()
+            || (FACT_MESSAGE_HEADER.matcher(message).lookingAt()
+                && !FACT_SEGMENT.matcher(message).find()));
+  }
+
+  /** Returns the separators that lead from the last value to each later component and field. */
+  private static Stream<String> streamPaddings(String message) {
+    return Stream.concat(
+        IntStream.range(1, COMPONENT_COUNT_MAX).mapToObj(message.substring(4, 5)::repeat),
+        IntStream.rangeClosed(1, FIELD_COUNT_MAX).mapToObj(message.substring(3, 4)::repeat));
   }
 
   private static String removeLastSegment(String message) {
@@ -207,19 +202,6 @@ public final class Hl7Reader implements FeedReader {
 
   private Translation translateText(String message) {
     return createRecord(1, message).translate();
-  }
-
-  /** Returns comparable values. An unterminated file never sets its watermark. */
-  private static List<Object> listEffects(Translation translation) {
-    var effects = new ArrayList<Object>(translation.getObservations());
-    for (Instruction instruction : translation.getInstructions()) {
-      if (instruction instanceof Instruction.MergedIdRetraction retraction) {
-        effects.add(retraction.createRetraction(retraction.patientId()));
-      } else if (!(instruction instanceof Instruction.Watermark)) {
-        effects.add(instruction);
-      }
-    }
-    return effects;
   }
 
   /** Joining a file without a final line break to another puts a header inside a line. */

@@ -4,137 +4,168 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import ca.uhn.hl7v2.llp.LLPException;
 import ca.uhn.hl7v2.llp.MinLLPWriter;
+import com.cireda.ledger.client.api.Observation.Delivery;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import jdk.net.ExtendedSocketOptions;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One sender's connection. */
+/** One sender's connection. It is a delivery, whose offsets are the indexes of its frames. */
 final class MllpConnection {
   private static final Logger LOGGER = LoggerFactory.getLogger(MllpConnection.class);
   private static final int KEEPALIVE_SECONDS = 30;
-
-  static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(10);
-
-  /** A frame with a watermark. Of two with the same one, the longer may also have facts. */
-  private record WaitingFrame(Instant watermark, int length, long sequence) {
-    static final Comparator<WaitingFrame> COMMIT_ORDER =
-        Comparator.comparing(WaitingFrame::watermark)
-            .thenComparing(WaitingFrame::length, Comparator.reverseOrder())
-            .thenComparingLong(WaitingFrame::sequence);
-  }
+  private static final int CONFIRMATION_TIMEOUT_SECONDS = 10;
+  private static final int UNWRITTEN_REPLY_COUNT_MAX = 256;
+  private static final Pattern COMPLETE_HEADER = Pattern.compile("MSH[^\\r\\n]{0,4096}[\\r\\n]");
 
   private final Socket socket;
-  private final BacklogInputStream input;
-
-  /** Rises with each accepted connection. */
-  private final long sequence;
+  private final MllpFrames frames;
+  private final FrameCommitter committer;
+  private final ListenerSession session;
+  private final String deliveryId = UUID.randomUUID().toString();
+  private final Semaphore replyPermits = new Semaphore(UNWRITTEN_REPLY_COUNT_MAX);
 
   /** Replies are written in the background, so a sender that reads none blocks no other. */
   private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
 
+  private long frameCount;
   private volatile long readStartNanos = System.nanoTime();
-  private volatile boolean isClosable = true;
-  private volatile boolean isAcknowledging;
-  private volatile @Nullable WaitingFrame waitingFrame;
+  private volatile boolean hasUnacknowledgedFrames;
 
-  MllpConnection(Socket socket, long sequence) throws IOException {
+  MllpConnection(Socket socket, FrameCommitter committer, ListenerSession session)
+      throws IOException {
     this.socket = socket;
-    this.sequence = sequence;
-    input = new BacklogInputStream(socket.getInputStream());
+    this.committer = committer;
+    this.session = session;
+    frames = new MllpFrames(socket.getInputStream());
   }
 
   /** Returns zero during a commit, and for a sender that would not resend after a close. */
   Duration getIdleTime() {
-    return isClosable ? Duration.ofNanos(System.nanoTime() - readStartNanos) : Duration.ZERO;
+    return !hasUnacknowledgedFrames && getBacklog().isIdle() && getLastWrite().isDone()
+        ? Duration.ofNanos(System.nanoTime() - readStartNanos)
+        : Duration.ZERO;
   }
 
-  /** Whether frames that their sender may count as delivered have arrived and are not queued. */
-  boolean hasBacklog() {
-    return !isAcknowledging && input.hasBacklog();
+  BacklogInputStream getBacklog() {
+    return frames.getBacklog();
   }
 
-  void serveFrames(FrameCommitter committer, Supplier<List<MllpConnection>> connections) {
-    try (socket) {
+  /** Returns at the end of the stream, once every frame is queued, saved or reported as lost. */
+  void readFrames() {
+    boolean isComplete = false;
+    try {
       socket.setKeepAlive(true);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
       socket.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_SECONDS);
       socket.setTcpNoDelay(true);
-      var frames = new MllpFrames(input);
       for (String frame = frames.readFrame(); frame != null; frame = frames.readFrame()) {
-        isClosable = false;
-        boolean resends = new Acknowledgements(frame).isSuccessAnswered();
-        isAcknowledging = resends;
-        if (Hl7Reader.hasWatermark(frame)) {
-          awaitBacklogs(frame, connections.get());
-        }
-        // Such a sender repeats a frame that was interrupted, unless its size is the cause.
-        if (!resends
-            || !MllpFrames.isIncomplete(frame)
-            || frame.length() > Hl7Reader.MESSAGE_LENGTH_MAX) {
-          committer.acceptFrame(frame, this::sendReplies);
-        }
-        if (resends) {
-          getLastWrite().join();
-        }
-        isAcknowledging = false;
+        acceptFrame(frame);
         readStartNanos = System.nanoTime();
-        isClosable = resends;
       }
+      isComplete = !frames.isAborted();
     } catch (IOException e) {
       logEnd(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    }
-  }
-
-  /** Lets the watermark in {@code frame} pass no other connection's backlog. */
-  private void awaitBacklogs(String frame, List<MllpConnection> connections)
-      throws InterruptedException {
-    var own = new WaitingFrame(Hl7Reader.readWatermark(frame), frame.length(), sequence);
-    waitingFrame = own;
-    for (MllpConnection other : connections) {
-      // No connection waits for one that is acknowledging, so that one cannot cause a deadlock.
-      while ((isAcknowledging || !other.isWaitingFor(own)) && other.hasBacklog()) {
-        Thread.sleep(BACKLOG_POLL_INTERVAL);
+    } finally {
+      // A health check sends nothing, and may end with a reset.
+      boolean isProbe = frameCount == 0 && frames.isAborted() && !socket.isClosed();
+      if (!isComplete && !isProbe && !isKnownToResend()) {
+        session.reportLoss(
+            "the MLLP connection from "
+                + socket.getInetAddress().getHostAddress()
+                + " ended before its sender had closed it");
       }
     }
-    waitingFrame = null;
   }
 
-  private boolean isWaitingFor(WaitingFrame frame) {
-    WaitingFrame own = waitingFrame;
-    return own != null && WaitingFrame.COMMIT_ORDER.compare(own, frame) >= 0;
+  /** Asks the sender to close the connection. */
+  void closeOutputAfterReplies() {
+    appendWrite(socket::shutdownOutput);
+  }
+
+  void closeAfterReplies() {
+    appendWrite(socket::close);
   }
 
   void close() throws IOException {
     socket.close();
   }
 
+  private boolean isKnownToResend() {
+    return frameCount > 0 && !hasUnacknowledgedFrames;
+  }
+
+  private void acceptFrame(String frame) throws InterruptedException {
+    boolean isInterrupted = MllpFrames.isInterrupted(frame);
+    if (isInterrupted && !COMPLETE_HEADER.matcher(frame).find()) {
+      if (!isKnownToResend()) {
+        session.reportLoss("an MLLP frame ended inside its MSH segment");
+      }
+      return;
+    }
+    var delivery = new Delivery(deliveryId, frameCount++);
+    if (!new Acknowledgements(frame).isSuccessAnswered()) {
+      hasUnacknowledgedFrames = true;
+      session.markUnacknowledged();
+      committer.acceptFrame(frame, delivery, this::sendReplies);
+    } else if (!isInterrupted) { // Its sender repeats an interrupted frame.
+      replyPermits.acquire();
+      committer.acceptFrame(
+          frame,
+          delivery,
+          Hl7Reader.hasWatermark(frame) ? this::sendRepliesAfterConfirmation : this::sendReplies);
+      appendWrite(replyPermits::release);
+    }
+  }
+
   private synchronized CompletableFuture<Void> getLastWrite() {
     return lastWrite;
   }
 
+  /**
+   * Lets a watermark take effect before its acknowledgement, while the connection is still read.
+   */
+  private synchronized void sendRepliesAfterConfirmation(List<String> replies) {
+    lastWrite =
+        CompletableFuture.allOf(
+            lastWrite,
+            session
+                .requestConfirmation()
+                .completeOnTimeout(null, CONFIRMATION_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+    sendReplies(replies);
+  }
+
   private synchronized void sendReplies(List<String> replies) {
     for (String reply : replies) {
-      lastWrite = lastWrite.thenRunAsync(() -> writeReply(reply), Thread::startVirtualThread);
+      appendWrite(() -> new MinLLPWriter(socket.getOutputStream(), ISO_8859_1).writeMessage(reply));
     }
   }
 
-  private void writeReply(String reply) {
-    try {
-      new MinLLPWriter(socket.getOutputStream(), ISO_8859_1).writeMessage(reply);
-    } catch (IOException | LLPException e) {
-      logEnd(e);
-    }
+  private interface Write {
+    void run() throws IOException, LLPException;
+  }
+
+  private synchronized void appendWrite(Write write) {
+    lastWrite =
+        lastWrite.thenRunAsync(
+            () -> {
+              try {
+                write.run();
+              } catch (IOException | LLPException e) {
+                logEnd(e);
+              }
+            },
+            Thread::startVirtualThread);
   }
 
   private void logEnd(Exception cause) {

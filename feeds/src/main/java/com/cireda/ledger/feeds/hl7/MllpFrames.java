@@ -14,11 +14,25 @@ public final class MllpFrames {
   private static final char START = 0x0b;
   private static final char END = 0x1c;
 
+  private final BacklogInputStream backlog;
   private final InputStream input;
+  private StringBuilder frame = new StringBuilder();
+  private boolean isAfterStartMark;
   private boolean isInOversizeFrame;
+  private boolean isAborted;
 
-  MllpFrames(InputStream input) {
-    this.input = new BufferedInputStream(input);
+  MllpFrames(InputStream socketInput) {
+    backlog = new BacklogInputStream(socketInput, this::isInMessage);
+    input = new BufferedInputStream(backlog);
+  }
+
+  BacklogInputStream getBacklog() {
+    return backlog;
+  }
+
+  /** Whether an error ended the stream, so that bytes of the sender may be missing. */
+  boolean isAborted() {
+    return isAborted;
   }
 
   /** A frame keeps its start mark if it has no end mark within the size limit. */
@@ -26,19 +40,26 @@ public final class MllpFrames {
     return !frame.isEmpty() && frame.charAt(0) == START;
   }
 
+  /** Whether {@code frame} is incomplete because its sender did not finish it. */
+  public static boolean isInterrupted(String frame) {
+    return isIncomplete(frame) && frame.length() <= Hl7Reader.MESSAGE_LENGTH_MAX;
+  }
+
   /** Returns null at the end of the stream. */
   @Nullable String readFrame() {
-    var frame = new StringBuilder();
+    frame = new StringBuilder();
     while (true) {
       int next = readByte();
       if (next < 0
           || (next == START && (frame.indexOf("MSH") < 0 || isBeforeHeader()))
           || next == END) {
         isInOversizeFrame = false;
+        boolean isInterrupted = next < 0 ? isInMessage() : frame.indexOf("MSH") >= 0;
+        isAfterStartMark = next == START;
         if (next == END && !frame.isEmpty()) {
           return frame.toString();
         }
-        if (frame.indexOf("MSH") >= 0) {
+        if (isInterrupted) {
           return START + frame.toString();
         }
         if (next < 0) {
@@ -52,6 +73,11 @@ public final class MllpFrames {
         frame.append((char) next);
       }
     }
+  }
+
+  private boolean isInMessage() {
+    return frame.indexOf("MSH") >= 0
+        || (isAfterStartMark && frame.length() < 3 && "MSH".startsWith(frame.toString()));
   }
 
   /** Inside a message, a start mark without a header after it is a vertical tab in its text. */

@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.hl7;
 
+import com.cireda.ledger.client.api.Observation.Delivery;
 import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -10,26 +11,33 @@ import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Receives HL7 messages over MLLP and acknowledges each only after its handler has returned. */
 public final class MllpServer implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
-  private static final int CONNECTION_COUNT_MAX = 64;
-  private static final int ACCEPT_TIMEOUT_MILLIS = 100;
+  public static final int CONNECTION_COUNT_MAX = 512;
 
-  /** The limit while a close or a watermark needs the messages of the waiting connections. */
-  private static final int DRAINING_CONNECTION_COUNT_MAX = 8 * CONNECTION_COUNT_MAX;
+  private static final Logger LOGGER = LoggerFactory.getLogger(MllpServer.class);
+  private static final int ACCEPT_QUEUE_LENGTH = 4096;
+  private static final int ACCEPT_TIMEOUT_MILLIS = 5;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   /** After this time without a frame, a connection gives way to a new one. */
   private static final Duration IDLE_TIME_MIN = Duration.ofSeconds(2);
+
+  /** How long a stop waits for senders to close their connections and to stop opening new ones. */
+  private static final Duration SENDER_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A sender that has connected within this time before a stop may be connecting again. */
+  private static final Duration RECONNECT_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(5);
 
@@ -38,26 +46,41 @@ public final class MllpServer implements AutoCloseable {
     /**
      * Returns the causes of quarantine, if any. An exception means that it may not be saved. See
      * also {@link MllpFrames#isIncomplete}.
+     *
+     * @param delivery null if frames arrive here in the order in which they were sent
      */
-    List<String> commitFrame(byte[] frame) throws IOException;
+    List<String> commitFrame(byte[] frame, @Nullable Delivery delivery) throws IOException;
   }
 
-  private final ServerSocket serverSocket;
+  private final ServerSocket serverSocket = new ServerSocket();
   private final FrameCommitter committer;
+  private final ListenerSession session;
   private final Set<MllpConnection> connections = ConcurrentHashMap.newKeySet();
 
-  /** Held until the connections that wait in the kernel's backlog are accepted. */
+  /** Held while connections are accepted. */
   private final Object acceptLock = new Object();
 
-  private final AtomicInteger waitingWatermarkCount = new AtomicInteger();
-  private volatile boolean hasWaitingConnections;
+  /** Every connection that was established before this time has been accepted. */
+  private volatile long acceptedThroughNanos = Long.MIN_VALUE;
+
+  private volatile long lastAcceptNanos = System.nanoTime() - RECONNECT_INTERVAL.toNanos();
   private volatile boolean isClosing;
 
   /** {@code spoolDirectory} keeps the frames that are not yet saved, across restarts. */
-  public MllpServer(InetSocketAddress address, Path spoolDirectory, Handler handler)
+  public MllpServer(
+      InetSocketAddress address, Path spoolDirectory, Handler handler, SessionRegistry registry)
       throws IOException {
-    serverSocket = new ServerSocket(address.getPort(), CONNECTION_COUNT_MAX, address.getAddress());
     committer = new FrameCommitter(spoolDirectory, handler);
+    session = new ListenerSession(new SpoolDirectory(spoolDirectory), registry, committer);
+    session.startWorker(this::awaitSockets);
+    try {
+      serverSocket.setSoTimeout(ACCEPT_TIMEOUT_MILLIS);
+      serverSocket.bind(address, ACCEPT_QUEUE_LENGTH);
+    } catch (IOException e) {
+      serverSocket.close();
+      close();
+      throw e;
+    }
   }
 
   public int getPort() {
@@ -67,79 +90,18 @@ public final class MllpServer implements AutoCloseable {
   /** Accepts connections until {@link #close}. */
   public void serveConnections() throws IOException {
     synchronized (acceptLock) {
-      for (long sequence = 0; ; sequence++) {
-        Socket socket = acceptSocket();
-        if (socket == null) {
-          serverSocket.close();
-          return;
-        }
-        awaitCapacity();
-        // Its idle time starts here, so that the next connection does not close it unread.
-        var connection = new MllpConnection(socket, sequence);
-        connections.add(connection);
-        Thread.startVirtualThread(() -> {
-          try {
-            connection.serveFrames(committer, this::admitWaitingConnections);
-          } finally {
-            connections.remove(connection);
-          }
-        });
-      }
-    }
-  }
-
-  /** Returns null once the server is closing and no connection is waiting. */
-  private @Nullable Socket acceptSocket() throws IOException {
-    while (!serverSocket.isClosed()
-        && (!isClosing || connections.size() < DRAINING_CONNECTION_COUNT_MAX)) {
-      boolean wasClosing = isClosing;
-      serverSocket.setSoTimeout(wasClosing || hasWaitingConnections ? 1 : ACCEPT_TIMEOUT_MILLIS);
       try {
-        return serverSocket.accept();
-      } catch (SocketTimeoutException _) {
-        hasWaitingConnections = false;
-        if (wasClosing) {
-          break;
+        while (!serverSocket.isClosed()) {
+          boolean wasClosing = isClosing;
+          if (!acceptConnection() && wasClosing) {
+            return;
+          }
         }
-      }
-    }
-    return null;
-  }
-
-  /** Returns all connections whose messages may precede a watermark that has arrived. */
-  private List<MllpConnection> admitWaitingConnections() {
-    waitingWatermarkCount.incrementAndGet();
-    // At the limit, every served connection may be waiting here, so none would ever close.
-    while (hasWaitingConnections
-        && !serverSocket.isClosed()
-        && connections.size() < DRAINING_CONNECTION_COUNT_MAX) {
-      Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
-    }
-    waitingWatermarkCount.decrementAndGet();
-    return List.copyOf(connections);
-  }
-
-  private int getConnectionLimit() {
-    return waitingWatermarkCount.get() > 0 ? DRAINING_CONNECTION_COUNT_MAX : CONNECTION_COUNT_MAX;
-  }
-
-  /** Waits instead of refusing, because a sender that asks for no reply may have sent already. */
-  private void awaitCapacity() throws IOException {
-    var stopwatch = Stopwatch.createStarted();
-    while (connections.size() >= getConnectionLimit() && !isClosing) {
-      hasWaitingConnections = true;
-      Optional<MllpConnection> idlest =
-          connections.stream()
-              .max(Comparator.comparing(MllpConnection::getIdleTime))
-              .filter(connection -> connection.getIdleTime().compareTo(IDLE_TIME_MIN) >= 0);
-      if (idlest.isPresent()) {
-        idlest.get().close();
-        connections.remove(idlest.get());
-      } else if (stopwatch.elapsed().compareTo(IDLE_TIME_MIN) >= 0) {
-        LOGGER.warn("A connection is waiting: {} are in use", CONNECTION_COUNT_MAX);
-        stopwatch.reset().start();
-      } else {
-        Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
+      } catch (IOException e) {
+        session.reportLoss("an MLLP listener stopped with connections that it had not accepted");
+        throw e;
+      } finally {
+        serverSocket.close();
       }
     }
   }
@@ -147,20 +109,120 @@ public final class MllpServer implements AutoCloseable {
   /** First queues the frames that have arrived, whose senders may never resend them. */
   @Override
   public synchronized void close() throws IOException {
-    isClosing = true;
-    synchronized (acceptLock) {
-      serverSocket.close();
+    if (isClosing) {
+      return;
     }
-    var stopwatch = Stopwatch.createStarted();
+    try (committer;
+        session) {
+      if (!waitUntil(
+          () -> System.nanoTime() - lastAcceptNanos > RECONNECT_INTERVAL.toNanos(),
+          SENDER_TIMEOUT)) {
+        session.reportLoss("an MLLP listener stopped while senders were connecting");
+      }
+      isClosing = true;
+      try {
+        serveConnections();
+      } finally {
+        closeConnections();
+      }
+    }
+  }
+
+  /** Returns false if no connection is waiting. */
+  private boolean acceptConnection() throws IOException {
+    long startNanos = System.nanoTime();
+    Socket socket;
+    try {
+      socket = serverSocket.accept();
+    } catch (SocketTimeoutException _) {
+      acceptedThroughNanos = startNanos;
+      return false;
+    }
+    lastAcceptNanos = System.nanoTime();
+    awaitCapacity();
+    // Its idle time starts here, so that the next connection does not close it unread.
+    var connection = new MllpConnection(socket, committer, session);
+    connections.add(connection);
+    Thread.startVirtualThread(() -> {
+      try {
+        connection.readFrames();
+      } finally {
+        connections.remove(connection);
+        connection.closeAfterReplies();
+      }
+    });
+    return true;
+  }
+
+  /** Waits instead of refusing, because a sender that asks for no reply may have sent already. */
+  private void awaitCapacity() throws IOException {
+    while (!waitUntil(
+        () -> connections.size() < CONNECTION_COUNT_MAX || isClosing || findIdlest().isPresent(),
+        IDLE_TIME_MIN)) {
+      LOGGER.warn("A connection is waiting: {} are in use", CONNECTION_COUNT_MAX);
+    }
+    if (connections.size() >= CONNECTION_COUNT_MAX + ACCEPT_QUEUE_LENGTH) {
+      throw new IOException("senders opened too many connections while the listener was stopping");
+    }
+    Optional<MllpConnection> idlest =
+        connections.size() < CONNECTION_COUNT_MAX ? Optional.empty() : findIdlest();
+    if (idlest.isPresent()) {
+      idlest.get().close();
+    }
+  }
+
+  private Optional<MllpConnection> findIdlest() {
+    return connections.stream()
+        .max(Comparator.comparing(MllpConnection::getIdleTime))
+        .filter(connection -> connection.getIdleTime().compareTo(IDLE_TIME_MIN) >= 0);
+  }
+
+  private void awaitSockets() throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (acceptedThroughNanos < startNanos && !serverSocket.isClosed()) {
+      Thread.sleep(POLL_INTERVAL);
+    }
     for (MllpConnection connection : connections) {
-      while (connection.hasBacklog() && stopwatch.elapsed().compareTo(DRAIN_TIMEOUT) < 0) {
-        Uninterruptibles.sleepUninterruptibly(MllpConnection.BACKLOG_POLL_INTERVAL);
+      while (connections.contains(connection)
+          && !connection.getBacklog().isDrainedSince(startNanos)) {
+        Thread.sleep(POLL_INTERVAL);
       }
-      if (connection.hasBacklog()) {
-        LOGGER.warn("A connection is closed with messages that are not queued");
-      }
+    }
+  }
+
+  /** A connection that its sender leaves open reports a possible loss as it is closed. */
+  private void closeConnections() throws IOException {
+    awaitIdleConnections();
+    connections.forEach(MllpConnection::closeOutputAfterReplies);
+    waitUntil(connections::isEmpty, SENDER_TIMEOUT);
+    for (MllpConnection connection : connections) {
       connection.close();
     }
-    committer.close();
+    if (!waitUntil(connections::isEmpty, SENDER_TIMEOUT)) {
+      session.reportLoss("an MLLP listener stopped with messages that it could not queue");
+    }
+  }
+
+  private void awaitIdleConnections() {
+    var busy = new HashSet<>(connections);
+    waitUntil(
+        () -> {
+          busy.removeIf(
+              connection -> !connections.contains(connection) || connection.getBacklog().isIdle());
+          return busy.isEmpty();
+        },
+        DRAIN_TIMEOUT);
+  }
+
+  /** Returns whether {@code condition} held within {@code timeout}. */
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    var stopwatch = Stopwatch.createStarted();
+    while (!condition.getAsBoolean()) {
+      if (stopwatch.elapsed().compareTo(timeout) >= 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+    }
+    return true;
   }
 }

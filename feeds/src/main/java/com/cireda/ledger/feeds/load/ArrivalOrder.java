@@ -187,7 +187,7 @@ final class ArrivalOrder {
     rows.forEach(row -> arrivals.put(row.arrival().id(), row.arrival()));
     Row last = rows.getLast();
     var fileIds = new LinkedHashSet<>(history.fileIds());
-    String fileId = computeFileId(new File(last.file()));
+    String fileId = ImportPlan.computeFileId(new File(last.file()));
     if (fileIds.add(fileId) && !arrivals.lastEntry().getKey().startsWith(last.digest())) {
       String id = last.digest() + "-file-" + fileId;
       RecordVersion version = last.arrival().version();
@@ -209,11 +209,6 @@ final class ArrivalOrder {
 
   private static String computeTargetId(RecordVersion version) {
     return "arrivals-" + LoadItem.computeDigest(version.key());
-  }
-
-  /** A file that was written again is another input. */
-  private static String computeFileId(File file) {
-    return LoadItem.computeDigest(file.getName() + " " + file.length() + " " + file.lastModified());
   }
 
   private static <T> List<T> selectLatest(Collection<T> values) {

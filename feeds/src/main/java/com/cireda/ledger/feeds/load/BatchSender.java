@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Stream;
 
 /**
  * Commits one batch, and quarantines what the cluster refuses.
@@ -54,7 +55,12 @@ final class BatchSender {
     List<Observation> observations = new ArrayList<>(items.size());
     items.forEach(item -> observations.addAll(item.translation().getObservations()));
     List<QuarantineItem> quarantined =
-        items.stream().filter(LoadItem::hasErrors).map(LoadItem::toQuarantineItem).toList();
+        items.stream()
+            .flatMap(item ->
+                item.hasErrors()
+                    ? Stream.of(item.toQuarantineItem())
+                    : SkippedLines.findLatentItem(item).stream())
+            .toList();
     List<ArchivedMessage> archived =
         items.stream().flatMap(item -> item.listArchivedParts().stream()).toList();
     if (!observations.isEmpty() || !quarantined.isEmpty() || !archived.isEmpty()) {

@@ -1,5 +1,6 @@
 package com.cireda.ledger.feeds.load;
 
+import com.cireda.ledger.client.api.Source;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.time.Instant;
@@ -35,7 +36,7 @@ public record ExportWatermark(@Nullable Instant time, List<String> notes) {
    * Each server's exports must continue from {@code current}; the server that is furthest behind
    * decides.
    */
-  public static ExportWatermark of(ImportPlan plan, String sourceKind, Instant current) {
+  public static ExportWatermark of(ImportPlan plan, Source source, Instant current) {
     List<String> notes = new ArrayList<>();
     Map<String, Instant> timesByServer = new HashMap<>();
     plan.manifests().entrySet().stream()
@@ -48,7 +49,7 @@ public record ExportWatermark(@Nullable Instant time, List<String> notes) {
               .or(() ->
                   findGap(
                       manifest,
-                      sourceKind,
+                      source,
                       previous != null && previous.isAfter(current) ? previous : current))
               .ifPresent(reason ->
                   notes.add(
@@ -65,12 +66,17 @@ public record ExportWatermark(@Nullable Instant time, List<String> notes) {
   }
 
   private static Optional<String> findGap(
-      BulkManifest manifest, String sourceKind, Instant completeThrough) {
+      BulkManifest manifest, Source source, Instant completeThrough) {
     var request = new QueryStringDecoder(manifest.request().replace("+", "%2B"));
     if (request.path().matches(".*/Group/(?!all/)[^/]+/[^/]+")) {
       return Optional.of("the export has only one group of patients");
     }
     Map<String, List<String>> parameters = request.parameters();
+    // A manifest has the parameters of a GET request, but not those of a POST.
+    if (parameters.isEmpty() && !Boolean.TRUE.equals(source.completeExports())) {
+      return Optional.of(
+          "a request without parameters may have been a POST with filters, and the source's completeExports (--complete-exports) is not set");
+    }
     for (String name : parameters.keySet()) {
       if (!KNOWN_PARAMETERS.contains(name)) {
         return Optional.of("the export is filtered by " + name);
@@ -79,8 +85,8 @@ public record ExportWatermark(@Nullable Instant time, List<String> notes) {
     List<String> types = parameters.get("_type");
     if (types != null
         && !List.of(String.join(",", types).split("\\W+"))
-            .containsAll(listRequiredTypes(sourceKind))) {
-      return Optional.of("_type does not have all of " + listRequiredTypes(sourceKind));
+            .containsAll(listRequiredTypes(source.kind()))) {
+      return Optional.of("_type does not have all of " + listRequiredTypes(source.kind()));
     }
     return parameters.getOrDefault("_since", List.of()).stream()
         .filter(since -> !isAtOrBefore(since, completeThrough))

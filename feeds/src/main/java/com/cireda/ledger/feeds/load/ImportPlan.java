@@ -4,6 +4,7 @@ import com.cireda.ledger.feeds.TextFiles;
 import com.cireda.ledger.feeds.fhir.BulkManifest;
 import com.cireda.ledger.feeds.fhir.FhirReader;
 import java.io.BufferedReader;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,19 +45,20 @@ public record ImportPlan(List<InputFile> files, Map<Path, BulkManifest> manifest
       }
       try (InputStream input = Files.newInputStream(path)) {
         input.skipNBytes(Math.max(0, sizeBytes - TAIL_SIZE_BYTES));
-        if (COMPLETE_END
-            .matcher(
-                new String(input.readNBytes((int) Math.min(sizeBytes, TAIL_SIZE_BYTES)), charset))
-            .find()) {
+        var tail =
+            new String(input.readNBytes((int) Math.min(sizeBytes, TAIL_SIZE_BYTES)), charset);
+        // The reader finds a quote that closes no field.
+        if (COMPLETE_END.matcher(tail).find() || (format == Format.CSV && tail.endsWith("\""))) {
           return false;
         }
       }
-      // A Bulk Data server may omit the final line break.
-      if (manifest == null || manifest.uncountedFiles().contains(path)) {
+      if (format != Format.FHIR) {
         return true;
       }
       try (BufferedReader text = TextFiles.openText(path, charset)) {
         return !FhirReader.isJson(text.lines().reduce("", (_, line) -> line));
+      } catch (UncheckedIOException _) {
+        return true; // The file also fails when it is loaded, which reports the cause.
       }
     }
   }
@@ -107,6 +109,11 @@ public record ImportPlan(List<InputFile> files, Map<Path, BulkManifest> manifest
                   Files.getLastModifiedTime(input.path())));
     }
     return LoadItem.computeDigest(key.toString());
+  }
+
+  /** A file that was written again is another input. */
+  static String computeFileId(File file) {
+    return LoadItem.computeDigest(file.getName() + " " + file.length() + " " + file.lastModified());
   }
 
   private static InputFile describeFile(Path path, @Nullable Format format) throws IOException {

@@ -1,7 +1,12 @@
 package com.cireda.ledger.feeds.load;
 
+import com.cireda.ledger.client.api.Observation;
+import com.cireda.ledger.client.api.QuarantineItem;
+import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.TextEnd;
 import com.cireda.ledger.feeds.TextFiles;
+import com.cireda.ledger.feeds.UnterminatedRecord;
+import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.cireda.ledger.feeds.fhir.References;
 import com.cireda.ledger.feeds.hl7.Hl7Reader;
 import com.cireda.ledger.feeds.load.ImportPlan.InputFile;
@@ -18,6 +23,8 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -73,7 +80,7 @@ public final class Importer {
     this.stateDirectory = Files.createDirectories(stateDirectory);
     this.messages = messages;
     dependencies = new DependencyClient(session);
-    unterminatedFiles = new UnterminatedFiles(dependencies);
+    unterminatedFiles = new UnterminatedFiles(dependencies, session.feed());
     String importId = plan.computeId(session, options);
     checkpoint = new Checkpoint(stateDirectory, session, importId);
     mappings = new MappingHistory(stateDirectory, session.sourceId(), plan, options);
@@ -106,6 +113,7 @@ public final class Importer {
   /** Includes the records before an interruption, and those that the cluster itself quarantined. */
   public boolean hasQuarantined() {
     return resumed.quarantinedCount() + counts.getQuarantinedCount() > 0
+        || unterminatedFiles.hasDisputes()
         || session.countQuarantined() > resumed.openItemCount();
   }
 
@@ -130,9 +138,11 @@ public final class Importer {
                   : ""));
     }
     unterminatedFiles.findShorterCopies(plan.files());
-    try (var references = new ReferenceStore(stateDirectory)) {
+    var identifiers = new StoredIdentifiers(dependencies);
+    try (var references = new ReferenceStore(stateDirectory, identifiers)) {
       plan.files().forEach(file -> previewPatients(file, references.selectFile(file)));
       loader.flushPreviews();
+      identifiers.saveIdentifiers();
       for (InputFile file : plan.files()) {
         try {
           importFile(file, references.selectFile(file), setsWatermark);
@@ -158,6 +168,7 @@ public final class Importer {
     }
     unterminatedFiles.finishImport().forEach(loader::addItem);
     loader.flush();
+    unterminatedFiles.updateItems();
     arrivalOrder.flushRows();
     checkpoint.delete();
     return failedFileCount;
@@ -198,12 +209,17 @@ public final class Importer {
     long fileSize = Files.size(file.path());
     TextEnd end = TextEnd.COMPLETE;
     if (file.isUnterminated(charset, fileSize)) {
-      end = setsWatermark || hasWatermarkSegment.get() ? TextEnd.UNTRUSTED : TextEnd.UNTERMINATED;
+      if (Boolean.TRUE.equals(session.source().unterminatedFiles())) {
+        end = TextEnd.DECLARED;
+      } else {
+        end = setsWatermark || hasWatermarkSegment.get() ? TextEnd.UNTRUSTED : TextEnd.UNTERMINATED;
+      }
     }
     fileRecordCount = 0;
     fileErrorCount = 0;
     lastItem = null;
     String name = file.path().toString();
+    String fileId = ImportPlan.computeFileId(file.path().toFile());
     try (var input = BoundedInputStream.builder().setPath(file.path()).setMaxCount(fileSize).get();
         BufferedReader text = TextFiles.openText(input, charset);
         var queue =
@@ -211,29 +227,34 @@ public final class Importer {
                 name,
                 file.format(),
                 item -> {
-                  addItem(file, item);
+                  addItem(file, item.distinguishDelivery(fileId));
                   if (System.nanoTime() - progressNanos > PROGRESS_INTERVAL_NANOS) {
                     recordProgress(name, 100 * input.getCount() / Math.max(1, fileSize));
                   }
                 })) {
-      options.createReader(file, session, references, end).readRecords(text, queue::addRecord);
+      options
+          .createReader(file, session, references, end)
+          .readRecords(text, addDeliveries(file, fileSize, queue::addRecord));
+    } catch (IOException | UncheckedIOException e) {
+      reportUnreadRecords(file, fileId, fileSize, TextFiles.describeFailure(e, charset));
+      throw e;
     }
     // Only a manifest can say that an export has no resources of a type.
     if (fileRecordCount == 0 && file.format() == Format.FHIR && file.manifest() == null) {
       throw new IOException("the file is empty");
     }
-    if (end != TextEnd.COMPLETE) {
+    if (end == TextEnd.UNTERMINATED || end == TextEnd.UNTRUSTED) {
       String problem = "the last line has no line break, so the file may be truncated";
       if (end == TextEnd.UNTRUSTED) {
-        throw new IOException(
-            problem
-                + "; if it is complete, add one, import it again and resolve its last record's item");
+        throw new IOException(problem + "; " + UnterminatedRecord.REMEDY);
       }
       messages.println(name + ": warning: " + problem);
       if (lastItem != null && file.format() != Format.FHIR) {
         unterminatedFiles.addLastRecord(file.path(), fileSize, fileRecordCount, lastItem);
       }
     }
+    unterminatedFiles.finishFile(
+        file.path(), fileSize, lastItem != null && lastItem.mayBeTruncated());
     if (Files.size(file.path()) != fileSize) {
       throw new IOException(
           "the file's size changed while it was read; import it again once it is complete");
@@ -241,6 +262,43 @@ public final class Importer {
     if (fileRecordCount == 0) {
       messages.println(name + ": the file has no records");
     }
+  }
+
+  /**
+   * Numbers the messages of an HL7 file, whose times may not order them. The id depends only on the
+   * content, so a copy of the file is the same delivery.
+   */
+  private static Consumer<FeedRecord> addDeliveries(
+      InputFile file, long fileSize, Consumer<FeedRecord> consumer) {
+    if (file.format() != Format.HL7V2) {
+      return consumer;
+    }
+    String id =
+        LoadItem.computeDigest(UnterminatedFiles.computeRangeDigest(file.path(), 0, fileSize));
+    var offset = new AtomicLong();
+    return record ->
+        consumer.accept(
+            record.withDelivery(new Observation.Delivery(id, offset.getAndIncrement())));
+  }
+
+  /** Keeps later watermarks from passing the rest of a file that was read in part. */
+  private void reportUnreadRecords(InputFile file, String fileId, long fileSize, String failure) {
+    boolean isReported =
+        fileErrorCount >= ERROR_COUNT_MAX || (lastItem != null && lastItem.mayBeTruncated());
+    if (isReported || (fileRecordCount == 0 && !failure.contains(FhirReader.TRUNCATION_MESSAGE))) {
+      return;
+    }
+    var item =
+        new QuarantineItem(
+            "file-" + fileId,
+            file.path().toString(),
+            lastItem == null ? 1 : lastItem.record().line(),
+            LoadItem.limitCause(
+                "the file was not read to its end; import it whole, and resolve this item if it stays open: "
+                    + failure),
+            "file",
+            "");
+    unterminatedFiles.addUnreadFile(file.path(), fileSize, item);
   }
 
   /** Saved records are translated too, because the meaning of a row may depend on earlier ones. */

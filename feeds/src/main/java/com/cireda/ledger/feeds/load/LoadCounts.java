@@ -34,7 +34,7 @@ public final class LoadCounts {
   }
 
   void addItem(LoadItem item) {
-    if (!item.hasErrors() && !item.listInstructions(Instruction.TitleLine.class).isEmpty()) {
+    if (!item.hasErrors() && !item.listInstructions(Instruction.SkippedLine.class).isEmpty()) {
       return;
     }
     recordCount++;

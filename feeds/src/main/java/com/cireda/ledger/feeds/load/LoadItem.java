@@ -8,6 +8,7 @@ import com.cireda.ledger.client.api.QuarantineItem;
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.Instruction;
 import com.cireda.ledger.feeds.Translation;
+import com.cireda.ledger.feeds.fhir.FhirReader;
 import com.google.common.base.Strings;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -49,6 +50,28 @@ record LoadItem(
     return new LoadItem(file, format, record, translation, id);
   }
 
+  /**
+   * An error page or a truncated record stands for whatever its delivery lacks, so the same content
+   * in another delivery needs another item.
+   */
+  LoadItem distinguishDelivery(String deliveryId) {
+    return hasErrors()
+            && !record.describesPatient()
+            && (translation.listPatientIds().isEmpty()
+                || mayBeTruncated()
+                || (format == Format.FHIR
+                    && translation.hasUnknownPatients()
+                    && !FhirReader.isJson(record.content().get())))
+        ? withAssignedId(
+            computeDigest(deliveryId + '\n' + record.line() + '\n' + record.content().get()))
+        : this;
+  }
+
+  boolean mayBeTruncated() {
+    return translation.getErrors().stream()
+        .anyMatch(error -> error.contains(Translation.TRUNCATION_MARK));
+  }
+
   boolean hasErrors() {
     return !translation.getErrors().isEmpty();
   }
@@ -77,7 +100,7 @@ record LoadItem(
         assignedId != null ? assignedId : computeDigest(content),
         file,
         record.line(),
-        toWellFormed(cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH_MAX))),
+        limitCause(cause),
         format.getName(),
         content.length() <= CONTENT_LENGTH_MAX ? toWellFormed(content) : "",
         namesPatients ? patientIds : null,
@@ -87,6 +110,10 @@ record LoadItem(
         (namesPatients && isPartial) ? Boolean.TRUE : null,
         namespace == null ? null : namespace.name(),
         corrected.isEmpty() ? null : corrected);
+  }
+
+  static String limitCause(String cause) {
+    return toWellFormed(cause.substring(0, Math.min(cause.length(), CAUSE_LENGTH_MAX)));
   }
 
   private List<QuarantineItem.CorrectedRecord> listCorrectedRecords() {
@@ -100,10 +127,11 @@ record LoadItem(
   }
 
   private static List<String> selectValidIds(List<String> patientIds) {
-    return patientIds.stream()
-        .filter(id -> isValidId(id, PATIENT_ID_BYTES_MAX))
-        .limit(PATIENT_COUNT_MAX)
-        .toList();
+    return patientIds.stream().filter(LoadItem::isValidPatientId).limit(PATIENT_COUNT_MAX).toList();
+  }
+
+  static boolean isValidPatientId(String id) {
+    return isValidId(id, PATIENT_ID_BYTES_MAX);
   }
 
   private static boolean isValidId(String id, int byteCountMax) {
@@ -131,7 +159,7 @@ record LoadItem(
     if (hasErrors() && content.length() <= CONTENT_LENGTH_MAX) {
       return List.of();
     }
-    String digest = computeDigest(content);
+    String digest = assignedId != null ? assignedId : computeDigest(content);
     List<ArchivedMessage> parts = new ArrayList<>();
     for (int start = 0, end; start < content.length(); start = end) {
       end = Math.min(content.length(), start + CONTENT_LENGTH_MAX);

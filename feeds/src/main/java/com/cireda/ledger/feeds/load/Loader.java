@@ -222,6 +222,7 @@ final class Loader {
   }
 
   private void startBatch(List<LoadItem> items) {
+    SkippedLines.markLinkedLines(session.patients(), items);
     items.replaceAll(repeats::distinguishRepeat);
     Set<String> orderKeys = listOrderKeys(items);
     String requestKey = completedRequestKey;

@@ -87,23 +87,6 @@ final class PatientRegistrar {
       }
     }
     addPossiblePatients(items, registrations);
-    items.forEach(this::checkTitleLine);
-  }
-
-  /** The text alone does not tell a title from a damaged row, but no title names a member. */
-  private void checkTitleLine(LoadItem item) {
-    for (Instruction.TitleLine title : item.listInstructions(Instruction.TitleLine.class)) {
-      var lookup =
-          new Registration(
-              PatientStatement.of(new PatientNumber(title.patientId(), null), "lookup"));
-      unsent.add(lookup);
-      sendUnsent(false);
-      if (lookup.getOutcome().status().equals("linked")) {
-        item.translation().setSubjectId(lookup.getOutcome().patientId());
-        item.translation()
-            .addError("the line above the header names a patient, but is no valid row");
-      }
-    }
   }
 
   private void sendUnsent(boolean enroll) {

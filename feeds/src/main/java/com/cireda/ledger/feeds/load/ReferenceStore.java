@@ -2,6 +2,7 @@ package com.cireda.ledger.feeds.load;
 
 import com.cireda.ledger.feeds.FeedRecord;
 import com.cireda.ledger.feeds.fhir.MedicationUse;
+import com.cireda.ledger.feeds.fhir.PatientIdentifiers;
 import com.cireda.ledger.feeds.fhir.References;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
@@ -21,7 +22,7 @@ final class ReferenceStore implements AutoCloseable {
   private final Map<String, String> medicationUses;
   private final References references;
 
-  ReferenceStore(Path directory) throws IOException {
+  ReferenceStore(Path directory, PatientIdentifiers identifiers) throws IOException {
     Path file = Files.createTempFile(directory, ".", ".references");
     store = openStore(file);
     // The open file stays usable, and a killed import leaves nothing behind.
@@ -29,7 +30,7 @@ final class ReferenceStore implements AutoCloseable {
     store.setRetentionTime(0);
     targets = store.openMap("targets");
     medicationUses = store.openMap("medicationUses");
-    references = new References(targets, medicationUses);
+    references = new References(targets, medicationUses, identifiers);
   }
 
   /** Files without a manifest are one export if they share a directory. */

@@ -112,10 +112,16 @@ public record SourceSession(
 
   /** Returns the source's watermark, as if no quarantine item held it, or {@link Instant#MIN}. */
   public Instant readWatermark() {
-    JsonNode status = getStatus();
-    JsonNode watermark =
-        status.path(status.has("statedWatermark") ? "statedWatermark" : "watermark");
-    return watermark.isTextual() ? Instant.parse(watermark.asText()) : Instant.MIN;
+    return getStatedWatermark(getStatus());
+  }
+
+  static Instant getStatedWatermark(JsonNode status) {
+    return parseTimeOrMin(
+        status.path(status.has("statedWatermark") ? "statedWatermark" : "watermark"));
+  }
+
+  static Instant parseTimeOrMin(JsonNode time) {
+    return time.isTextual() ? Instant.parse(time.asText()) : Instant.MIN;
   }
 
   /** Returns the open items in the order of a replay: disputed patients, then by arrival. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -35,8 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Commits short texts one at a time: MLLP frames and quarantined records. Thread-safe. */
 public final class TextLoader {
+  /** More than the messages that fit in one frame. */
+  private static final long OFFSETS_PER_FRAME = 1 << 20;
+
   private final SourceSession session;
   private final ReadOptions options;
+  private final String deliveryId = UUID.randomUUID().toString();
+  private final AtomicLong frameCount = new AtomicLong();
 
   /** Read before the first replay, so that the earlier ones of this loader count as in order. */
   private final Supplier<Instant> replayedAt;
@@ -51,12 +57,27 @@ public final class TextLoader {
     quarantineTimes = Suppliers.memoize(session::readQuarantineTimes);
   }
 
-  /** Saves or quarantines a frame and returns the causes of quarantine. */
+  /** Commits a frame that has no delivery of its own. */
   public List<String> commitFrame(byte[] frame, Consumer<LoadCounts> onCommitted) {
+    return commitFrame(frame, null, onCommitted);
+  }
+
+  /**
+   * Saves or quarantines a frame and returns the causes of quarantine. The frames without a {@code
+   * delivery} are one delivery, in the order of these calls.
+   */
+  public List<String> commitFrame(
+      byte[] frame, Observation.@Nullable Delivery delivery, Consumer<LoadCounts> onCommitted) {
     // The source's time zone may change while a listener runs.
     var loader = new TextLoader(session.refreshSource(), options);
     var counts = new LoadCounts();
-    List<QuarantineItem> quarantined = loader.saveFrame(frame, counts);
+    List<QuarantineItem> quarantined =
+        loader.saveFrame(
+            frame,
+            delivery != null
+                ? delivery
+                : new Observation.Delivery(deliveryId, frameCount.getAndIncrement()),
+            counts);
     onCommitted.accept(counts);
     return Stream.concat(
             quarantined.stream().map(QuarantineItem::cause),
@@ -64,7 +85,8 @@ public final class TextLoader {
         .toList();
   }
 
-  private List<QuarantineItem> saveFrame(byte[] frame, LoadCounts counts) {
+  private List<QuarantineItem> saveFrame(
+      byte[] frame, Observation.Delivery delivery, LoadCounts counts) {
     // ISO 8859-1 keeps every byte.
     String text = new String(frame, ISO_8859_1);
     var reader = new Hl7Reader(session.getZone(), false);
@@ -78,7 +100,14 @@ public final class TextLoader {
       String cause;
       try {
         List<QuarantineItem> quarantined =
-            commitItems(readItems("mllp", null, Format.HL7V2, frame, options), counts);
+            commitItems(
+                translateRecords(
+                    "mllp",
+                    Format.HL7V2,
+                    readRecords(null, Format.HL7V2, frame, options),
+                    delivery.id(),
+                    delivery.offset() * OFFSETS_PER_FRAME),
+                counts);
         counts.findWatermark().ifPresent(session.feed()::sendWatermark);
         return quarantined;
       } catch (IOException e) {
@@ -92,7 +121,24 @@ public final class TextLoader {
       }
       record = reader.createUnreadRecord(1, text).withRefusal(cause);
     }
-    return commitItems(List.of(LoadItem.translateRecord("mllp", Format.HL7V2, record)), counts);
+    LoadItem item = LoadItem.translateRecord("mllp", Format.HL7V2, record);
+    return commitItems(
+        List.of(
+            MllpFrames.isInterrupted(text) ? item.distinguishDelivery(delivery.toString()) : item),
+        counts);
+  }
+
+  /** HL7 messages get successive offsets from {@code firstOffset}. */
+  private static List<LoadItem> translateRecords(
+      String file, Format format, List<FeedRecord> records, String deliveryId, long firstOffset) {
+    var items = new ArrayList<LoadItem>();
+    for (FeedRecord record : records) {
+      var delivery = new Observation.Delivery(deliveryId, firstOffset + items.size());
+      items.add(
+          LoadItem.translateRecord(
+              file, format, format == Format.HL7V2 ? record.withDelivery(delivery) : record));
+    }
+    return items;
   }
 
   /**
@@ -118,15 +164,17 @@ public final class TextLoader {
     }
     List<LoadItem> items;
     try {
-      items =
+      List<FeedRecord> records =
           correction == null
-              ? readItems(
-                  item.file(),
+              ? readRecords(
                   item.namespace(),
                   format.get(),
                   item.content().getBytes(StandardCharsets.UTF_8),
                   options.withEncoding(StandardCharsets.UTF_8))
-              : readItems(item.file(), item.namespace(), format.get(), correction, options);
+              : readRecords(item.namespace(), format.get(), correction, options);
+      items =
+          translateRecords(
+              item.file(), format.get(), records, LoadItem.computeDigest(item.quarantineId()), 0);
     } catch (IOException e) {
       return List.of(TextFiles.describeFailure(e, options.getCharset(format.get())));
     }
@@ -214,28 +262,25 @@ public final class TextLoader {
     return List.of();
   }
 
-  private List<LoadItem> readItems(
-      String file,
-      @Nullable String namespace,
-      Format format,
-      byte[] content,
-      ReadOptions contentOptions)
+  private List<FeedRecord> readRecords(
+      @Nullable String namespace, Format format, byte[] content, ReadOptions contentOptions)
       throws IOException {
-    List<LoadItem> items = new ArrayList<>();
+    List<FeedRecord> records = new ArrayList<>();
     contentOptions
         .createReader(
             new ImportPlan.InputFile(Path.of(""), format, false, null),
             session,
-            new References().addBaseUrl(namespace),
+            new References(new StoredIdentifiers(new DependencyClient(session)))
+                .addBaseUrl(namespace),
             TextEnd.COMPLETE)
         .readRecords(
             TextFiles.openText(
                 new ByteArrayInputStream(content), contentOptions.getCharset(format)),
-            record -> items.add(LoadItem.translateRecord(file, format, record)));
-    if (items.isEmpty()) {
+            records::add);
+    if (records.isEmpty()) {
       throw new IOException("there is no record to load");
     }
-    return items;
+    return records;
   }
 
   private List<QuarantineItem> commitItems(List<LoadItem> items, LoadCounts counts) {

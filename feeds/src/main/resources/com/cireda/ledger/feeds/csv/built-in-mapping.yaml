@@ -26,6 +26,7 @@ layouts:
         route: $route?
         negated: $negated?
         qualifiers: $qualifiers?
+        disposition: $disposition?
 
   - name: rif-beneficiary
     patientId: $BENE_ID
@@ -62,7 +63,8 @@ layouts:
       - {type: claim, code: "$ICD_DGNS_E_CD#", system: "$ICD_DGNS_E_VRSN_CD#", validFrom: $CLM_FROM_DT}
       - {type: claim, code: "$FST_DGNS_E_CD?", system: "$FST_DGNS_E_VRSN_CD?", validFrom: $CLM_FROM_DT}
       - {type: claim, code: $HCPCS_CD, system: HCPCS, validFrom: $CLM_FROM_DT, perLine: true}
-      - {type: encounter, code: IMP, system: ActCode, validFrom: $CLM_ADMSN_DT, validTo: $NCH_BENE_DSCHRG_DT}
+      - {type: encounter, code: IMP, system: ActCode, validFrom: $CLM_ADMSN_DT, validTo: $NCH_BENE_DSCHRG_DT,
+         disposition: "$PTNT_DSCHRG_STUS_CD?"}
 
   # Outpatient, home health and other institutional claims.
   - name: rif-institutional
