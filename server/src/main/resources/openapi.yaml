@@ -37,13 +37,55 @@ paths:
       - $ref: "#/components/parameters/deviceId"
     post:
       operationId: grantUnscheduledAccess
-      summary: Record an audited unscheduled visit, so that the next sync carries the member's package; at most 40 members in 24 hours
+      summary: Record an audited unscheduled visit, so that the next sync carries the member's package; at most 40 members per clinician in 24 hours
       security: [token: [device]]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/AccessRequest"}}}
       responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/AccessReply"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{deviceId}/read-notices:
+    parameters:
+      - $ref: "#/components/parameters/deviceId"
+    post:
+      operationId: markNoticesRead
+      summary: Keep notices that the clinician has read from their later syncs, on any device
+      security: [token: [device]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ReadNotices"}}}
+      responses:
         "200": {$ref: "#/components/responses/Commit"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{deviceId}/storage-key:
+    parameters:
+      - $ref: "#/components/parameters/deviceId"
+    post:
+      operationId: issueStorageKey
+      summary: Get the key that seals what the clinician leaves on a tablet
+      security: [token: [device]]
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/StorageKey"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{deviceId}/relay:
+    parameters:
+      - $ref: "#/components/parameters/deviceId"
+    post:
+      operationId: relayActions
+      summary: Upload sealed actions under the device id and clinician that recorded them; without actions, only check for a restore
+      security: [token: [device]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RelayRequest"}}}
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/RelayReply"}}}
         default: {$ref: "#/components/responses/Problem"}
   /.well-known/jwks.json:
     get:
@@ -211,6 +253,21 @@ paths:
           description: OK
           content: {application/json: {schema: {$ref: "#/components/schemas/ArchivedMessagePage"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/sources/{sourceId}/quarantine/{quarantineId}/readings:
+    parameters:
+      - $ref: "#/components/parameters/sourceId"
+      - $ref: "#/components/parameters/quarantineId"
+    get:
+      operationId: listDisputedReadings
+      summary: The facts that a dispute keeps effective
+      security: [token: [admin, auditor, steward, source]]
+      parameters:
+        - $ref: "#/components/parameters/asOf"
+      responses:
+        "200":
+          description: OK
+          content: {application/json: {schema: {$ref: "#/components/schemas/DisputedReadings"}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/sources/{sourceId}/quarantine/{quarantineId}/resolution:
     parameters:
       - $ref: "#/components/parameters/sourceId"
@@ -223,7 +280,7 @@ paths:
         - $ref: "#/components/parameters/idempotencyKey"
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: "#/components/schemas/ReasonRequest"}}}
+        content: {application/json: {schema: {$ref: "#/components/schemas/QuarantineResolution"}}}
       responses:
         "200": {$ref: "#/components/responses/Commit"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1679,11 +1736,99 @@ components:
       properties:
         memberId: {$ref: "#/components/schemas/Id"}
         reason: {type: string}
+        packageId:
+          type: string
+          description: >-
+            An earlier package of memberId that the clinician received. The access is then to the person whom its visit was for,
+            under whichever member id they have after merges and splits. Nothing is recorded if that member is in the caseload.
+    AccessReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      properties:
+        memberId: {$ref: "#/components/schemas/Id", description: "With packageId, the member whose package the next sync carries."}
+    NoticeKey:
+      type: object
+      required: [deviceId, sequence, systemTime]
+      properties:
+        deviceId: {$ref: "#/components/schemas/Id"}
+        sequence: {type: integer}
+        systemTime: {$ref: "#/components/schemas/Time", description: "Of the notice, or of the verdict of a conflict."}
+    ReadNotices:
+      type: object
+      required: [notices]
+      properties:
+        notices: {type: array, maxItems: 500, items: {$ref: "#/components/schemas/NoticeKey"}}
+    StorageKey:
+      description: Both values are base64, and outlive tokens, a change of clusterSecret and a restore.
+      type: object
+      required: [clinicianId, storageKey, relayGrant]
+      properties:
+        clinicianId: {$ref: "#/components/schemas/Id"}
+        storageKey: {type: string, description: "The clinician's 256-bit key. Delete it when they leave the tablet."}
+        relayGrant: {type: string, description: "Lets a tablet relay this device's sealed actions under any device token."}
+    RelayRequest:
+      type: object
+      required: [originDeviceId, relayGrant, actions]
+      properties:
+        originDeviceId: {$ref: "#/components/schemas/Id"}
+        relayGrant: {type: string, description: "That of originDeviceId."}
+        lastVerdictTime: {$ref: "#/components/schemas/Time", description: "As in a sync, whose errors also apply."}
+        actions:
+          type: array
+          maxItems: 1000
+          items:
+            type: object
+            required: [sequence, clinicianId]
+            properties:
+              sequence: {type: integer}
+              clinicianId: {$ref: "#/components/schemas/Id"}
+              wasConflict: {type: boolean}
+              sealed:
+                type: string
+                description: >-
+                  Base64 of a 12-byte nonce and the ChaCha20-Poly1305 ciphertext of the action's JSON, without sequence and wasConflict,
+                  under the clinician's storageKey. The associated data is "action:" and originDeviceId. If it is absent or cannot be
+                  decrypted, the action is saved as a rejected placeholder.
+    RelayReply:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Commit"}]
+      required: [acknowledgedThrough, results]
+      properties:
+        acknowledgedThrough: {type: integer}
+        results: {type: array, items: {$ref: "#/components/schemas/Result"}, description: "Without facts or summaries. Empty if they were not ready in time; resend the request."}
     ReasonRequest:
       type: object
       required: [reason]
       properties:
         reason: {type: string}
+    QuarantineResolution:
+      type: object
+      required: [reason]
+      properties:
+        reason: {type: string}
+        choice:
+          enum: [keep, withdraw]
+          description: Only for a dispute. Applies to `readingIds`, and its opposite to the other readings. Without it, all stay effective.
+        readingIds:
+          description: Required to withdraw if there are several readings. An id that is no longer current is refused.
+          type: array
+          minItems: 1
+          maxItems: 10000
+          items: {type: string}
+    DisputedReadings:
+      type: object
+      required: [asOf, readings]
+      properties:
+        asOf: {$ref: "#/components/schemas/SystemTime"}
+        readings:
+          type: array
+          items:
+            type: object
+            required: [readingId, patientId, facts]
+            properties:
+              readingId: {type: string}
+              patientId: {$ref: "#/components/schemas/Id"}
+              facts: {type: array, items: {$ref: "#/components/schemas/Fact"}}
     NoteRequest:
       type: object
       required: [note]
@@ -1966,6 +2111,19 @@ components:
         systemTime: {$ref: "#/components/schemas/SystemTime"}
         codeName: {type: string, description: "For a fact without a display: its ingredients or value set."}
         contradicted: {type: boolean, description: "The source sent this revision with other content too."}
+        derivation:
+          description: >-
+            Present if the source did not send the fact in this form. It names the causing row, or for `resolution` the
+            steward and the quarantine item.
+          type: object
+          required: [kind]
+          properties:
+            kind: {enum: [merge, patientCorrection, unknownOrder, resolution, split, restoration]}
+            patientId: {type: string}
+            recordId: {type: string}
+            revision: {type: integer, format: int64}
+            actor: {type: string}
+            quarantineId: {type: string}
     FactPage:
       type: object
       allOf: [{$ref: "#/components/schemas/Page"}]
@@ -1991,6 +2149,11 @@ components:
             holds the source's watermark.
         disputedRecordIds: {type: array, items: {type: string}, description: "Saved records of its patients that may be wrong. A request can name up to 256, of one patient."}
         latent: {type: boolean, description: "The item opens only once its one patient id is linked. Past 2 KiB of items per unlinked id, content is archived instead. Not returned by reads."}
+        disputedRecordIds:
+          description: "Present on a dispute: these records of `patientIds` are effective, but may be wrong. An id that ends with a slash is a prefix."
+          type: array
+          readOnly: true
+          items: {type: string}
         holdsWatermark: {type: boolean, description: "The row may concern further patients, so it holds the watermark despite `patientIds`."}
         corrects:
           description: Records that the row may correct; at most 40,000 in a batch. Their patients are added to `patientIds`, if the item has any and a `content`. More than 16 set `holdsWatermark`. Not returned by reads.
@@ -2011,6 +2174,16 @@ components:
       properties:
         actions: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Action"}}
         held: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/HeldPackage"}}
+        cited:
+          type: array
+          maxItems: 10000
+          items: {$ref: "#/components/schemas/HeldPackage"}
+          description: Earlier packages of the clinician of which the device keeps facts or summaries. They are recalled like held ones.
+        clinicianNotices:
+          type: boolean
+          description: >-
+            Asks for the unread notices of the clinician's actions on every device, conflicts included. The packages
+            that the reply's notices and conflicts name then count as cited.
         packages: {enum: [all, none]}
         noticesAfter:
           $ref: "#/components/schemas/Time"
@@ -2097,18 +2270,21 @@ components:
         before: {$ref: "#/components/schemas/Fact"}
         after: {$ref: "#/components/schemas/Fact"}
     Notice:
-      description: An applied action that was undermined at systemTime. A later reply may repeat it.
+      description: An applied action that was undermined at systemTime or, with clinicianNotices, one that was not applied. A later reply may repeat it until it is marked as read.
       type: object
       allOf: [{$ref: "#/components/schemas/Finding"}, {$ref: "#/components/schemas/FactChanges"}]
-      required: [sequence, memberId, memberName, recommendationId, recommendationVersion, kind, cause, systemTime]
+      required: [deviceId, sequence, memberId, memberName, packageId, recommendationId, recommendationVersion, kind, cause, systemTime]
       properties:
+        deviceId: {$ref: "#/components/schemas/Id"}
+        packageId: {type: string}
+        reason: {enum: [identityChanged, withdrawn, superseded, alreadyDecided, conflictBeforeRestore, unknownPackage], description: "Why the action was not applied."}
         sequence: {type: integer, description: "Of the device's last action on the version."}
         memberId: {$ref: "#/components/schemas/Id"}
         memberName: {type: string}
         recommendationId: {type: string}
         recommendationVersion: {type: integer}
         kind: {$ref: "#/components/schemas/ActionKind"}
-        cause: {enum: [split, retraction]}
+        cause: {enum: [split, retraction, conflict, restore]}
         systemTime: {$ref: "#/components/schemas/SystemTime"}
     DecidedAction:
       type: object

@@ -235,9 +235,10 @@ final class FixtureCoverage {
       case ACTION_REVIEWS -> parseMessage(ReviewItem.parser(), value);
       case REVIEW_RESOLUTIONS -> parseMessage(ReviewResolution.parser(), value);
       case DISPUTES -> parseMessage(QuarantineIds.parser(), value);
-      case NOTICES -> parseMessage(DeviceNotices.parser(), value);
+      case CLINICIAN_NOTICE_TIMES, READ_NOTICES, STORAGE_SECRET -> List.of();
+      case NOTICES, CLINICIAN_NOTICES -> parseMessage(DeviceNotices.parser(), value);
       case REVIEW_PROGRESS -> parseMessage(ReviewProgress.parser(), value);
-      case RECENT_ACCESSES -> parseMessage(RecentAccesses.parser(), value);
+      case RECENT_ACCESSES, CLINICIAN_ACCESSES -> parseMessage(RecentAccesses.parser(), value);
       case AUDIT -> parseMessage(AuditRecord.parser(), value);
       case INHERITED_ACTIONS -> parseMessage(InheritedActions.parser(), value);
       case ACTION_RESOLUTIONS, LOST_INTERVALS -> List.of();

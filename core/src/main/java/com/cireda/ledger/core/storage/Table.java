@@ -106,11 +106,21 @@ public enum Table {
   NOTICES(50),
   /** Catalog: device to the system time of its latest row in {@code NOTICES}. */
   NOTICE_TIMES(51),
+  /** Catalog: clinician and system time to {@code DeviceNotices}. */
+  CLINICIAN_NOTICES(90),
+  /** Catalog: clinician to the system time of the latest row in {@code CLINICIAN_NOTICES}. */
+  CLINICIAN_NOTICE_TIMES(91),
+  /** Catalog: the fields of a {@code ReadNotice}, with no value. */
+  READ_NOTICES(92),
+  /** Catalog: clinician to the current {@code RecentAccesses}. */
+  CLINICIAN_ACCESSES(93),
+  /** Catalog: one row with the secret from which tablets' storage keys derive. */
+  STORAGE_SECRET(94),
   /** Catalog: system time to {@code ReviewProgress}. */
   REVIEW_PROGRESS(52),
   /** Catalog: an undermined action and the system time of each resolution, with no value. */
   ACTION_RESOLUTIONS(60),
-  /** Catalog: device to its current {@code RecentAccesses}. */
+  /** Catalog: device to its {@code RecentAccesses} before engine version 4. */
   RECENT_ACCESSES(53),
   /** Catalog: change id to a history of {@code IdentityChange}. */
   IDENTITY_CHANGES(41),
