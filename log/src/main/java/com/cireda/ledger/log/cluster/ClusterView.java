@@ -21,10 +21,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +107,7 @@ public final class ClusterView implements NodeMonitor {
     // Read again, because the reading must lie between the report's two times.
     NodeStatus measured =
         addMeasurements(ownStatus).setClockMicros(clock.readLocalMicros()).build();
-    recordReport(new StatusReport(self, measured, nowNanos, System.nanoTime()));
+    recordReport(self, measured, nowNanos, System.nanoTime());
     updateHealth(nowNanos);
     clock.updateEstimate(knownVoters.getVoterSet().getCurrentList(), listReports(), nowNanos);
     StatusReport current = leader;
@@ -113,7 +116,7 @@ public final class ClusterView implements NodeMonitor {
     boolean isRoundDue = nowNanos - lastPollNanos >= POLL_INTERVAL_NANOS;
     if (leaderSilent || pollRequested || isRoundDue) {
       pollRequested = false;
-      Protos.listMembers(knownVoters.getVoterSet()).forEach(this::pollPeer);
+      Protos.listPossibleVoters(knownVoters.getVoterSet()).forEach(this::pollPeer);
       if (current == null) {
         initialVoters.forEach(this::pollPeer); // Former voters know their successors.
       }
@@ -203,6 +206,15 @@ public final class ClusterView implements NodeMonitor {
         .map(Contact::findCurrentReport)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** Returns the nodes, this one included, whose current reports satisfy {@code condition}. */
+  public Set<String> findNodeIds(Predicate<NodeStatus> condition) {
+    return listReports().stream()
+        .map(StatusReport::status)
+        .filter(condition)
+        .map(NodeStatus::getNodeId)
+        .collect(Collectors.toSet());
   }
 
   /** Returns each node's last report, however old. */
@@ -304,17 +316,18 @@ public final class ClusterView implements NodeMonitor {
                     isOmitted
                         ? status.toBuilder().setAttachment(last.getAttachment()).build()
                         : status;
-                recordReport(new StatusReport(peer, complete, requestedNanos, nowNanos));
+                recordReport(peer, complete, requestedNanos, nowNanos);
               }
               contact.isPolling = false;
             });
   }
 
-  private void recordReport(StatusReport report) {
-    NodeStatus status = report.status();
+  private void recordReport(Peer peer, NodeStatus status, long requestedNanos, long receivedNanos) {
     knownVoters.offerVoterSet(status.getVoters());
     raiseCommittedIndex(status.getAppliedIndex());
-    getContact(status.getNodeId()).report = report;
+    Contact contact = getContact(status.getNodeId());
+    contact.report =
+        StatusReport.create(peer, status, requestedNanos, receivedNanos, contact.report);
     updateLeader();
   }
 

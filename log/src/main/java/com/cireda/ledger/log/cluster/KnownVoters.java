@@ -4,10 +4,12 @@ import com.cireda.ledger.io.file.ChecksummedFile;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.LogConfig;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Announcement;
 import com.cireda.ledger.log.format.proto.VoterSet;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +19,10 @@ public final class KnownVoters {
   private static final Logger LOG = LoggerFactory.getLogger(KnownVoters.class);
 
   private final Path file;
+  private final Object fileLock = new Object();
   private volatile VoterSet voters;
   private volatile VoterSet committedVoters;
-  private VoterSet savedVoters;
+  private volatile VoterSet savedVoters;
 
   public KnownVoters(Path file, List<Peer> initialVoters) throws IOException {
     this.file = file;
@@ -43,6 +46,7 @@ public final class KnownVoters {
     try {
       return VoterSet.parseFrom(stored.getContent()).toBuilder()
           .setSeenAt(Protos.toPosition(1, 0))
+          .clearAnnouncement()
           .build();
     } catch (InvalidProtocolBufferException _) {
       return VoterSet.getDefaultInstance();
@@ -58,17 +62,28 @@ public final class KnownVoters {
     return Protos.toPeers(committedVoters.getCurrentList());
   }
 
+  public Announcement getSavedAnnouncement() {
+    return savedVoters.getAnnouncement();
+  }
+
+  /** Keeps the newer of the two sets, with the newer of their announcements. */
   public synchronized void offerVoterSet(VoterSet candidate) {
+    VoterSet newest = voters;
     if (candidate.getCurrentCount() > 0
         && candidate.getSeenAt().getTerm() > 0
         && !isGrownFrom(voters, candidate)
         && (isGrownFrom(candidate, voters)
             || Protos.POSITION_ORDER.compare(candidate.getSeenAt(), voters.getSeenAt()) > 0)) {
-      voters = candidate;
+      newest = candidate;
       if (!candidate.getUncommitted() && candidate.getPreviousCount() == 0) {
         committedVoters = candidate;
       }
     }
+    Announcement announcement =
+        Collections.max(
+            List.of(voters.getAnnouncement(), candidate.getAnnouncement()),
+            Protos.ANNOUNCEMENT_ORDER);
+    voters = newest.toBuilder().setAnnouncement(announcement).build();
   }
 
   /**
@@ -82,15 +97,18 @@ public final class KnownVoters {
             || grown.getPreviousCount() >= LogConfig.MIN_REPLICATED_VOTER_COUNT);
   }
 
-  /** Writes the set if more than its index has changed. One thread calls this. */
+  /** Writes the set if more than its index has changed. */
   public void saveVoterSet() throws IOException {
-    VoterSet latest = voters;
-    if (latest.getSeenAt().getTerm() != savedVoters.getSeenAt().getTerm()
-        || latest.getUncommitted() != savedVoters.getUncommitted()
-        || latest.getPreviousCount() != savedVoters.getPreviousCount()
-        || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {
-      ChecksummedFile.writeFile(file, latest.toByteArray());
-      savedVoters = latest;
+    synchronized (fileLock) {
+      VoterSet latest = voters;
+      if (latest.getSeenAt().getTerm() != savedVoters.getSeenAt().getTerm()
+          || latest.getUncommitted() != savedVoters.getUncommitted()
+          || latest.getPreviousCount() != savedVoters.getPreviousCount()
+          || !latest.getAnnouncement().equals(savedVoters.getAnnouncement())
+          || !Protos.listMembers(latest).equals(Protos.listMembers(savedVoters))) {
+        ChecksummedFile.writeFile(file, latest.toByteArray());
+        savedVoters = latest;
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.CommittedEntry;
 import com.cireda.ledger.log.LogState;
 import com.cireda.ledger.log.Slice;
+import com.cireda.ledger.log.format.proto.Announcement;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.PeerAddress;
 import com.cireda.ledger.log.format.proto.ReadReply;
@@ -24,6 +25,9 @@ public final class Protos {
   /** Raft's order of logs by completeness. */
   public static final Comparator<LogPosition> POSITION_ORDER =
       Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
+
+  public static final Comparator<Announcement> ANNOUNCEMENT_ORDER =
+      Comparator.comparingLong(Announcement::getTerm).thenComparingLong(Announcement::getSequence);
 
   public static final LogPosition EMPTY_LOG = toPosition(0, -1);
 
@@ -73,6 +77,14 @@ public final class Protos {
   public static List<Peer> listMembers(VoterSet voters) {
     return Stream.of(voters.getCurrentList(), voters.getPreviousList())
         .flatMap(addresses -> toPeers(addresses).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the members and the node whose addition is announced. */
+  public static List<Peer> listPossibleVoters(VoterSet voters) {
+    return Stream.concat(
+            listMembers(voters).stream(), toPeers(voters.getAnnouncement().getAddedList()).stream())
         .distinct()
         .toList();
   }

@@ -6,6 +6,7 @@ import com.cireda.ledger.io.rpc.RpcConnection;
 import com.cireda.ledger.io.rpc.RpcTransport;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.format.LogMethod;
+import com.cireda.ledger.log.format.proto.Announcement;
 import com.cireda.ledger.log.state.CommittedLog;
 import com.cireda.ledger.log.state.SnapshotFile;
 import io.netty.channel.EventLoop;
@@ -82,6 +83,14 @@ final class FollowerAppender extends LogAppenderBase {
     return getLeaderState().isFollowerBootstrapping(getFollower());
   }
 
+  /**
+   * False if the request to add the follower reached Ratis in a later term than its announcement.
+   */
+  private boolean isFollowerAnnounced() {
+    Announcement announcement = view.getKnownVoters().getVoterSet().getAnnouncement();
+    return announcement.getTerm() == term && announcement.getAddedCount() > 0;
+  }
+
   long getHeartbeatIntervalMillis() {
     return getServer().properties().minRpcTimeoutMs() / 8;
   }
@@ -112,7 +121,9 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setAttemptedToInstallSnapshot();
     try {
       while (isRunning()) {
-        replicateLog(thread.next());
+        if (!isFollowerCatchingUp() || isFollowerAnnounced()) {
+          replicateLog(thread.next());
+        }
         if (isFollowerCatchingUp()) {
           // Makes Ratis check whether adding this voter has timed out.
           getLeaderState().onFollowerSuccessAppendEntries(getFollower());

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.ratis.protocol.ClientId;
@@ -29,11 +31,18 @@ public final class Leadership {
 
   private final RaftServer.Division division;
   private final ClusterView view;
+  private final AdditionAnnouncer announcer;
+  private final Lock voterChangeLock = new ReentrantLock();
   private final Duration electionTimeout;
   private final Duration quorumTimeout;
   private volatile boolean quorumReachable = true;
 
-  Leadership(RaftServer.Division division, ClusterView view, LogConfig config) {
+  Leadership(
+      RaftServer.Division division,
+      ClusterView view,
+      AdditionAnnouncer announcer,
+      LogConfig config) {
+    this.announcer = announcer;
     this.division = division;
     this.view = view;
     this.electionTimeout = config.electionTimeout();
@@ -64,71 +73,63 @@ public final class Leadership {
         return false;
       }
     }
+    if (!voterChangeLock.tryLock()) {
+      return false;
+    }
+    try {
+      return performSteps(voters);
+    } finally {
+      announcer.withdrawAnnouncement();
+      voterChangeLock.unlock();
+    }
+  }
+
+  private boolean performSteps(List<Peer> target) throws IOException {
     List<Peer> current =
         division.getRaftConf().getCurrentPeers().stream().map(RaftPeers::toPeer).toList();
-
-    for (List<Peer> step :
+    for (VoterSteps.Step step :
         VoterSteps.planSteps(
             current,
-            voters,
+            target,
             division.getId().toString(),
-            listReachableIds(NodeStatus::getRecovered))) {
-      requireReachableMajority(current, step);
-      if (!replaceVoters(current, step)) {
+            view.findNodeIds(NodeStatus::getRecovered))) {
+      // A configuration takes effect before it commits, and only its own majority can replace it.
+      if (!step.hasReachableMajority(view.findNodeIds(NodeStatus::getAvailable))) {
+        throw new IOException(
+            "no majority of the voters "
+                + step.voters().stream().map(Peer::nodeId).toList()
+                + " is reachable");
+      }
+      if (!announcer.announceAddition(step) || !replaceVoters(current, step.voters())) {
         return false;
       }
-      current = step;
+      current = step.voters();
     }
     return true;
   }
 
-  /** A configuration takes effect before it commits, and only its own majority can replace it. */
-  private void requireReachableMajority(List<Peer> current, List<Peer> step) throws IOException {
-    Set<String> reachableIds = listReachableIds(NodeStatus::getAvailable);
-    // Ratis adds a voter only once it has caught up.
-    long reachableCount =
-        step.stream()
-            .filter(peer -> reachableIds.contains(peer.nodeId()) || !current.contains(peer))
-            .count();
-    if (reachableCount <= step.size() / 2) {
-      throw new IOException(
-          "no majority of the voters "
-              + step.stream().map(Peer::nodeId).toList()
-              + " is reachable");
-    }
-  }
-
-  private Set<String> listReachableIds(Predicate<NodeStatus> condition) {
-    return view.listReports().stream()
-        .map(StatusReport::status)
-        .filter(condition)
-        .map(NodeStatus::getNodeId)
-        .collect(Collectors.toSet());
-  }
-
   /** Fails unless {@code expected} are the voters, so that concurrent changes skip no step. */
   private boolean replaceVoters(List<Peer> expected, List<Peer> voters) throws IOException {
-    RaftClientReply reply =
-        division
-            .getRaftServer()
-            .setConfiguration(
-                new SetConfigurationRequest(
-                    ClientId.randomId(),
-                    division.getId(),
-                    division.getMemberId().getGroupId(),
-                    0,
-                    SetConfigurationRequest.Arguments.newBuilder()
-                        .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
-                        .setServersInCurrentConf(RaftPeers.toRaftPeers(expected))
-                        .setServersInNewConf(RaftPeers.toRaftPeers(voters))
-                        .build()));
-    if (reply.getException() instanceof ReconfigurationTimeoutException) {
+    try {
+      return division
+          .getRaftServer()
+          .setConfiguration(
+              new SetConfigurationRequest(
+                  ClientId.randomId(),
+                  division.getId(),
+                  division.getMemberId().getGroupId(),
+                  0,
+                  SetConfigurationRequest.Arguments.newBuilder()
+                      .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                      .setServersInCurrentConf(RaftPeers.toRaftPeers(expected))
+                      .setServersInNewConf(RaftPeers.toRaftPeers(voters))
+                      .build()))
+          .isSuccess();
+    } catch (ReconfigurationTimeoutException e) {
       throw new IOException(
-          "an added voter among "
-              + voters.stream().map(Peer::nodeId).toList()
-              + " did not respond");
+          "an added voter among " + voters.stream().map(Peer::nodeId).toList() + " did not respond",
+          e);
     }
-    return reply.isSuccess();
   }
 
   /**

@@ -14,6 +14,8 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
@@ -167,7 +169,7 @@ public final class RaftInbox {
     }
     boolean wasFollower = division.getInfo().isFollower();
     long termBefore = division.getInfo().getCurrentTerm();
-    RequestVoteReplyProto reply = ((RaftServerProtocol) division).requestVote(request);
+    RequestVoteReplyProto reply = decideVote(request);
     boolean isGranted = reply.getServerReply().getSuccess();
     if (isGranted || division.getInfo().getCurrentTerm() > termBefore) {
       lastRequestNanos = System.nanoTime();
@@ -176,6 +178,25 @@ public final class RaftInbox {
     }
     // A candidate ignores the votes of voters that report an empty log. The gate has decided that.
     return reply.toBuilder().clearLastEntry().build().toByteArray();
+  }
+
+  /**
+   * Ratis refuses a candidate whose addition this log lacks, although that candidate may have the
+   * only complete log. Its request is decided under this voter's own id, and only in a term in
+   * which this voter cannot have voted, so there is still at most one vote per term.
+   */
+  private RequestVoteReplyProto decideVote(RequestVoteRequestProto request) throws IOException {
+    synchronized (division) {
+      RaftConfiguration voters = division.getRaftConf();
+      RequestVoteRequestProto.Builder decided = request.toBuilder();
+      if (voters.getPeer(RaftPeerId.valueOf(request.getServerRequest().getRequestorId())) == null
+          && request.getCandidateLastEntry().getIndex() > voters.getLogEntryIndex()
+          && (request.getPreVote()
+              || request.getCandidateTerm() > division.getInfo().getCurrentTerm())) {
+        decided.getServerRequestBuilder().setRequestorId(division.getId().toByteString());
+      }
+      return ((RaftServerProtocol) division).requestVote(decided.build());
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import com.cireda.ledger.log.LogTruncatedException;
 import com.cireda.ledger.log.cluster.ClusterView;
 import com.cireda.ledger.log.cluster.PeakDelay;
 import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Announcement;
 import com.cireda.ledger.log.format.proto.LogPosition;
 import com.cireda.ledger.log.format.proto.NodeStatus;
 import com.cireda.ledger.log.format.proto.VoterSet;
@@ -51,6 +52,7 @@ public final class RaftSession implements AutoCloseable {
   private final LogStateMachine stateMachine;
   private final CommittedLog committedLog;
   private final RaftInbox inbox;
+  private final AdditionAnnouncer announcer;
   private final Leadership leadership;
   private final Succession succession;
   private final Sequencer sequencer;
@@ -107,7 +109,8 @@ public final class RaftSession implements AutoCloseable {
     committedLog = stateMachine.createCommittedLog(division.getRaftLog());
     inbox = new RaftInbox(division, gate, failureListener);
     RatisInternals.completeAppendsInline(division, inbox);
-    leadership = new Leadership(division, view, config);
+    announcer = new AdditionAnnouncer(division, view);
+    leadership = new Leadership(division, view, announcer, config);
     succession = new Succession(division, inbox, view, config);
     sequencer =
         new Sequencer(
@@ -222,6 +225,8 @@ public final class RaftSession implements AutoCloseable {
 
   /** Returns the parts of the node's status that Ratis knows, with the voters in its log. */
   public NodeStatus.Builder getNodeStatus() {
+    // Read first, so that a withdrawn announcement comes with the voters that it resulted in.
+    Announcement announcement = announcer.getAnnouncement();
     LogPosition lastEntry = getLastEntry();
     RaftConfiguration voters = division.getRaftConf();
     boolean isCommitted = voters.getLogEntryIndex() <= committedLog.getLastIndex();
@@ -240,6 +245,7 @@ public final class RaftSession implements AutoCloseable {
                 .addAllCurrent(RaftPeers.toAddresses(voters.getCurrentPeers()))
                 .addAllPrevious(RaftPeers.toAddresses(voters.getPreviousPeers()))
                 .setUncommitted(!isCommitted)
+                .setAnnouncement(announcement)
                 .setSeenAt(lastEntry));
   }
 

@@ -44,7 +44,7 @@ public final class VoteGate {
     return current == null ? 0 : current.minTerm();
   }
 
-  boolean mayVoteFor(LogPosition candidateLastEntry, long candidateTerm, boolean preVote) {
+  public boolean mayVoteFor(LogPosition candidateLastEntry, long candidateTerm, boolean preVote) {
     RecoveryTerms current = terms;
     return current != null
         && (preVote || candidateTerm > current.minTerm())

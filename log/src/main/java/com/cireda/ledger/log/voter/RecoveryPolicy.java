@@ -3,6 +3,7 @@ package com.cireda.ledger.log.voter;
 import com.cireda.ledger.io.rpc.Peer;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.cluster.StatusReport;
 import com.cireda.ledger.log.format.Protos;
 import com.cireda.ledger.log.format.proto.CleanStop;
 import com.cireda.ledger.log.format.proto.LogPosition;
@@ -32,8 +33,27 @@ final class RecoveryPolicy {
   private RecoveryPolicy() {}
 
   /**
+   * Whether every possible voter's reply was requested after the last restart of each of them. A
+   * leader can commit an entry with this voter's lost acknowledgement after one reply, and lose its
+   * own copy before it replies itself. Neither reply then shows the entry.
+   */
+  static boolean areRepliesConsistent(VoterSet voters, List<StatusReport> reports) {
+    List<String> voterIds = Protos.listPossibleVoters(voters).stream().map(Peer::nodeId).toList();
+    List<StatusReport> replies =
+        reports.stream()
+            .filter(report ->
+                report.status().getAvailable() && voterIds.contains(report.status().getNodeId()))
+            .toList();
+    return replies.stream()
+        .allMatch(reply ->
+            replies.stream()
+                .allMatch(other -> reply.requestedNanos() - other.restartSeenNanos() > 0));
+  }
+
+  /**
    * @param own this node's status, whose voter set is the newest known
-   * @param others the replies to requests sent after this voter's restart
+   * @param others the replies to requests sent after this voter's restart; see {@link
+   *     #areRepliesConsistent}
    * @param earlierVotesExpired whether no candidate can still count a vote from before the restart
    */
   static Decision decideRecovery(
@@ -45,9 +65,12 @@ final class RecoveryPolicy {
     VoterSet voters = own.getVoters();
     Map<String, NodeStatus> replies = new HashMap<>();
     Stream.concat(others.stream(), Stream.of(own))
-        .filter(status -> status.getAvailable() && Protos.isMember(voters, status.getNodeId()))
+        .filter(NodeStatus::getAvailable)
         .forEach(status -> replies.put(status.getNodeId(), status));
-    List<NodeStatus> statuses = List.copyOf(replies.values());
+    List<NodeStatus> statuses =
+        replies.values().stream()
+            .filter(status -> Protos.isMember(voters, status.getNodeId()))
+            .toList();
     long term =
         Math.max(own.getTerm(), statuses.stream().mapToLong(NodeStatus::getTerm).max().orElse(0));
     LogPosition target =
@@ -66,7 +89,7 @@ final class RecoveryPolicy {
     boolean hasLeader =
         statuses.stream().anyMatch(status -> status.getLeader() && status.getTerm() == term);
     List<String> silentIds =
-        Protos.listMembers(voters).stream()
+        Protos.listPossibleVoters(voters).stream()
             .map(Peer::nodeId)
             .filter(id -> !replies.containsKey(id))
             .toList();

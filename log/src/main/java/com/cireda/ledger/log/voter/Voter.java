@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,6 +59,7 @@ public final class Voter implements AutoCloseable {
   private final GracefulStop gracefulStop;
   private final LogRepair repair;
   private final Truncator truncator = new Truncator();
+  private final AtomicLong closedSessionCount = new AtomicLong();
   private volatile VoteGate gate = new VoteGate();
   private volatile @Nullable RaftSession session;
   private volatile @Nullable String waitReason;
@@ -106,8 +108,9 @@ public final class Voter implements AutoCloseable {
   }
 
   public NodeStatus getStatus() {
-    VoteGate currentGate = gate;
+    // In this order, a new session is never reported with the gate of its predecessor.
     RaftSession current = session;
+    VoteGate currentGate = gate;
     long commitMark = directory.getCommitMark().getIndex();
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (current == null) {
@@ -133,6 +136,8 @@ public final class Voter implements AutoCloseable {
         .setVoters(view.getKnownVoters().getVoterSet())
         .setCommitMark(commitMark)
         .setStopping(isStopping)
+        .setSavedAnnouncement(view.getKnownVoters().getSavedAnnouncement())
+        .setClosedSessionCount(closedSessionCount.get()) // Read after the state that it dates.
         .setIncomplete(
             !status.getRecovered()
                 && (directory.isMarkedIncomplete()
@@ -216,6 +221,7 @@ public final class Voter implements AutoCloseable {
       } else if (isRemoved() && directory.hasRaftDirectory()) {
         LOG.info("Node {} is no longer a voter", config.self().nodeId());
         close();
+        view.getKnownVoters().saveVoterSet(); // Otherwise only the log records the change.
         directory.moveRaftDirectoryAside(LogDirectory.Reason.REMOVED);
       } else if (failure != null) {
         throw new IOException(failure);
@@ -274,6 +280,7 @@ public final class Voter implements AutoCloseable {
       } catch (IOException e) {
         LOG.warn("Closing the Raft server failed", e);
       }
+      closedSessionCount.incrementAndGet();
       gracefulStop.markOutdated();
       vouched = false;
     }
@@ -316,6 +323,7 @@ public final class Voter implements AutoCloseable {
                     ? Objects.requireNonNullElse(gracefulStop.findVouchWaitReason(), reason)
                     : reason;
         case RecoveryPolicy.Decision.Proceed(RecoveryTerms terms) -> {
+          view.getKnownVoters().saveVoterSet(); // The disk may have lost an announcement.
           gate.offerTerms(terms);
           waitReason = "this node's log to catch up with index " + terms.target().getIndex();
         }
@@ -480,9 +488,14 @@ public final class Voter implements AutoCloseable {
             .filter(report -> report.requestedNanos() - recoveryStartNanos > 0)
             .filter(report -> !report.peer().nodeId().equals(config.self().nodeId()))
             .toList();
+    NodeStatus own = getStatus();
+    if (!RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports)) {
+      view.pollSoon();
+      return new RecoveryPolicy.Decision.Wait("a second reply from each running log voter");
+    }
     long voteLifetimeNanos = RaftSession.getVoteLifetime(config).toNanos();
     return RecoveryPolicy.decideRecovery(
-        getStatus(),
+        own,
         reports.stream().map(StatusReport::status).toList(),
         reports.stream()
             .allMatch(report -> report.requestedNanos() - recoveryStartNanos > voteLifetimeNanos),

@@ -63,14 +63,14 @@ class MembershipTest {
    */
   @Test
   void snapshotThatPrecedesAChangeOfVotersRevivesNoEarlierVoters() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 5, 3).startAll()) {
+    try (TestCluster cluster = new TestCluster(directory, 6, 4).startAll()) {
       cluster.crashNodes(2);
       cluster.wipeDisk(2);
       cluster.getLog(0).submitBarrier().join();
-      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3));
-      long snapshotIndex = cluster.getLog(0).submitBarrier().join().index();
       cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3, 4));
-      for (int node : new int[] {0, 1, 3, 4}) {
+      long snapshotIndex = cluster.getLog(0).submitBarrier().join().index();
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3, 4, 5));
+      for (int node : new int[] {0, 1, 3, 4, 5}) {
         Entries.truncateThrough(cluster.getLog(node), snapshotIndex);
       }
 
@@ -89,7 +89,7 @@ class MembershipTest {
                   "configurations");
       var atSnapshot = (RaftConfiguration) configurations.get(snapshotIndex);
       assertThat(atSnapshot).as("the configuration at the snapshot's index").isNotNull();
-      assertThat(atSnapshot.getCurrentPeers()).hasSize(5);
+      assertThat(atSnapshot.getCurrentPeers()).hasSize(6);
     }
   }
 

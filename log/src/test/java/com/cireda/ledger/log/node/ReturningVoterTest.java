@@ -391,7 +391,7 @@ class ReturningVoterTest {
         });
   }
 
-  private static void assertNoCommit(ReplicatedLog log) {
+  static void assertNoCommit(ReplicatedLog log) {
     assertThatThrownBy(
             () -> log.submitBarrier().get(ELECTION_WINDOW.toMillis(), TimeUnit.MILLISECONDS))
         .isInstanceOf(TimeoutException.class);

@@ -1,0 +1,231 @@
+package com.cireda.ledger.log.node;
+
+import static com.cireda.ledger.log.node.Entries.createEntry;
+import static com.cireda.ledger.log.node.Entries.readTexts;
+import static com.cireda.ledger.log.node.Entries.writeEntries;
+import static com.cireda.ledger.log.node.ReturningVoterTest.assertNoCommit;
+import static com.cireda.ledger.log.node.TestCluster.readField;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.cireda.ledger.io.rpc.Futures;
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.io.rpc.RpcConnection;
+import com.cireda.ledger.io.rpc.RpcTransport;
+import com.cireda.ledger.log.Receipt;
+import com.cireda.ledger.log.ReplicatedLog;
+import com.cireda.ledger.log.cluster.ClusterView;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.StreamSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two disks roll back, while a third voter of the same quorum keeps its disk and is down. */
+class TwoRolledBackDisksTest {
+  private static final String APPEND_HOOK = "RaftServerImpl.appendEntries";
+  private static final String TEXT = "acknowledged entry";
+
+  @TempDir Path directory;
+
+  /** These nodes answer polls and heartbeats, but store no entries. */
+  private final Set<String> laggingIds = ConcurrentHashMap.newKeySet();
+
+  private final AtomicLong droppedAppendCount = new AtomicLong();
+  private final AtomicLong textIndex = new AtomicLong(Long.MAX_VALUE);
+
+  @BeforeEach
+  void installHook() {
+    CodeInjectionForTesting.put(
+        APPEND_HOOK,
+        (localId, _, arguments) -> {
+          var request = (AppendEntriesRequestProto) arguments[1];
+          if (request.getEntriesCount() > 0 && laggingIds.contains(localId.toString())) {
+            droppedAppendCount.incrementAndGet();
+            throw new IllegalStateException("dropped the append to " + localId);
+          }
+          request.getEntriesList().stream()
+              .filter(entry -> entry.toByteString().toStringUtf8().contains(TEXT))
+              .forEach(entry -> textIndex.set(entry.getIndex()));
+          return true;
+        });
+  }
+
+  @AfterEach
+  void removeHook() {
+    CodeInjectionForTesting.remove(APPEND_HOOK);
+  }
+
+  @Test
+  void votersThatForgotAnAdditionWaitForTheAddedVoter() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 3;
+      int absent = (leader + 2) % 3;
+      cluster.getLog(leader).submitBarrier().join();
+      cluster.crashNodes(follower);
+      cluster.copyDisk(follower);
+      cluster.startNodes(follower);
+      cluster.waitUntilHealthy();
+
+      laggingIds.add("n3");
+      CompletableFuture<Boolean> addition =
+          Futures.runBlocking(() -> {
+            cluster.getLog(leader).setVoters(cluster.getPeers(0, 1, 2, 3));
+            return true;
+          });
+      TestCluster.waitUntil("n3 starts to copy the log", () -> droppedAppendCount.get() > 0);
+      cluster.crashNodes(absent);
+      laggingIds.clear();
+      addition.join();
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(leader), "entry", 10);
+
+      cluster.crashNodes(leader, follower, 3);
+      cluster.wipeDisk(leader);
+      cluster.restoreDiskCopy(follower);
+      cluster.startNodes(0, 1, 2);
+      waitUntilVotersHaveReplied(cluster.getLog(absent), 3);
+
+      assertNoCommit(cluster.getLog(absent));
+      cluster.waitUntilWaitingFor(absent, "a reply from log voters [n3]");
+      cluster.startNodes(3);
+      assertThat(readTexts(cluster.getLog(absent), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void threeVotersWithADeadOneReplaceItButDoNotGrow() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3).startAll()) {
+      cluster.crashNodes(2);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+
+      assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3)))
+          .hasMessageContaining("[n2] have not stored");
+      assertThat(cluster.getLog(0).getStatus().voters()).hasSize(3);
+
+      cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 3));
+      cluster.crashNodes(0);
+      assertThat(readTexts(cluster.getLog(3), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  @Tag("slow")
+  void coldStartNeedsNoReplyFromANodeWhoseAdditionFailed() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4, 3)) {
+      cluster.startNodes(0, 1, 2);
+      Map<String, Receipt> expected = writeEntries(cluster.getLog(0), "entry", 10);
+      assertThatThrownBy(() -> cluster.getLog(0).setVoters(cluster.getPeers(0, 1, 2, 3)))
+          .hasMessageContaining("n3");
+      for (int node = 0; node < 3; node++) {
+        var view = (ClusterView) readField(cluster.getLog(node), "view");
+        TestCluster.waitUntil(
+            "the announcement is withdrawn",
+            () -> view.getKnownVoters().getSavedAnnouncement().getAddedCount() == 0);
+      }
+
+      cluster.crashNodes(0, 1, 2);
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(readTexts(cluster.getLog(0), 1)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void replyThatPredatesTheLeadersRestartDoesNotEndRecovery() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5, 5).startAll();
+        var silentSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      int leader = cluster.findLeader();
+      int follower = (leader + 1) % 5;
+      int holder = (leader + 2) % 5;
+      laggingIds.addAll(List.of("n" + (leader + 3) % 5, "n" + (leader + 4) % 5));
+      cluster.getLog(leader).submitBarrier().join();
+      cluster.copyDisk(follower);
+      laggingIds.add("n" + holder);
+      CompletableFuture<Receipt> receipt = cluster.getLog(leader).submit(createEntry(TEXT));
+
+      var resumption = new CompletableFuture<Boolean>();
+      pauseAppenderAfterAcknowledgement(cluster.getLog(leader), "n" + follower, resumption);
+      cluster.crashNodes(follower);
+      cluster.restoreDiskCopy(follower);
+      laggingIds.add("n" + follower);
+      cluster.startNodes(follower);
+      waitUntilVotersHaveReplied(cluster.getLog(follower), 5);
+
+      Peer holderPeer = cluster.getPeers(holder).getFirst();
+      try (var _ = redirectPolls(cluster.getLog(follower), holderPeer, silentSocket)) {
+        laggingIds.remove("n" + holder);
+        receipt.join();
+        resumption.complete(true);
+        cluster.crashNodes(leader);
+        cluster.wipeDisk(leader);
+        cluster.startNodes(leader);
+        cluster.crashNodes(holder);
+        laggingIds.clear();
+
+        assertNoCommit(cluster.getLog(follower));
+      }
+      cluster.startNodes(holder);
+      assertThat(readTexts(cluster.getLog(follower), 1)).isEqualTo(Map.of(TEXT, receipt.join()));
+    }
+  }
+
+  private static void waitUntilVotersHaveReplied(ReplicatedLog log, int voterCount)
+      throws ReflectiveOperationException {
+    var view = (ClusterView) readField(log, "view");
+    TestCluster.waitUntil(
+        voterCount + " voters have opened their logs",
+        () ->
+            view.listReports().stream().filter(report -> report.status().getAvailable()).count()
+                == voterCount);
+  }
+
+  /** A paused appender does not notice the follower's restart, and keeps its match index. */
+  private void pauseAppenderAfterAcknowledgement(
+      ReplicatedLog leader, String followerId, CompletableFuture<Boolean> resumption)
+      throws ReflectiveOperationException {
+    var leaderState =
+        (AtomicReference<?>)
+            readField(leader, "voter", "session", "division", "role", "leaderState");
+    var appenders = (Iterable<?>) readField(Objects.requireNonNull(leaderState.get()), "senders");
+    LogAppender appender =
+        StreamSupport.stream(appenders.spliterator(), false)
+            .map(LogAppender.class::cast)
+            .filter(candidate -> candidate.getFollowerId().toString().equals(followerId))
+            .findAny()
+            .orElseThrow();
+    TestCluster.waitUntil(
+        followerId + " acknowledges the entry",
+        () -> appender.getFollower().getMatchIndex() >= textIndex.get());
+    ((Executor) readField(appender, "stream", "eventLoop")).execute(resumption::join);
+  }
+
+  /** Leaves the polls of {@code peer} unanswered until the returned connection is closed. */
+  @SuppressWarnings("unchecked")
+  private static RpcConnection redirectPolls(ReplicatedLog log, Peer peer, ServerSocket socket)
+      throws ReflectiveOperationException {
+    RpcConnection connection =
+        ((RpcTransport) readField(log, "transport"))
+            .connect(
+                new Peer(peer.nodeId(), peer.host(), socket.getLocalPort()), TestCluster.TIMEOUT);
+    ((Map<Peer, RpcConnection>) readField(log, "view", "connections", "connections"))
+        .put(peer, connection);
+    return connection;
+  }
+}

@@ -1,0 +1,116 @@
+package com.cireda.ledger.log.voter;
+
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Announcement;
+import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.raft.RecoveryTerms;
+import com.cireda.ledger.log.raft.VoteGate;
+import com.cireda.ledger.log.raft.VoterSteps;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One process of a node in {@link ProtocolModel}. */
+final class ModelNode {
+  /** The state of {@code KnownVoters}: the log with the newest voters, and the announcement. */
+  record Knowledge(ModelEntry log, Announcement announcement) {
+    Knowledge mergeWith(Knowledge other) {
+      return new Knowledge(
+          other.log.isAfter(log) ? other.log : log,
+          Protos.ANNOUNCEMENT_ORDER.compare(other.announcement, announcement) > 0
+              ? other.announcement
+              : announcement);
+    }
+  }
+
+  record Disk(ModelEntry log, long term, @Nullable Peer votedFor, Knowledge knowledge) {}
+
+  /** What a leader keeps in memory. It survives the restarts of its followers. */
+  static final class LeaderState {
+    final Map<Peer, Integer> matchIndexes = new HashMap<>();
+    final Set<String> informedIds = new HashSet<>();
+
+    /** The last entry committed in this term; null until the leader is ready. */
+    @Nullable ModelEntry committed;
+
+    VoterSteps.@Nullable Step plannedStep;
+
+    /** The entry that follows the announcement of {@link #plannedStep}. */
+    @Nullable ModelEntry barrier;
+  }
+
+  final Peer peer;
+  final long incarnation;
+  final VoteGate gate = new VoteGate();
+  final Map<Peer, StatusReport> reports = new HashMap<>();
+
+  /** The nodes whose reports were requested while a candidate still counted this node's vote. */
+  final Set<Peer> earlyReporters = new HashSet<>();
+
+  /** Not empty on a candidate. */
+  final Set<Peer> votes = new HashSet<>();
+
+  ModelEntry log;
+  long term;
+  @Nullable Peer votedFor;
+  Knowledge knowledge;
+  Knowledge savedKnowledge;
+  @Nullable LeaderState leaderState;
+
+  ModelNode(Peer peer, long incarnation, Disk disk) {
+    this.peer = peer;
+    this.incarnation = incarnation;
+    log = disk.log();
+    term = disk.term();
+    votedFor = disk.votedFor();
+    savedKnowledge = disk.knowledge();
+    knowledge = savedKnowledge.mergeWith(new Knowledge(log, savedKnowledge.announcement()));
+  }
+
+  Disk getDisk() {
+    return new Disk(log, term, votedFor, savedKnowledge);
+  }
+
+  void setLog(ModelEntry newLog) {
+    log = newLog;
+    knowledge = knowledge.mergeWith(new Knowledge(log, knowledge.announcement()));
+  }
+
+  void stepDown() {
+    votes.clear();
+    leaderState = null;
+  }
+
+  void adoptTerm(long newTerm) {
+    if (newTerm > term) {
+      term = newTerm;
+      votedFor = null;
+      stepDown();
+    }
+  }
+
+  long getReportedTerm() {
+    RecoveryTerms terms = gate.getTerms();
+    return terms == null ? term : Math.max(term, terms.minTerm());
+  }
+
+  boolean isReadyLeader() {
+    return leaderState != null && leaderState.committed != null;
+  }
+
+  NodeStatus getStatus() {
+    return NodeStatus.newBuilder()
+        .setNodeId(peer.nodeId())
+        .setIncarnation(incarnation)
+        .setAvailable(true)
+        .setTerm(getReportedTerm())
+        .setLastEntry(log.position)
+        .setRecovered(gate.isRecovered())
+        .setLeader(isReadyLeader())
+        .build();
+  }
+}

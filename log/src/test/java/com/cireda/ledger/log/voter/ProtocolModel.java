@@ -1,0 +1,418 @@
+package com.cireda.ledger.log.voter;
+
+import com.cireda.ledger.io.rpc.Peer;
+import com.cireda.ledger.log.HistoryId;
+import com.cireda.ledger.log.LogConfig;
+import com.cireda.ledger.log.cluster.StatusReport;
+import com.cireda.ledger.log.format.Protos;
+import com.cireda.ledger.log.format.proto.Announcement;
+import com.cireda.ledger.log.format.proto.CleanStop;
+import com.cireda.ledger.log.format.proto.NodeStatus;
+import com.cireda.ledger.log.format.proto.VoterSet;
+import com.cireda.ledger.log.raft.RecoveryTerms;
+import com.cireda.ledger.log.raft.VoterSteps;
+import com.cireda.ledger.log.voter.ModelNode.Disk;
+import com.cireda.ledger.log.voter.ModelNode.Knowledge;
+import com.cireda.ledger.log.voter.ModelNode.LeaderState;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Raft with Ratis's joint configurations and disks that roll back. Recovery and the steps of a
+ * change are decided by the production {@link RecoveryPolicy}, {@code VoteGate} and {@link
+ * VoterSteps}. An action whose precondition is false does nothing.
+ *
+ * <p>Not modelled: snapshots, damaged files, vouches, graceful stops, delayed appends and clocks.
+ */
+final class ProtocolModel {
+  /** A defect that the model must detect. */
+  enum Mutant {
+    NONE,
+    /** A restarted voter trusts its disk, as in plain Raft. */
+    NO_RECOVERY,
+    /** A recovered majority suffices without the leader's reply. */
+    NO_LEADER_REPLY,
+    /** A reply counts although it predates another voter's restart. */
+    STALE_REPLIES,
+    /** A voter is added without an announcement. */
+    NO_ANNOUNCEMENT,
+    /** Recovery needs no reply from an announced node. */
+    IGNORED_ANNOUNCEMENT
+  }
+
+  /** Which disks may roll back. */
+  enum Assumption {
+    /** No majority of the current voters, and no whole quorum that stored an entry. */
+    A2,
+    /**
+     * No majority of the current voters. That is weaker than A2, and suffices for four nodes except
+     * while two voters replace the third, which this mode omits.
+     */
+    CURRENT_MAJORITY
+  }
+
+  private static final HistoryId HISTORY = new HistoryId("model");
+
+  final List<Peer> peers;
+  final Disk emptyDisk;
+  private final Mutant mutant;
+  private final Assumption assumption;
+  private final List<ModelNode> nodes = new ArrayList<>();
+
+  /** The logs that each node has lost to rollbacks since it last recovered. */
+  private final Map<Peer, List<ModelEntry>> lostLogs = new HashMap<>();
+
+  private ModelEntry committed;
+  private boolean hasDiverged;
+  private long logicalTime;
+
+  /** Node 0 leads term 1, and the first {@code voterCount} nodes have its first entry. */
+  ProtocolModel(int nodeCount, int voterCount, Assumption assumption, Mutant mutant) {
+    this.mutant = mutant;
+    this.assumption = assumption;
+    peers =
+        IntStream.range(0, nodeCount)
+            .mapToObj(index -> new Peer(Character.toString('A' + index), "host", index))
+            .toList();
+    List<Peer> voters = peers.subList(0, voterCount);
+    ModelEntry emptyLog = ModelEntry.createEmptyLog(voters);
+    var knowledge = new Knowledge(emptyLog, Announcement.getDefaultInstance());
+    emptyDisk = new Disk(emptyLog, 0, null, knowledge);
+    committed = emptyLog.appendEntry(1, voters, List.of());
+    var voterDisk = new Disk(committed, 1, peers.getFirst(), knowledge);
+    peers.forEach(
+        peer -> nodes.add(new ModelNode(peer, 0, voters.contains(peer) ? voterDisk : emptyDisk)));
+    nodes.subList(0, voterCount).forEach(ProtocolModel::trustDisk);
+    var leaderState = new LeaderState();
+    leaderState.committed = committed;
+    nodes.getFirst().leaderState = leaderState;
+  }
+
+  ModelNode getNode(int index) {
+    return nodes.get(index);
+  }
+
+  ModelEntry getCommitted() {
+    return committed;
+  }
+
+  /** Whether a leader has committed a log that lacks an entry which was committed before. */
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
+  void startElection(ModelNode node) {
+    if (node.gate.isRecovered() && node.log.voters.contains(node.peer)) {
+      node.adoptTerm(node.getReportedTerm() + 1);
+      node.votedFor = node.peer;
+      node.votes.add(node.peer);
+    }
+  }
+
+  void requestVote(ModelNode candidate, ModelNode voter) {
+    if (candidate.votes.isEmpty()
+        || candidate.term < voter.term
+        || !candidate.log.hasMember(voter.peer)
+        || !voter.gate.mayVoteFor(candidate.log.position, candidate.term, false)) {
+      return;
+    }
+    voter.adoptTerm(candidate.term);
+    if ((voter.votedFor == null || voter.votedFor.equals(candidate.peer))
+        && !voter.log.isAfter(candidate.log)) {
+      voter.votedFor = candidate.peer;
+      candidate.votes.add(voter.peer);
+    }
+  }
+
+  /** As in Ratis, the first entry discards the old half of a joint configuration. */
+  void becomeLeader(ModelNode node) {
+    if (!node.votes.isEmpty() && node.log.hasQuorum(node.votes)) {
+      node.votes.clear();
+      node.leaderState = new LeaderState();
+      node.setLog(node.log.appendEntry(node.term, node.log.voters, List.of()));
+    }
+  }
+
+  void appendData(ModelNode node) {
+    if (node.isReadyLeader()) {
+      node.setLog(node.log.appendEntry(node.term, node.log.voters, node.log.previousVoters));
+    }
+  }
+
+  void replicateLog(ModelNode leader, ModelNode follower, int lastIndex, boolean isAcknowledged) {
+    LeaderState state = leader.leaderState;
+    if (state == null
+        || follower.gate.getTerms() == null
+        || leader.term < follower.getReportedTerm()) {
+      return;
+    }
+    follower.adoptTerm(leader.term);
+    follower.stepDown();
+    ModelEntry sent = leader.log.getPrefix(lastIndex);
+    if (!follower.log.containsEntry(sent)) {
+      follower.setLog(sent);
+    }
+    if (isAcknowledged) {
+      state.matchIndexes.merge(follower.peer, sent.index, Math::max);
+    }
+  }
+
+  void advanceCommit(ModelNode node) {
+    LeaderState state = node.leaderState;
+    if (state == null) {
+      return;
+    }
+    state.matchIndexes.put(node.peer, node.log.index);
+    for (ModelEntry entry = node.log;
+        entry.term == node.term && !entry.equals(state.committed);
+        entry = entry.getPrefix(entry.index - 1)) {
+      int index = entry.index;
+      if (node.log.hasQuorum(
+          peers.stream()
+              .filter(peer -> state.matchIndexes.getOrDefault(peer, -1) >= index)
+              .collect(Collectors.toSet()))) {
+        if (state.committed == null) {
+          publishAnnouncement(node, List.of());
+        }
+        state.committed = entry;
+        if (entry.containsEntry(committed)) {
+          committed = entry;
+        }
+        hasDiverged |= !committed.containsEntry(entry);
+        return;
+      }
+    }
+  }
+
+  /** Plans the first step toward the voters with the membership of {@code changed} inverted. */
+  void planChange(ModelNode node, List<Peer> changed, Set<String> reachableIds) {
+    LeaderState state = node.leaderState;
+    List<Peer> target =
+        peers.stream()
+            .filter(peer -> node.log.voters.contains(peer) != changed.contains(peer))
+            .toList();
+    if (state == null
+        || state.plannedStep != null
+        || !hasStableVoters(node, state)
+        || !target.contains(node.peer)
+        || target.size() < LogConfig.MIN_REPLICATED_VOTER_COUNT) {
+      return;
+    }
+    VoterSteps.Step step =
+        VoterSteps.planSteps(node.log.voters, target, node.peer.nodeId(), reachableIds).getFirst();
+    Peer added = step.added();
+    state.plannedStep =
+        assumption == Assumption.A2
+            ? step
+            : new VoterSteps.Step(step.voters(), added, step.voters());
+    state.informedIds.clear();
+    state.barrier = null;
+    if (added != null && mutant != Mutant.NO_ANNOUNCEMENT) {
+      publishAnnouncement(node, List.of(added));
+    }
+  }
+
+  /** One poll of {@code AdditionAnnouncer}. */
+  void confirmAnnouncement(ModelNode leader, ModelNode voter) {
+    LeaderState state = leader.leaderState;
+    if (state == null || state.plannedStep == null || state.committed == null) {
+      return;
+    }
+    ModelEntry barrier = state.barrier;
+    for (ModelNode node : List.of(leader, voter)) {
+      node.knowledge = node.knowledge.mergeWith(leader.knowledge);
+      node.savedKnowledge = node.knowledge;
+      if (node.knowledge.announcement().getTerm() == leader.term
+          && (barrier == null
+              || (state.committed.containsEntry(barrier) && node.log.containsEntry(barrier)))) {
+        state.informedIds.add(node.peer.nodeId());
+      }
+    }
+    if (barrier == null && state.plannedStep.isSufficientlyAnnounced(state.informedIds)) {
+      appendData(leader);
+      state.barrier = leader.log;
+      state.informedIds.clear();
+    }
+  }
+
+  /** Appends the joint configuration of the planned step. An added node may still lag. */
+  void startChange(ModelNode node) {
+    LeaderState state = node.leaderState;
+    if (state == null || state.plannedStep == null) {
+      return;
+    }
+    VoterSteps.Step step = state.plannedStep;
+    Peer added = step.added();
+    boolean isAnnounced =
+        mutant == Mutant.NO_ANNOUNCEMENT
+            || (state.barrier != null && step.isSufficientlyAnnounced(state.informedIds));
+    if (added == null || (isAnnounced && getNode(peers.indexOf(added)).log.index >= 0)) {
+      node.setLog(node.log.appendEntry(node.term, step.voters(), node.log.voters));
+      state.plannedStep = null;
+    }
+  }
+
+  void finishChange(ModelNode node) {
+    LeaderState state = node.leaderState;
+    if (state != null
+        && state.committed != null
+        && !state.committed.previousVoters.isEmpty()
+        && !node.log.previousVoters.isEmpty()) {
+      node.setLog(node.log.appendEntry(node.term, node.log.voters, List.of()));
+    }
+  }
+
+  /** Ends a change that has committed or has not started. */
+  void withdrawAnnouncement(ModelNode node) {
+    LeaderState state = node.leaderState;
+    if (state != null && hasStableVoters(node, state)) {
+      state.plannedStep = null;
+      publishAnnouncement(node, List.of());
+    }
+  }
+
+  /** Restarts the node from {@code disk}, unless the assumption excludes that rollback. */
+  void restartNode(ModelNode node, Disk disk) {
+    var restarted = new ModelNode(node.peer, ++logicalTime, disk);
+    int index = peers.indexOf(node.peer);
+    nodes.set(index, restarted);
+    if (!disk.equals(node.getDisk())) {
+      var losses = new HashMap<>(lostLogs);
+      var logs = new ArrayList<>(losses.getOrDefault(node.peer, List.of()));
+      logs.add(node.log);
+      losses.put(node.peer, logs);
+      if (losesCurrentMajority(losses.keySet())
+          || (assumption == Assumption.A2 && losesStoredEntry(losses))) {
+        nodes.set(index, node);
+        return;
+      }
+      lostLogs.put(node.peer, logs);
+    }
+    if (mutant == Mutant.NO_RECOVERY) {
+      trustDisk(restarted);
+    }
+  }
+
+  /** A removed voter discards its log and term, and keeps its known voters. */
+  void discardRemovedLog(ModelNode node, ModelNode leader) {
+    LeaderState state = leader.leaderState;
+    node.knowledge = node.knowledge.mergeWith(leader.knowledge);
+    if (state != null
+        && hasStableVoters(leader, state)
+        && node.log.index >= 0
+        && !leader.log.hasMember(node.peer)
+        && !node.knowledge.log().hasMember(node.peer)) {
+      nodes.set(
+          peers.indexOf(node.peer),
+          new ModelNode(
+              node.peer, ++logicalTime, new Disk(emptyDisk.log(), 0, null, node.knowledge)));
+    }
+  }
+
+  void pollStatus(ModelNode caller, ModelNode callee) {
+    caller.knowledge = caller.knowledge.mergeWith(callee.knowledge);
+    callee.knowledge = caller.knowledge;
+    if (caller.gate.isRecovered()) {
+      return;
+    }
+    long time = ++logicalTime;
+    NodeStatus status = callee.getStatus();
+    NodeStatus reply =
+        mutant == Mutant.NO_LEADER_REPLY ? status.toBuilder().setLeader(true).build() : status;
+    caller.reports.compute(
+        callee.peer, (peer, previous) -> StatusReport.create(peer, reply, time, time, previous));
+    caller.earlyReporters.remove(callee.peer);
+    if (nodes.stream().anyMatch(candidate -> candidate.votes.contains(caller.peer))) {
+      caller.earlyReporters.add(callee.peer);
+    }
+  }
+
+  void decideRecovery(ModelNode node) {
+    if (node.gate.isRecovered()) {
+      return;
+    }
+    VoterSet.Builder voters = node.knowledge.log().toVoterSet();
+    if (mutant != Mutant.IGNORED_ANNOUNCEMENT) {
+      voters.setAnnouncement(node.knowledge.announcement());
+    }
+    NodeStatus own = node.getStatus().toBuilder().setVoters(voters).build();
+    List<StatusReport> reports = List.copyOf(node.reports.values());
+    if ((mutant == Mutant.STALE_REPLIES
+            || RecoveryPolicy.areRepliesConsistent(own.getVoters(), reports))
+        && RecoveryPolicy.decideRecovery(
+                own,
+                reports.stream().map(StatusReport::status).toList(),
+                node.earlyReporters.isEmpty(),
+                HISTORY,
+                CleanStop.getDefaultInstance())
+            instanceof RecoveryPolicy.Decision.Proceed(RecoveryTerms terms)) {
+      node.savedKnowledge = node.knowledge;
+      node.gate.offerTerms(terms);
+    }
+  }
+
+  void checkCaughtUp(ModelNode node) {
+    if (!node.gate.isRecovered()) {
+      node.gate.checkCaughtUp(node.log.position);
+      if (node.gate.isRecovered()) {
+        lostLogs.remove(node.peer);
+      }
+    }
+  }
+
+  private static void trustDisk(ModelNode node) {
+    node.gate.offerTerms(new RecoveryTerms(0, Protos.EMPTY_LOG, true));
+    node.gate.checkCaughtUp(node.log.position);
+  }
+
+  private static boolean hasStableVoters(ModelNode node, LeaderState state) {
+    return state.committed != null
+        && state.committed.previousVoters.isEmpty()
+        && node.log.previousVoters.isEmpty()
+        && state.committed.voters.equals(node.log.voters);
+  }
+
+  private void publishAnnouncement(ModelNode node, List<Peer> added) {
+    Announcement announcement =
+        Announcement.newBuilder()
+            .setTerm(node.term)
+            .setSequence(++logicalTime)
+            .addAllAdded(Protos.toAddresses(added))
+            .build();
+    node.knowledge = node.knowledge.mergeWith(new Knowledge(node.log, announcement));
+  }
+
+  /** Considers the committed voters and those of every entry that may still commit. */
+  private boolean losesCurrentMajority(Set<Peer> rolledBack) {
+    return committed.hasAnyMajority(rolledBack)
+        || nodes.stream()
+            .filter(node -> node.log.containsEntry(committed))
+            .flatMap(node ->
+                IntStream.rangeClosed(committed.index, node.log.index)
+                    .mapToObj(node.log::getPrefix))
+            .anyMatch(entry -> entry.hasAnyMajority(rolledBack));
+  }
+
+  private boolean losesStoredEntry(Map<Peer, List<ModelEntry>> losses) {
+    for (ModelEntry entry = committed; entry.index >= 0; entry = entry.getPrefix(entry.index - 1)) {
+      ModelEntry stored = entry;
+      Set<Peer> losers = new HashSet<>();
+      losses.forEach((peer, logs) -> {
+        if (!getNode(peers.indexOf(peer)).log.containsEntry(stored)
+            && logs.stream().anyMatch(log -> log.containsEntry(stored))) {
+          losers.add(peer);
+        }
+      });
+      if (entry.hasQuorum(losers)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,158 @@
+package com.cireda.ledger.log.voter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.cireda.ledger.log.voter.ProtocolModel.Assumption;
+import com.cireda.ledger.log.voter.ProtocolModel.Mutant;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The system property {@code modelSeedCount} selects a longer run. */
+class ProtocolModelTest {
+  private static final int SEED_COUNT = Integer.getInteger("modelSeedCount", 200);
+  private static final int ACTION_COUNT = 5_000;
+
+  /** A schedule in which {@code mutant} loses a committed entry. */
+  enum Counterexample {
+    OLD_DISK_VOTES(
+        Mutant.NO_RECOVERY,
+        3,
+        3,
+        Assumption.A2,
+        """
+        APPEND A; REPLICATE A B; COMMIT A; ROLL_BACK B; POLL B CC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    LEADER_COUNTS_LOST_ACKNOWLEDGEMENT(
+        Mutant.NO_LEADER_REPLY,
+        5,
+        5,
+        Assumption.A2,
+        """
+        APPEND A; REPLICATE A B; ROLL_BACK B; POLL B CDECDE; DECIDE B; CHECK_CAUGHT_UP B;
+        REPLICATE A C; COMMIT A;
+        START_ELECTION D; REQUEST_VOTE D BE; BECOME_LEADER D; REPLICATE D BE; COMMIT D
+        """),
+    REPLY_PREDATES_LEADERS_ROLLBACK(
+        Mutant.STALE_REPLIES,
+        5,
+        5,
+        Assumption.A2,
+        """
+        APPEND A; REPLICATE A B; ROLL_BACK B; POLL B CDECDE; REPLICATE A C; COMMIT A; ROLL_BACK A;
+        POLL B AA; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION D; REQUEST_VOTE D BE; BECOME_LEADER D; REPLICATE D BE; COMMIT D
+        """),
+    VOTER_MISSES_ANNOUNCEMENT(
+        Mutant.NO_ANNOUNCEMENT,
+        4,
+        3,
+        Assumption.A2,
+        """
+        POLL D ABAB; DECIDE D; REPLICATE A D; CHECK_CAUGHT_UP D;
+        PLAN_CHANGE A D; START_CHANGE A; REPLICATE A BD; COMMIT A;
+        FINISH_CHANGE A; REPLICATE A BD; COMMIT A; WIPE A; ROLL_BACK B;
+        POLL B ACAC; DECIDE B; CHECK_CAUGHT_UP B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """),
+    VOTER_MISSES_ADDITION(
+        Mutant.IGNORED_ANNOUNCEMENT,
+        4,
+        3,
+        Assumption.CURRENT_MAJORITY,
+        """
+        POLL D ABAB; DECIDE D; REPLICATE A D; CHECK_CAUGHT_UP D;
+        PLAN_CHANGE A D; CONFIRM A BC; REPLICATE A BC; COMMIT A; CONFIRM A BC;
+        START_CHANGE A; REPLICATE A BD; COMMIT A;
+        FINISH_CHANGE A; REPLICATE A BD; COMMIT A; WIPE A; ROLL_BACK B; POLL B ACAC; DECIDE B;
+        START_ELECTION C; REQUEST_VOTE C B; BECOME_LEADER C; REPLICATE C B; COMMIT C
+        """);
+
+    private final Mutant mutant;
+    private final int nodeCount;
+    private final int voterCount;
+    private final Assumption assumption;
+    private final String script;
+
+    Counterexample(
+        Mutant mutant, int nodeCount, int voterCount, Assumption assumption, String script) {
+      this.mutant = mutant;
+      this.nodeCount = nodeCount;
+      this.voterCount = voterCount;
+      this.assumption = assumption;
+      this.script = script;
+    }
+
+    /** Runs the script without its last {@code seed} commands, modulo their count, then others. */
+    ProtocolModel runSchedule(Mutant appliedMutant, long seed, int randomActionCount) {
+      var model = new ProtocolModel(nodeCount, voterCount, assumption, appliedMutant);
+      var schedule = new ModelSchedule(model, seed);
+      List<String> commands = List.of(script.split(";", -1));
+      commands.stream()
+          .limit(commands.size() - seed % commands.size())
+          .forEach(schedule::runCommand);
+      schedule.runRandomActions(randomActionCount, nodeCount > voterCount);
+      return model;
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheMutantDivergesInItsCounterexample(Counterexample example) {
+    assertThat(example.runSchedule(example.mutant, 0, 0).hasDiverged()).isTrue();
+    assertThat(example.runSchedule(Mutant.NONE, 0, 0).hasDiverged()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheMutantDivergesInRandomContinuationsOfItsPrefixes(Counterexample example) {
+    assertThat(
+            LongStream.range(0, SEED_COUNT)
+                .filter(seed -> !example.runSchedule(example.mutant, seed, 0).hasDiverged())
+                .anyMatch(seed -> example.runSchedule(example.mutant, seed, 1_000).hasDiverged()))
+        .isTrue();
+    assertThat(findDivergingSeeds(seed -> example.runSchedule(Mutant.NONE, seed, 1_000))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, 3, false, A2",
+    "5, 5, false, A2",
+    "4, 3, true, CURRENT_MAJORITY",
+    "4, 3, true, A2",
+    "5, 4, true, A2",
+    "6, 5, true, A2"
+  })
+  void randomSchedulesLoseNoCommittedEntry(
+      int nodeCount, int voterCount, boolean changesVoters, Assumption assumption) {
+    var committedCount = new LongAdder();
+    var changedScheduleCount = new LongAdder();
+
+    List<Long> seeds =
+        findDivergingSeeds(seed -> {
+          var model = new ProtocolModel(nodeCount, voterCount, assumption, Mutant.NONE);
+          new ModelSchedule(model, seed).runRandomActions(ACTION_COUNT, changesVoters);
+          committedCount.add(model.getCommitted().index);
+          if (!model.getCommitted().voters.equals(model.peers.subList(0, voterCount))) {
+            changedScheduleCount.increment();
+          }
+          return model;
+        });
+
+    assertThat(seeds).isEmpty();
+    assertThat(committedCount.sum()).isGreaterThan(3L * SEED_COUNT);
+    assertThat(changedScheduleCount.sum() > SEED_COUNT / 10).isEqualTo(changesVoters);
+  }
+
+  private static List<Long> findDivergingSeeds(LongFunction<ProtocolModel> runSchedule) {
+    return LongStream.range(0, SEED_COUNT)
+        .filter(seed -> runSchedule.apply(seed).hasDiverged())
+        .boxed()
+        .toList();
+  }
+}
