@@ -4,6 +4,7 @@ import com.cireda.ledger.io.rpc.TlsFiles;
 import com.cireda.ledger.log.HistoryId;
 import com.cireda.ledger.server.config.NodeAddress;
 import com.cireda.ledger.server.config.NodeConfig;
+import com.cireda.ledger.server.topology.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -161,20 +162,28 @@ record ClusterDefinition(
     }
   }
 
-  /** Selects 1, 3 or 5 voters round-robin over the zones, so that no zone has needless votes. */
+  /**
+   * Selects 1, 3 or 5 voters round-robin over the zones, so that no zone has needless votes, and
+   * none of three or more zones a majority.
+   */
   private static List<String> selectVoters(List<NodeAddress> nodes) {
-    record Candidate(String nodeId, int indexInZone) {}
+    record Candidate(NodeAddress node, int indexInZone) {}
     Map<String, Integer> nodeCountByZone = new HashMap<>();
     List<Candidate> candidates = new ArrayList<>();
     for (NodeAddress node : nodes) {
-      candidates.add(new Candidate(node.id(), nodeCountByZone.merge(node.zone(), 1, Integer::sum)));
+      candidates.add(new Candidate(node, nodeCountByZone.merge(node.zone(), 1, Integer::sum)));
     }
     int voterCount = nodes.size() >= 5 ? 5 : nodes.size() >= 3 ? 3 : 1;
-    return candidates.stream()
-        .sorted(Comparator.comparingInt(Candidate::indexInZone))
-        .limit(voterCount)
-        .map(Candidate::nodeId)
-        .toList();
+    List<NodeAddress> voters =
+        candidates.stream()
+            .sorted(Comparator.comparingInt(Candidate::indexInZone))
+            .limit(voterCount)
+            .map(Candidate::node)
+            .toList();
+    boolean isConcentrated =
+        Zones.isMultiZone(voters.stream().map(NodeAddress::zone))
+            && Zones.findMajorityZone(voters.stream().map(NodeAddress::zone)).isPresent();
+    return voters.stream().limit(isConcentrated ? 3 : voterCount).map(NodeAddress::id).toList();
   }
 
   private static String generateSecret() {

@@ -103,6 +103,13 @@ class ConfigureCommandTest {
   }
 
   @Test
+  void noneOfThreeZonesGetsAMajorityOfTheVoters() throws IOException {
+    runConfigure("a@x b@x c@x d@y e@z").requireSuccess();
+
+    assertThat(readConfig("n5").initialVoters()).containsExactly("n1", "n4", "n5");
+  }
+
+  @Test
   void appendedHostSharesTheSecretsAndIsNoInitialNode() throws Exception {
     runConfigure("--memory-budget-mib=512 a b c").requireSuccess();
     NodeConfig original = readConfig("n1");

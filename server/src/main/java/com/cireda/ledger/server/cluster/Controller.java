@@ -50,27 +50,32 @@ public final class Controller {
     }
     Topology topology = replicas.getTopology();
     Set<String> voterIds = getVoterIds(status);
-    Set<String> plannedIds =
+    VoterPlanner.Plan plan =
         VoterPlanner.planVoters(topology, voterIds, config.node().id(), reports);
     Topology next =
         topology.version() == 0
             ? PlacementPlanner.planInitial(config.initialNodes(), voterIds, config.partitionCount())
             : dropRemovedMembers(
                 PlacementPlanner.planNext(
-                    addInitialVoters(topology, voterIds), plannedIds, reports),
+                    addInitialVoters(topology, voterIds), plan.targetIds(), reports),
                 status);
     next = SecretAgreement.planSecret(next, voterIds, reports);
     if (!next.equals(topology)) {
       writer.submitTopology(next, null);
     } else if (mayChangeVoters(topology, voterIds)) {
-      reconcileVoters(topology, plannedIds, voterIds);
+      reconcileVoters(topology, plan.nextIds(), voterIds);
     }
   }
 
-  /** Only a dead voter is replaced while replicas move, because both changes load the old nodes. */
+  /**
+   * Both changes load the old nodes, so voters wait for moving replicas unless one is dead or one
+   * zone has their majority.
+   */
   private boolean mayChangeVoters(Topology topology, Set<String> voterIds) {
     return topology.members().stream().allMatch(member -> reports.isKnown(member.id()))
-        && (!topology.hasMoves() || voterIds.stream().anyMatch(reports::isDead));
+        && (!topology.hasMoves()
+            || voterIds.stream().anyMatch(reports::isDead)
+            || (topology.requiresTwoZones() && !topology.spreadsVoters(voterIds)));
   }
 
   /** Whether the leader, with the same reports, would have nothing to start or to wait for. */
@@ -82,7 +87,9 @@ public final class Controller {
         && status.voters().equals(status.committedVoters())
         && !topology.hasMoves()
         && PlacementPlanner.planNext(topology, voterIds, reports).equals(topology)
-        && VoterPlanner.planVoters(topology, voterIds, leaderId, reports).equals(voterIds);
+        && VoterPlanner.planVoters(topology, voterIds, leaderId, reports)
+            .targetIds()
+            .equals(voterIds);
   }
 
   /** A growth makes nodes voters first, and its command may end before it has made them members. */

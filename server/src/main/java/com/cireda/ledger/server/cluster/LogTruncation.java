@@ -10,6 +10,9 @@ import com.cireda.ledger.server.transport.wire.NodeReport;
 import com.cireda.ledger.server.transport.wire.StoreReport;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Decides how much of the log may be discarded. */
@@ -34,7 +37,9 @@ public final class LogTruncation {
         .anyMatch(partition -> {
           Placement placement = topology.getPlacement(partition);
           return placement.replicas().stream().filter(id -> reports.isOpen(id, partition)).count()
-              < countRequiredReplicas(placement);
+                  < countRequiredReplicas(placement)
+              || findTwoZoneIndex(topology, partition, id -> reports.isOpen(id, partition) ? 1 : 0)
+                  == 0;
         });
   }
 
@@ -84,6 +89,17 @@ public final class LogTruncation {
     long index = Long.MAX_VALUE;
     for (int storeId = Replica.CATALOG_ID; storeId < topology.placements().size(); storeId++) {
       index = Math.min(index, findMajorityIndex(topology.getPlacement(storeId), storeId, reports));
+      // A zone that can commit by itself may be the only one in which a catalog runs.
+      if (storeId != Replica.CATALOG_ID || topology.spreadsVoters(voterIds)) {
+        int flushedStoreId = storeId;
+        index =
+            Math.min(
+                index,
+                findTwoZoneIndex(
+                    topology,
+                    storeId,
+                    id -> reports.getStore(id, flushedStoreId).getFlushedIndex()));
+      }
       // A sole voter is the only disk that the cluster requires, so it must suffice by itself.
       if (voterIds.size() == 1 && topology.getPlacement(storeId).replicas().containsAll(voterIds)) {
         index = Math.min(index, reports.getStore(voterIds.getFirst(), storeId).getFlushedIndex());
@@ -112,6 +128,29 @@ public final class LogTruncation {
         .skip(requiredCount - 1)
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * Returns the highest index that replicas in two zones have reached, or {@link Long#MAX_VALUE} if
+   * the store need not or cannot be in two zones.
+   */
+  private static long findTwoZoneIndex(
+      Topology topology, int storeId, ToLongFunction<String> getIndex) {
+    if (!topology.requiresTwoZones()) {
+      return Long.MAX_VALUE;
+    }
+    List<String> replicaIds = topology.getPlacement(storeId).replicas();
+    Map<String, Long> indexByZone =
+        topology.members().stream()
+            .filter(member -> replicaIds.contains(member.id()))
+            .collect(
+                Collectors.toMap(
+                    Member::zone, member -> getIndex.applyAsLong(member.id()), Math::max));
+    return indexByZone.values().stream()
+        .sorted(Comparator.reverseOrder())
+        .skip(1)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   private static long findUnneededIndex(Topology topology, String nodeId, NodeReport report) {

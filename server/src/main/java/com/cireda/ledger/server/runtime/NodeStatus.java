@@ -1,7 +1,9 @@
 package com.cireda.ledger.server.runtime;
 
+import com.cireda.ledger.server.topology.Zones;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +42,20 @@ public record NodeStatus(
     Stream<String> degraded =
         listDegradedNodes().stream()
             .map(node -> "node %s is degraded: %s".formatted(node.id(), node.health()));
-    return Stream.concat(degraded, listClockWarnings().stream()).toList();
+    return Stream.of(degraded, listClockWarnings().stream(), findZoneWarning().stream())
+        .flatMap(warnings -> warnings)
+        .toList();
+  }
+
+  private Optional<String> findZoneWarning() {
+    if (!Zones.isMultiZone(
+        nodes.stream().filter(node -> node.state().equals("active")).map(Member::zone))) {
+      return Optional.empty();
+    }
+    return Zones.findMajorityZone(nodes.stream().filter(Member::voter).map(Member::zone))
+        .map(
+            "zone %s has a majority of the voters, so losing it can lose acknowledged writes; start the nodes of the other zones"
+                ::formatted);
   }
 
   public List<Member> listDegradedNodes() {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -49,6 +50,10 @@ public record Topology(
   public record Member(NodeAddress address, State state) {
     public String id() {
       return address.id();
+    }
+
+    public String zone() {
+      return address.zone();
     }
   }
 
@@ -150,6 +155,19 @@ public record Topology(
       rankings.add(ranking);
     }
     return rankings;
+  }
+
+  /** Whether the active members are in enough zones that every write must be stored in two. */
+  public boolean requiresTwoZones() {
+    return Zones.isMultiZone(
+        members.stream().filter(member -> member.state() == State.ACTIVE).map(Member::zone));
+  }
+
+  /** Whether every majority of {@code voterIds} includes two zones. */
+  public boolean spreadsVoters(Collection<String> voterIds) {
+    return Zones.findMajorityZone(
+            members.stream().filter(member -> voterIds.contains(member.id())).map(Member::zone))
+        .isEmpty();
   }
 
   public boolean hasMoves() {

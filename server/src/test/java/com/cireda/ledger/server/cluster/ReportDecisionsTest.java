@@ -96,6 +96,24 @@ class ReportDecisionsTest {
   }
 
   @Test
+  void logIsKeptUntilReplicasInTwoZonesHaveFlushedIt() {
+    Topology initial = PlacementPlanner.planInitial(TestNodes.createAddresses(6, 3), Set.of(), 1);
+    // As after the loss of the zone of n3: n1 and n4 share a zone.
+    var placement = new Topology.Placement(List.of("n1", "n4", "n2"), null, null);
+    var repaired = new Topology(1, initial.members(), List.of(placement), null, List.of());
+    List<String> voterIds = List.of("n1", "n2", "n4", "n5");
+    voterIds.forEach(
+        id -> reports.recordReport(createReport(id, id.equals("n2") ? 100 : 300).build()));
+    assertThat(LogTruncation.findTruncationIndex(repaired, voterIds, reports, 2, 1)).isEqualTo(100);
+    assertThat(LogTruncation.lacksReplicas(repaired, reports)).isFalse();
+
+    reports.recordFailure("n2");
+
+    assertThat(LogTruncation.findTruncationIndex(repaired, voterIds, reports, 2, 1)).isZero();
+    assertThat(LogTruncation.lacksReplicas(repaired, reports)).isTrue();
+  }
+
+  @Test
   void partitionWithOneRunningReplicaIsRepairedEarlySoThatTheLogIsTruncated() {
     Topology large = PlacementPlanner.planInitial(TestNodes.createAddresses(5, 1), Set.of(), 1);
     List<String> stoppedIds = large.getPlacement(0).replicas().subList(0, 2);

@@ -154,11 +154,10 @@ class PlannerTest {
 
   @Test
   void plannedVotersHaveAReachableMajority() {
-    Topology topology = withState(createTopology(5, 3), createAddresses(1, 3), State.DRAINING);
-    nodes.unreachableIds.addAll(Set.of("n3", "n4"));
+    Topology topology = withState(createTopology(5, 2), createAddresses(1, 2), State.DRAINING);
+    nodes.unreachableIds.addAll(Set.of("n3", "n5"));
 
-    assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5"))
-        .containsExactlyInAnyOrder("n2", "n3", "n5");
+    assertThat(planVoters(topology, "n1", "n2", "n3", "n4", "n5")).hasSize(3).contains("n2", "n4");
   }
 
   @Test
@@ -172,7 +171,7 @@ class PlannerTest {
   }
 
   private Set<String> planVoters(Topology topology, String... voterIds) {
-    return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes);
+    return VoterPlanner.planVoters(topology, Set.of(voterIds), voterIds[0], nodes).targetIds();
   }
 
   private static Topology createTopology(int nodeCount, int zoneCount) {
