@@ -9,6 +9,17 @@ Some input is readable but may be wrong: one revision for two patients, an equal
 | Withdraw, with an ordinary item | Not built: it turns a critical alert into `cannotAssess`, and only the source can restore the record. |
 | **Keep, with an item that names the record** | The rules run again without it. Each whose outcome or severity changes is `cannotAssess`, and one that fires still fires. |
 
-A member with a dispute costs up to ten evaluations instead of one: the stated chart, each of the newest eight disputed facts omitted, and all of
-them omitted. Each indexes the chart again, so single omissions stop at 50,000 indexed facts. An outcome that changes only when some, but not one or
-all, of the disputed facts are omitted is not flagged.
+## Which omissions to try (NEW5)
+
+Engine version 3 evaluated the stated chart, each of the newest eight disputed facts omitted, and all of them omitted. A model's review
+showed that two disputed hospice records and a disputed opioid then read as clear: only omitting exactly the two fires the rule.
+
+| Option | Evaluations | Result |
+|---|---|---|
+| Every subset of the member's disputed facts | 2^n of all rules | Not built: unrelated disputes use up the limit. |
+| Every subset of those in the rule's value sets | 2^n of one rule | Not built: five disputed eGFRs would flag the metformin rule without metformin. |
+| **Every subset of those that the rule has read** | At most 256 of one rule | An omission can make a rule read further sets, so the list grows during the search. |
+
+The limit is four records with eight variants between them. The alternatives filter the chart's index instead of building another. Only the
+facts whose omission changes some subset's conclusion are shown. If a subset fires with a higher severity than the stated chart, that finding is
+used: a disputed eGFR of 40 had turned a standing critical alert into a warning.

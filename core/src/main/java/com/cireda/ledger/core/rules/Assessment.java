@@ -13,6 +13,14 @@ import java.util.List;
  */
 public record Assessment(
     List<RuleOutcome> outcomes, long nextChangeAt, ImmutableLongArray readSetBitsByRule) {
+  /** Joins the assessments of single rules. */
+  static Assessment concatenate(List<Assessment> parts) {
+    return new Assessment(
+        parts.stream().flatMap(part -> part.outcomes.stream()).toList(),
+        parts.stream().mapToLong(Assessment::nextChangeAt).min().orElse(Long.MAX_VALUE),
+        ImmutableLongArray.copyOf(parts.stream().mapToLong(Assessment::readSetBits)));
+  }
+
   public long readSetBits() {
     return readSetBitsByRule.stream().reduce(0, (union, bits) -> union | bits);
   }

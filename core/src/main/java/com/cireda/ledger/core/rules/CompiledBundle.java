@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,30 +154,37 @@ final class CompiledBundle implements RuleBundle {
   @Override
   public Assessment evaluate(RuleInput input) {
     FactIndex facts = indexFacts(input.facts());
-    return DisputedFacts.evaluateAlternatives(
-        facts,
-        selected ->
-            evaluateRules(
-                compiledRules,
-                new RuleInput(
-                    input.demographics(),
-                    selected,
-                    input.now(),
-                    input.behindKinds(),
-                    input.retainedEvidence()),
-                null));
+    if (classifier.engineVersion() < 4) {
+      return LegacyDisputedFacts.evaluateAlternatives(
+          facts,
+          selected -> evaluateRules(compiledRules, input.withFacts(selected), Set.of(), null));
+    }
+    RuleInput indexed = input.withFacts(facts);
+    List<DisputedFacts.DisputedFact> disputed = DisputedFacts.findDisputed(facts);
+    if (disputed.isEmpty()) {
+      return evaluateRules(compiledRules, indexed, Set.of(), null);
+    }
+    return Assessment.concatenate(
+        compiledRules.stream()
+            .map(rule ->
+                DisputedFacts.evaluateSubsets(
+                    rule,
+                    disputed,
+                    omitted -> evaluateRules(List.of(rule), indexed, omitted, null)))
+            .toList());
   }
 
   @Override
   public Assessment evaluateFactsInHand(
       int ruleIndex, RuleInput input, RuleOutcome.Fires standing) {
-    return evaluateRules(List.of(compiledRules.get(ruleIndex)), input, standing);
+    return evaluateRules(List.of(compiledRules.get(ruleIndex)), input, Set.of(), standing);
   }
 
   @Override
   public Assessment evaluateStanding(
       int ruleIndex, RuleInput input, RuleOutcome.Fires standing, boolean isSameRule) {
-    var context = createContext(input, indexFacts(input.facts()), DateReading.WIDEST, standing);
+    var context =
+        createContext(input, indexFacts(input.facts()), DateReading.WIDEST, Set.of(), standing);
     context.suspendExpiry(standing.supporting());
     CompiledRule rule = compiledRules.get(ruleIndex);
     RuleOutcome outcome = rule.evaluate(input, context);
@@ -190,9 +198,12 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private Assessment evaluateRules(
-      List<CompiledRule> selectedRules, RuleInput input, RuleOutcome.@Nullable Fires standing) {
+      List<CompiledRule> selectedRules,
+      RuleInput input,
+      Set<Long> omittedFacts,
+      RuleOutcome.@Nullable Fires standing) {
     FactIndex facts = indexFacts(input.facts());
-    var context = createContext(input, facts, DateReading.WIDEST, standing);
+    var context = createContext(input, facts, DateReading.WIDEST, omittedFacts, standing);
     long[] readSetBits = new long[selectedRules.size()];
     Demographics demographics = input.demographics();
     if (demographics.hasDeceasedAt() && !context.isBefore(demographics.getDeceasedAt())) {
@@ -211,7 +222,7 @@ final class CompiledBundle implements RuleBundle {
       return new Assessment(
           outcomes, context.getNextChangeAt(), ImmutableLongArray.copyOf(readSetBits));
     }
-    var narrowContext = createContext(input, facts, DateReading.NARROWEST, standing);
+    var narrowContext = createContext(input, facts, DateReading.NARROWEST, omittedFacts, standing);
     long nextChangeAt = context.getNextChangeAt();
     for (int index = 0; index < outcomes.size(); index++) {
       CompiledRule rule = selectedRules.get(index);
@@ -220,7 +231,7 @@ final class CompiledBundle implements RuleBundle {
               List.of(narrowContext),
               Iterables.transform(
                   listMixedReadings(rule, facts, demographics),
-                  dates -> createContext(input, facts, dates, standing)))) {
+                  dates -> createContext(input, facts, dates, omittedFacts, standing)))) {
         outcomes.set(index, combineOutcomes(outcomes.get(index), rule.evaluate(input, other)));
         readSetBits[index] |= other.drainReadSetBits();
         nextChangeAt = Math.min(nextChangeAt, other.getNextChangeAt());
@@ -338,8 +349,14 @@ final class CompiledBundle implements RuleBundle {
   }
 
   private EvaluationContext createContext(
-      RuleInput input, FactIndex facts, DateReading dates, RuleOutcome.@Nullable Fires standing) {
-    var context = new EvaluationContext(input, facts, dates, classifier, setCount, bindingCount);
+      RuleInput input,
+      FactIndex facts,
+      DateReading dates,
+      Set<Long> omittedFacts,
+      RuleOutcome.@Nullable Fires standing) {
+    var context =
+        new EvaluationContext(
+            input, facts, dates, omittedFacts, classifier, setCount, bindingCount);
     if (standing != null) {
       context.beginRevision(standing.supporting());
     }

@@ -54,12 +54,22 @@ record CompiledRule(
 
   /** Returns whether {@code fact} is or may be in one of the rule's value sets. */
   boolean mayRead(IndexedFact fact) {
-    return valueSets.stream()
-        .anyMatch(set ->
-            fact.classification().sets().get(set.index())
-                || (set.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX
-                    && ValueSet.isDrugOrAllergy(fact.fact()))
-                || (fact.hasUnknownCode() && fact.mayBelongTo(set)));
+    return valueSets.stream().anyMatch(set -> mayContain(set, fact));
+  }
+
+  /** Returns whether an evaluation of this rule that read {@code readSetBits} read {@code fact}. */
+  boolean hasRead(IndexedFact fact, long readSetBits) {
+    return (SetBits.ofFact(fact.fact(), fact.classification()) & readSetBits) != 0
+        && valueSets.stream()
+            .anyMatch(
+                set -> (SetBits.ofSet(set.index()) & readSetBits) != 0 && mayContain(set, fact));
+  }
+
+  private static boolean mayContain(ValueSet set, IndexedFact fact) {
+    return fact.classification().sets().get(set.index())
+        || (set.index() == ValueSet.DRUGS_AND_ALLERGIES_INDEX
+            && ValueSet.isDrugOrAllergy(fact.fact()))
+        || (fact.hasUnknownCode() && fact.mayBelongTo(set));
   }
 
   boolean hasSameDefinition(CompiledRule other, boolean comparesValueSets) {

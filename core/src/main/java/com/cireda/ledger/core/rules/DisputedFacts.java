@@ -7,61 +7,38 @@ import com.google.common.primitives.ImmutableLongArray;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Flags the rules whose outcome depends on a fact that an open quarantine item disputes. Such a
- * fact still fires a rule, but cannot clear one.
+ * fact still fires a rule, but cannot clear one or lower its severity.
  */
 final class DisputedFacts {
-  // Each alternative indexes the chart again, so past these limits facts are only omitted all at
-  // once.
-  private static final int MAX_SINGLE_OMISSION_COUNT = 8;
-  private static final int MAX_REINDEXED_FACT_COUNT = 50_000;
+  // Each fact doubles the number of evaluations. Past either limit, the rule is flagged.
+  private static final int MAX_RECORD_COUNT = 4;
+  private static final int MAX_FACT_COUNT = 8;
+
+  record DisputedFact(IndexedFact indexed, String quarantineId) {
+    Fact fact() {
+      return indexed.fact();
+    }
+
+    UnknownRecords.Item toUnknownRecord() {
+      return UnknownRecords.Item.newBuilder()
+          .setReason(UnknownRecords.Item.Reason.QUARANTINED)
+          .setFact(fact().toBuilder().setQuarantineId(quarantineId))
+          .build();
+    }
+  }
 
   private DisputedFacts() {}
 
-  /** Evaluates {@code facts}, and compares the outcomes with those without the disputed facts. */
-  static Assessment evaluateAlternatives(
-      FactIndex facts, Function<List<Fact>, Assessment> evaluator) {
-    Assessment stated = evaluator.apply(facts);
-    Map<Fact, UnknownRecords.Item> disputed = findDisputed(facts);
-    if (disputed.isEmpty()) {
-      return stated;
-    }
-    var omissions = new ArrayList<Set<Fact>>();
-    disputed.keySet().stream()
-        .limit(Math.min(MAX_SINGLE_OMISSION_COUNT, MAX_REINDEXED_FACT_COUNT / facts.size()))
-        .forEach(fact -> omissions.add(Set.of(fact)));
-    if (disputed.size() > 1 || omissions.isEmpty()) {
-      omissions.add(disputed.keySet());
-    }
-    var outcomes = new ArrayList<>(stated.outcomes());
-    long[] readSetBits = stated.readSetBitsByRule().toArray();
-    long nextChangeAt = stated.nextChangeAt();
-    for (Set<Fact> omitted : omissions) {
-      Assessment alternative =
-          evaluator.apply(FactList.selectItems(facts, fact -> !omitted.contains(fact)));
-      nextChangeAt = Math.min(nextChangeAt, alternative.nextChangeAt());
-      for (int index = 0; index < outcomes.size(); index++) {
-        readSetBits[index] |= alternative.readSetBitsByRule().get(index);
-        RuleOutcome outcome = stated.outcomes().get(index);
-        if (outcome.equals(outcomes.get(index))
-            && !hasSameConclusion(outcome, alternative.outcomes().get(index))) {
-          outcomes.set(index, addUnknownRecords(outcome, omitted.stream().map(disputed::get)));
-        }
-      }
-    }
-    return new Assessment(outcomes, nextChangeAt, ImmutableLongArray.copyOf(readSetBits));
-  }
-
   /** Returns the disputed facts, newest first. */
-  private static Map<Fact, UnknownRecords.Item> findDisputed(FactIndex facts) {
+  static List<DisputedFact> findDisputed(FactIndex facts) {
     var quarantineIds = new HashMap<RecordKey, String>();
     for (IndexedFact unknown : facts.getUnknownFacts()) {
       Fact marker = unknown.fact();
@@ -72,50 +49,112 @@ final class DisputedFacts {
       }
     }
     if (quarantineIds.isEmpty()) {
-      return Map.of();
+      return List.of();
     }
-    var disputed = new LinkedHashMap<Fact, UnknownRecords.Item>();
-    for (Fact fact :
-        facts.stream().sorted(Comparator.comparingLong(Fact::getValidFrom).reversed()).toList()) {
+    var disputed = new ArrayList<DisputedFact>();
+    for (IndexedFact indexed : facts.getIndexedFacts()) {
+      Fact fact = indexed.fact();
       String id = fact.getRecordId();
+      String quarantineId = null;
       for (int end = id.length(); end > 0; end = id.lastIndexOf('/', end - 2) + 1) {
-        String quarantineId =
-            quarantineIds.get(
-                new RecordKey(fact.getSourceId(), fact.getPatientId(), id.substring(0, end)));
-        if (quarantineId != null) {
-          disputed.put(
-              fact,
-              UnknownRecords.Item.newBuilder()
-                  .setReason(UnknownRecords.Item.Reason.QUARANTINED)
-                  .setFact(fact.toBuilder().setQuarantineId(quarantineId))
-                  .build());
-        }
+        var key = new RecordKey(fact.getSourceId(), fact.getPatientId(), id.substring(0, end));
+        quarantineId = quarantineIds.getOrDefault(key, quarantineId);
+      }
+      if (quarantineId != null) {
+        disputed.add(new DisputedFact(indexed, quarantineId));
       }
     }
+    disputed.sort(
+        Comparator.comparingLong((DisputedFact item) -> item.fact().getValidFrom()).reversed());
     return disputed;
   }
 
-  private static boolean hasSameConclusion(RuleOutcome stated, RuleOutcome alternative) {
-    return switch (stated) {
-      case RuleOutcome.Unknown _ -> true;
-      case RuleOutcome.Clear _ -> alternative instanceof RuleOutcome.Clear;
-      case RuleOutcome.Fires finding ->
-          alternative instanceof RuleOutcome.Fires other && finding.severity() == other.severity();
-    };
+  /**
+   * Evaluates {@code rule} without each subset of the {@code disputed} facts that it reads.
+   *
+   * @param evaluator evaluates the rule without the facts that have the given arrival orders
+   */
+  static Assessment evaluateSubsets(
+      CompiledRule rule, List<DisputedFact> disputed, Function<Set<Long>, Assessment> evaluator) {
+    var readFacts = new ArrayList<DisputedFact>();
+    // Bit n of an outcome's index is set if readFacts[n] was omitted.
+    var outcomes = new ArrayList<RuleOutcome>();
+    long readSetBits = 0;
+    long nextChangeAt = Long.MAX_VALUE;
+    while (isWithinLimits(readFacts) && outcomes.size() < 1 << readFacts.size()) {
+      Assessment alternative = evaluator.apply(selectArrivalOrders(readFacts, outcomes.size()));
+      outcomes.add(alternative.outcomes().getFirst());
+      nextChangeAt = Math.min(nextChangeAt, alternative.nextChangeAt());
+      // An omission can make the rule read value sets that it skipped before.
+      long previousBits = readSetBits;
+      readSetBits |= alternative.readSetBits();
+      if (readSetBits != previousBits) {
+        for (DisputedFact item : disputed) {
+          if (rule.hasRead(item.indexed(), readSetBits)
+              && !rule.hasRead(item.indexed(), previousBits)) {
+            readFacts.add(item);
+          }
+        }
+      }
+    }
+    Set<DisputedFact> decisive =
+        Set.copyOf(isWithinLimits(readFacts) ? selectDecisive(readFacts, outcomes) : readFacts);
+    RuleOutcome outcome =
+        selectMostSevere(outcomes)
+            .addUnknownRecords(
+                disputed.stream()
+                    .filter(decisive::contains)
+                    .map(DisputedFact::toUnknownRecord)
+                    .toList());
+    return new Assessment(List.of(outcome), nextChangeAt, ImmutableLongArray.of(readSetBits));
   }
 
-  private static RuleOutcome addUnknownRecords(
-      RuleOutcome outcome, Stream<UnknownRecords.Item> added) {
-    List<UnknownRecords.Item> records =
-        Stream.concat(added, outcome.unknownRecords().stream()).toList();
+  private static boolean isWithinLimits(List<DisputedFact> facts) {
+    return facts.size() <= MAX_FACT_COUNT
+        && facts.stream().map(item -> RecordKey.of(item.fact())).distinct().count()
+            <= MAX_RECORD_COUNT;
+  }
+
+  private static Set<Long> selectArrivalOrders(List<DisputedFact> facts, int selectionBits) {
+    return IntStream.range(0, facts.size())
+        .filter(index -> (selectionBits & (1 << index)) != 0)
+        .mapToObj(index -> facts.get(index).indexed().arrivalOrder())
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Returns the facts whose omission changes the conclusion of at least one subset. */
+  private static List<DisputedFact> selectDecisive(
+      List<DisputedFact> facts, List<RuleOutcome> outcomes) {
+    List<List<Object>> conclusions = outcomes.stream().map(DisputedFacts::toConclusion).toList();
+    return IntStream.range(0, facts.size())
+        .filter(index ->
+            IntStream.range(0, outcomes.size())
+                .anyMatch(
+                    bits -> !conclusions.get(bits).equals(conclusions.get(bits ^ (1 << index)))))
+        .mapToObj(facts::get)
+        .toList();
+  }
+
+  /** Returns {@code outcome} without its evidence, for comparison. */
+  private static List<Object> toConclusion(RuleOutcome outcome) {
     return outcome instanceof RuleOutcome.Fires finding
-        ? new RuleOutcome.Fires(
+        ? List.of(
             finding.severity(),
             finding.summary(),
-            finding.supporting(),
-            finding.contradicting(),
-            records,
-            finding.indeterminate())
-        : new RuleOutcome.Unknown(true, records);
+            finding.indeterminate() || !finding.unknownRecords().isEmpty())
+        : List.of(outcome.getClass());
+  }
+
+  /** Returns the first outcome or, if it fires, the first of the highest severity. */
+  private static RuleOutcome selectMostSevere(List<RuleOutcome> outcomes) {
+    RuleOutcome selected = outcomes.getFirst();
+    for (RuleOutcome outcome : outcomes) {
+      if (selected instanceof RuleOutcome.Fires finding
+          && outcome instanceof RuleOutcome.Fires other
+          && other.severity().compareTo(finding.severity()) > 0) {
+        selected = other;
+      }
+    }
+    return selected;
   }
 }

@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class EvaluationContext {
   private final RuleInput input;
   private final DateReading dates;
+
+  /** The arrival orders of the facts that this evaluation treats as absent. */
+  private final Set<Long> omittedFacts;
+
   private final BundleFormat format;
   private final int engineVersion;
 
@@ -56,12 +60,14 @@ final class EvaluationContext {
       RuleInput input,
       FactIndex inputFacts,
       DateReading dates,
+      Set<Long> omittedFacts,
       Classifier classifier,
       int setCount,
       int bindingCount) {
     this.input = input;
     this.inputFacts = inputFacts;
     this.dates = dates;
+    this.omittedFacts = omittedFacts;
     format = classifier.format();
     engineVersion = classifier.engineVersion();
     index = dates.equals(DateReading.NARROWEST) ? inputFacts.getNarrowIndex() : inputFacts;
@@ -74,8 +80,15 @@ final class EvaluationContext {
     }
   }
 
-  /** Returns the facts that {@code reader} finds, each at its bound. */
   private List<IndexedFact> readIndexes(Function<FactIndex, List<IndexedFact>> reader) {
+    List<IndexedFact> facts = readAtBounds(reader);
+    return omittedFacts.isEmpty()
+        ? facts
+        : FactList.selectItems(facts, fact -> !omittedFacts.contains(fact.arrivalOrder()));
+  }
+
+  /** Returns the facts that {@code reader} finds, each at its bound. */
+  private List<IndexedFact> readAtBounds(Function<FactIndex, List<IndexedFact>> reader) {
     LongPredicate isNarrowed = dates.narrowedFacts();
     if (isNarrowed == null) {
       return reader.apply(index);

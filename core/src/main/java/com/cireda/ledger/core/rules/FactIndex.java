@@ -95,6 +95,10 @@ public final class FactIndex extends AbstractList<Fact> implements RandomAccess 
     return set == null || set.isEmpty() ? null : set;
   }
 
+  List<IndexedFact> getIndexedFacts() {
+    return facts;
+  }
+
   Collection<IndexedFact> getUnknownFacts() {
     return unknownFacts;
   }

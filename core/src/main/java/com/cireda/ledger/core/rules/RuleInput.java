@@ -21,4 +21,8 @@ public record RuleInput(
     List<Fact> facts,
     long now,
     Set<Source.Kind> behindKinds,
-    Function<String, List<Fact>> retainedEvidence) {}
+    Function<String, List<Fact>> retainedEvidence) {
+  RuleInput withFacts(List<Fact> newFacts) {
+    return new RuleInput(demographics, newFacts, now, behindKinds, retainedEvidence);
+  }
+}

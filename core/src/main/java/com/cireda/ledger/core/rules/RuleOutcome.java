@@ -4,12 +4,31 @@ import com.cireda.ledger.core.model.Fact;
 import com.cireda.ledger.core.model.Severity;
 import com.cireda.ledger.core.model.UnknownRecords;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The three-valued result of one rule. */
 public sealed interface RuleOutcome {
   /** Returns the records that could change this outcome if they were understood, newest first. */
   default List<UnknownRecords.Item> unknownRecords() {
     return List.of();
+  }
+
+  /** Returns this outcome as one that also depends on {@code added}. */
+  default RuleOutcome addUnknownRecords(List<UnknownRecords.Item> added) {
+    if (added.isEmpty()) {
+      return this;
+    }
+    List<UnknownRecords.Item> records =
+        Stream.concat(added.stream(), unknownRecords().stream()).toList();
+    return this instanceof Fires finding
+        ? new Fires(
+            finding.severity(),
+            finding.summary(),
+            finding.supporting(),
+            finding.contradicting(),
+            records,
+            finding.indeterminate())
+        : new Unknown(true, records);
   }
 
   /**

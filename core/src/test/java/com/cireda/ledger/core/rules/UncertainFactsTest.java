@@ -19,7 +19,13 @@ class UncertainFactsTest {
     "d, d fill rx:860975 9; e lab loinc:33914-3 1 value=90, clear",
     "other, d fill rx:860975 9; e lab loinc:33914-3 1 value=90, clear",
     "f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=90, indeterminate ?f",
-    "d f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=90, indeterminate ?f",
+    "d f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=90, indeterminate ?f ?d",
+    "d f g, d fill rx:860975 9; e lab loinc:33914-3 3 value=24; f lab loinc:33914-3 2 value=90; g lab loinc:33914-3 1 value=80, indeterminate ?g ?f ?d",
+    "f g, d fill rx:860975 9; e lab loinc:33914-3 3 value=24; f lab loinc:33914-3 4 value=90; g lab loinc:33914-3 1 value=80, indeterminate ?g",
+    "f, d fill rx:860975 9; e lab loinc:33914-3 2 value=24; f lab loinc:33914-3 1 value=40, critical +e +d ?f",
+    "f/, d fill rx:860975 9; e lab loinc:33914-3 1 value=90; f/1 lab loinc:33914-3 2 value=80; f/2 lab loinc:33914-3 3 value=80; f/3 lab loinc:33914-3 4 value=80; f/4 lab loinc:33914-3 5 value=80, clear",
+    "f/, d fill rx:860975 9; e lab loinc:33914-3 1 value=90; f/1 lab loinc:33914-3 2 value=80; f/2 lab loinc:33914-3 3 value=80; f/3 lab loinc:33914-3 4 value=80; f/4 lab loinc:33914-3 5 value=80; f/5 lab loinc:33914-3 6 value=80, indeterminate ?f/1 ?f/2 ?f/3 ?f/4 ?f/5",
+    "f/, f/1 lab loinc:33914-3 2 value=80; f/2 lab loinc:33914-3 3 value=80; f/3 lab loinc:33914-3 4 value=80; f/4 lab loinc:33914-3 5 value=80; f/5 lab loinc:33914-3 6 value=80, clear",
     "c/, c/1 fill rx:860975 9; c/2 fill rx:860975 9; e lab loinc:33914-3 1 value=24, critical +e +c/2 +c/1 ?c/1 ?c/2"
   })
   void aDisputedFactFlagsOnlyAnOutcomeThatDependsOnIt(
