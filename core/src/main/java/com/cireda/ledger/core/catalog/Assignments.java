@@ -6,6 +6,9 @@ import java.util.OptionalLong;
 
 /** The history of one device's credential, oldest first. */
 public record Assignments(List<Assignment> history) {
+  /** The generation under which a gateway uploads relayed actions. No token has it. */
+  public static final int RELAY_GENERATION = -1;
+
   /** A credential that is in force from {@code systemTime} until the next one. */
   public record Assignment(long systemTime, Credential credential) {}
 
@@ -28,6 +31,9 @@ public record Assignments(List<Assignment> history) {
    * it.
    */
   public OptionalLong findReassignmentTime(int generation) {
+    if (generation == RELAY_GENERATION) {
+      return OptionalLong.of(Long.MAX_VALUE);
+    }
     List<Assignment> since =
         history.stream().filter(item -> item.credential().getGeneration() >= generation).toList();
     return since.isEmpty()

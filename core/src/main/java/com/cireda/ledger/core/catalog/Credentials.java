@@ -10,14 +10,16 @@ import com.cireda.ledger.core.storage.KeyValueWriter;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Table;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The generations of tokens and signing keys. The secrets themselves are never logged. */
+/** The generations of tokens and signing keys. Tokens and signing keys are never logged. */
 public final class Credentials {
   private static final byte[] SIGNING_KEYS_KEY = Keys.encode("signingKeys");
+  private static final byte[] STORAGE_SECRET_KEY = Keys.encode("secret");
   private static final int CACHE_BYTES = 32 << 20;
 
   private final KeyValueReader reader;
@@ -64,11 +66,17 @@ public final class Credentials {
   }
 
   /** Returns the latest value, which has no history; the audit trail has that. */
-  public List<RecentAccesses.Access> listRecentAccesses(String deviceId) {
-    byte[] stored = reader.get(Table.RECENT_ACCESSES, Keys.encode(deviceId));
+  public List<RecentAccesses.Access> listRecentAccesses(String clinicianId) {
+    byte[] stored = reader.get(Table.CLINICIAN_ACCESSES, Keys.encode(clinicianId));
     return stored == null
         ? List.of()
         : Messages.parse(RecentAccesses.parser(), stored).getAccessesList();
+  }
+
+  /** Returns empty text until the first node has started. */
+  public String getStorageSecret() {
+    byte[] stored = reader.get(Table.STORAGE_SECRET, STORAGE_SECRET_KEY);
+    return stored == null ? "" : new String(stored, StandardCharsets.UTF_8);
   }
 
   public SigningKeys getSigningKeys(long asOf) {
@@ -79,8 +87,19 @@ public final class Credentials {
   void applyChange(CatalogChange change, long systemTime, KeyValueWriter writer) {
     if (change.hasRecentAccesses()) {
       RecentAccesses accesses = change.getRecentAccesses();
+      if (accesses.getClinicianId().isEmpty()) {
+        writer.put(
+            Table.RECENT_ACCESSES, Keys.encode(accesses.getDeviceId()), accesses.toByteArray());
+      } else {
+        writer.put(
+            Table.CLINICIAN_ACCESSES,
+            Keys.encode(accesses.getClinicianId()),
+            accesses.toByteArray());
+      }
+    }
+    if (!change.getStorageSecret().isEmpty() && getStorageSecret().isEmpty()) {
       writer.put(
-          Table.RECENT_ACCESSES, Keys.encode(accesses.getDeviceId()), accesses.toByteArray());
+          Table.STORAGE_SECRET, STORAGE_SECRET_KEY, change.getStorageSecretBytes().toByteArray());
     }
     if (change.hasCredential()) {
       Credential credential = change.getCredential();

@@ -2,6 +2,7 @@ package com.cireda.ledger.core.catalog;
 
 import com.cireda.ledger.core.model.CatalogChange;
 import com.cireda.ledger.core.model.DeviceNotices;
+import com.cireda.ledger.core.model.ReadNotice;
 import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewProgress;
 import com.cireda.ledger.core.storage.KeyValueReader;
@@ -13,41 +14,40 @@ import com.cireda.ledger.core.storage.Table;
 import com.google.protobuf.ByteString;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * What every node knows of the partitions' review items: how many are open, and which undermine a
- * device's actions. That a device has no new notice needs no read.
+ * What every node knows of the partitions' review items: how many are open, and whom they concern.
  */
 public final class ReviewIndex {
   private static final byte[] PROGRESS_KEY = Keys.encode("progress");
 
   private final KeyValueReader reader;
-  private final Map<String, Long> latestTimeByDevice = new ConcurrentHashMap<>();
+  private final NoticeIndex deviceNotices;
+  private final NoticeIndex clinicianNotices;
 
   ReviewIndex(KeyValueReader reader) {
     this.reader = reader;
-    for (Row row :
-        reader.scan(Table.NOTICE_TIMES, Keys.FIRST, Keys.LAST, Integer.MAX_VALUE, false)) {
-      latestTimeByDevice.put(Keys.decodeId(row.key()), Keys.decodeNumber(row.value()));
-    }
+    deviceNotices = new NoticeIndex(reader, Table.NOTICES, Table.NOTICE_TIMES);
+    clinicianNotices =
+        new NoticeIndex(reader, Table.CLINICIAN_NOTICES, Table.CLINICIAN_NOTICE_TIMES);
   }
 
-  /** Lists the last {@code limit} references added after {@code afterTime}, latest first. */
-  public List<DeviceNotices.Reference> listReferences(
-      String deviceId, long afterTime, long asOf, int limit) {
-    Long latestTime = latestTimeByDevice.get(deviceId);
-    if (latestTime == null || Math.min(latestTime, asOf) <= afterTime) {
-      return List.of();
-    }
-    byte[] from = Keys.encode(deviceId, afterTime + 1);
-    List<Row> rows = reader.scan(Table.NOTICES, from, Keys.encode(deviceId, asOf + 1), limit, true);
-    return Messages.parseAll(DeviceNotices.parser(), rows).stream()
-        .flatMap(row -> row.getReferencesList().reversed().stream())
-        .limit(limit)
-        .toList();
+  public NoticeIndex getDeviceNotices() {
+    return deviceNotices;
+  }
+
+  public NoticeIndex getClinicianNotices() {
+    return clinicianNotices;
+  }
+
+  public boolean isRead(ReadNotice notice) {
+    return reader.get(Table.READ_NOTICES, encodeReadKey(notice)) != null;
+  }
+
+  private static byte[] encodeReadKey(ReadNotice notice) {
+    byte[] prefix = Keys.encode(notice.getClinicianId(), notice.getDeviceId());
+    return Keys.append(Keys.append(prefix, notice.getSequence()), notice.getSystemTime());
   }
 
   /** Before engine version 3, only the latest value was stored. */
@@ -91,10 +91,14 @@ public final class ReviewIndex {
       CatalogChange change, long systemTime, int engineVersion, KeyValueWriter writer) {
 
     for (DeviceNotices notices : change.getNoticeBatch().getDevicesList()) {
-      String deviceId = notices.getDeviceId();
-      writer.put(Table.NOTICES, Keys.encode(deviceId, systemTime), notices.toByteArray());
-      writer.put(Table.NOTICE_TIMES, Keys.encode(deviceId), Keys.encode(systemTime));
-      latestTimeByDevice.put(deviceId, systemTime);
+      if (notices.getClinicianId().isEmpty()) {
+        deviceNotices.addReferences(notices.getDeviceId(), notices, systemTime, writer);
+      } else {
+        clinicianNotices.addReferences(notices.getClinicianId(), notices, systemTime, writer);
+      }
+    }
+    for (ReadNotice notice : change.getReadNoticesList()) {
+      writer.put(Table.READ_NOTICES, encodeReadKey(notice), new byte[0]);
     }
     if (!change.getResolvedActionKey().isEmpty()) {
       writer.put(

@@ -44,8 +44,8 @@ public final class ClaimKeys {
     return addText('z', itemId);
   }
 
-  public static long hashRecentAccesses(String deviceId) {
-    return addText('a', deviceId);
+  public static long hashRecentAccesses(String clinicianId) {
+    return addText('a', clinicianId);
   }
 
   public static long hashChange(String changeId) {

@@ -1,9 +1,9 @@
 package com.cireda.ledger.core.service;
 
+import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.DeviceNotices;
-import com.cireda.ledger.core.model.ReviewItem;
+import com.cireda.ledger.core.model.ReadNotice;
 import com.cireda.ledger.core.model.ReviewItems;
-import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.partition.FlatState;
 import com.cireda.ledger.core.partition.VersionId;
 import com.cireda.ledger.core.storage.Messages;
@@ -15,12 +15,14 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds a device's actions that were undermined after {@code afterTime}. The members of a sync say
- * so at once; {@link ReviewIndexer} reports every member a moment later, so a notice can repeat.
+ * Finds the unread notices of a sync's clinician. The members of the sync report an undermined
+ * action at once; {@link ReviewIndexer} reports every member a moment later, so a notice can
+ * repeat.
  */
 final class NoticeReader {
   private static final int MAX_NOTICE_COUNT = 500;
@@ -30,21 +32,39 @@ final class NoticeReader {
           .reversed()
           .thenComparing(DeviceNotices.Reference::getMemberId);
 
+  /**
+   * Before engine version 4, rows were indexed only by device, and no notice was marked as read.
+   */
+  private static final long UNMARKED_MAX_AGE_MICROS = TimeUnit.DAYS.toMicros(30);
+
   private final Snapshot snapshot;
   private final String deviceId;
+  private final String clinicianId;
+  private final boolean followsClinician;
   private final long afterTime;
-  private final List<DeviceNotices.Reference> references;
+  private final List<DeviceNotices.Reference> references = new ArrayList<>();
 
-  NoticeReader(Snapshot snapshot, String deviceId, long afterTime) {
+  NoticeReader(
+      Snapshot snapshot, String deviceId, String clinicianId, SyncService.Request request) {
     this.snapshot = snapshot;
     this.deviceId = deviceId;
-    this.afterTime = afterTime;
-    references =
-        new ArrayList<>(
-            snapshot
-                .catalog()
-                .getReviewIndex()
-                .listReferences(deviceId, afterTime, snapshot.asOf(), MAX_REFERENCE_COUNT));
+    this.clinicianId = clinicianId;
+    followsClinician = request.inbox().followsClinician();
+    afterTime = request.noticesAfter();
+    ReviewIndex index = snapshot.catalog().getReviewIndex();
+    long asOf = snapshot.asOf();
+    long deviceAfterTime =
+        followsClinician ? Math.max(afterTime, asOf - UNMARKED_MAX_AGE_MICROS) : afterTime;
+    references.addAll(
+        index
+            .getDeviceNotices()
+            .listReferences(deviceId, deviceAfterTime, asOf, MAX_REFERENCE_COUNT));
+    if (followsClinician) {
+      references.addAll(
+          index
+              .getClinicianNotices()
+              .listReferences(clinicianId, afterTime, asOf, MAX_REFERENCE_COUNT));
+    }
   }
 
   void addMember(String memberId, FlatState state) {
@@ -81,9 +101,12 @@ final class NoticeReader {
     while (!remaining.isEmpty() && notices.size() < MAX_NOTICE_COUNT) {
       DeviceNotices.Reference reference = remaining.removeFirst();
       List<ReviewView> ofRow = listNotices(answers.next());
-      int endIndex =
-          Math.min(ofRow.size(), reference.getDeliveredCount() + MAX_NOTICE_COUNT - notices.size());
-      notices.addAll(ofRow.subList(reference.getDeliveredCount(), endIndex));
+      int endIndex = reference.getDeliveredCount();
+      for (; endIndex < ofRow.size() && notices.size() < MAX_NOTICE_COUNT; endIndex++) {
+        if (!isRead(ofRow.get(endIndex))) {
+          notices.add(ofRow.get(endIndex));
+        }
+      }
       if (endIndex < ofRow.size()) {
         remaining.add(reference.toBuilder().setDeliveredCount(endIndex).build());
       }
@@ -102,27 +125,52 @@ final class NoticeReader {
     return notices;
   }
 
-  /** Returns the device's last action on each undermined version, with its text abridged. */
+  /** Returns each device's last action on each version, with its text abridged. */
   private List<ReviewView> listNotices(List<Row> answer) {
-    var lastByVersion = new LinkedHashMap<VersionId, ReviewView>();
+    record Subject(String deviceId, VersionId versionId, boolean isUndermined) {}
+    var lastBySubject = new LinkedHashMap<Subject, ReviewView>();
     for (ReviewItems row : Messages.parseAll(ReviewItems.parser(), answer)) {
-      Stream.concat(
-              IntStream.range(0, row.getItemsCount())
-                  .filter(index -> isOwnNotice(row.getItems(index)))
-                  .mapToObj(index -> ReviewView.of(row, index, null)),
-              row.getUpdatesList().stream()
-                  .filter(this::isOwnNotice)
-                  .map(update -> ReviewView.ofUpdate(row, update)))
+      streamActionReviews(snapshot, row)
+          .filter(this::isOwnNotice)
           .sorted(Comparator.comparingLong(view -> view.action().action().getSequence()))
           .forEach(view ->
-              lastByVersion.put(
-                  view.action().getCitedVersionId(),
+              lastBySubject.put(
+                  new Subject(
+                      view.action().deviceId(),
+                      view.action().getCitedVersionId(),
+                      view.isUndermined()),
                   view.withAction(view.action().withAbridgedText())));
     }
-    return List.copyOf(lastByVersion.values());
+    return List.copyOf(lastBySubject.values());
   }
 
-  private boolean isOwnNotice(ReviewItem item) {
-    return ActionReviews.isUndermined(item) && item.getDeviceId().equals(deviceId);
+  /** Streams the items and updates of {@code row} that concern an action, with its clinician. */
+  static Stream<ReviewView> streamActionReviews(Snapshot snapshot, ReviewItems row) {
+    return Stream.concat(
+            IntStream.range(0, row.getItemsCount())
+                .filter(index -> row.getItems(index).hasAction())
+                .mapToObj(index -> ReviewView.of(row, index, null)),
+            row.getUpdatesList().stream().map(update -> ReviewView.ofUpdate(row, update)))
+        .map(view ->
+            view.withAction(
+                view.action().withClinician(snapshot.getAssignments(view.action().deviceId()))));
+  }
+
+  private boolean isOwnNotice(ReviewView view) {
+    return view.action().clinicianId().equals(clinicianId)
+        && (followsClinician || (view.isUndermined() && view.action().deviceId().equals(deviceId)));
+  }
+
+  private boolean isRead(ReviewView view) {
+    return snapshot
+        .catalog()
+        .getReviewIndex()
+        .isRead(
+            ReadNotice.newBuilder()
+                .setClinicianId(clinicianId)
+                .setDeviceId(view.action().deviceId())
+                .setSequence(view.action().action().getSequence())
+                .setSystemTime(view.systemTime())
+                .build());
   }
 }

@@ -11,18 +11,22 @@ import com.cireda.ledger.core.view.Recall;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** Finds the held packages that a device must delete. */
+/** Finds the held and cited packages of which a device must delete everything. */
 final class Recalls {
 
   private final Snapshot snapshot;
   private final String deviceId;
+  private final String clinicianId;
   private final List<Recall> reassigned = new ArrayList<>();
-  private final List<HeldPackage> candidates = new ArrayList<>();
+  private final Set<HeldPackage> candidates = new LinkedHashSet<>();
+  private final Set<HeldPackage> cited = new HashSet<>();
 
   /** {@code events} are those of the sync, by member. */
   Recalls(
@@ -34,7 +38,7 @@ final class Recalls {
       Map<String, FlatEvent> events) {
     this.snapshot = snapshot;
     this.deviceId = deviceId;
-    String clinicianId = assignments.getClinicianId(snapshot.asOf());
+    clinicianId = assignments.getClinicianId(snapshot.asOf());
     for (HeldPackage item : new LinkedHashSet<>(held)) {
       long issuedAt = PackageIds.parseSystemTime(item.packageId());
       String recipientId = assignments.getClinicianId(issuedAt);
@@ -47,6 +51,24 @@ final class Recalls {
         candidates.add(item);
       }
     }
+  }
+
+  /** Adds a package that any device of the clinician may have received. */
+  void addCited(HeldPackage item) {
+    if (hasIdentityChanged(
+        snapshot, item.memberId(), PackageIds.parseSystemTime(item.packageId()))) {
+      candidates.add(item);
+      cited.add(item);
+    }
+  }
+
+  static boolean isIssuedToClinician(
+      Snapshot snapshot, MemberEvent event, String packageId, String clinicianId) {
+    return PackageIds.isIssued(event, packageId, event.getDeviceId())
+        && snapshot
+            .getAssignments(event.getDeviceId())
+            .getClinicianId(event.getSystemTime())
+            .equals(clinicianId);
   }
 
   /** Whether a member's identity has changed since its package. */
@@ -72,7 +94,9 @@ final class Recalls {
         // A device learns nothing about a member through a package that was not issued to it.
         if (event == null
             ? isLost(snapshot, item.packageId())
-            : PackageIds.isIssued(event, item.packageId(), deviceId)) {
+            : (PackageIds.isIssued(event, item.packageId(), deviceId)
+                || (cited.contains(item)
+                    && isIssuedToClinician(snapshot, event, item.packageId(), clinicianId)))) {
           recalls.add(new Recall(item, Recall.Reason.IDENTITY_CHANGED));
         }
       }

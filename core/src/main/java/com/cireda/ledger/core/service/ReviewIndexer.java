@@ -3,14 +3,13 @@ package com.cireda.ledger.core.service;
 import com.cireda.ledger.core.catalog.ReviewIndex;
 import com.cireda.ledger.core.model.DeviceNotices;
 import com.cireda.ledger.core.model.NoticeBatch;
-import com.cireda.ledger.core.model.ReviewItem;
 import com.cireda.ledger.core.model.ReviewItems;
 import com.cireda.ledger.core.model.ReviewProgress;
-import com.cireda.ledger.core.partition.ActionReviews;
 import com.cireda.ledger.core.storage.Keys;
 import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.storage.Table;
+import com.cireda.ledger.core.view.ReviewView;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -71,7 +70,7 @@ public final class ReviewIndexer {
     }
     List<ReviewItems> items = Messages.parseAll(ReviewItems.parser(), rows);
     long openCount = StoredReview.countOpen(snapshot, items);
-    return groupByDevice(items)
+    return groupByRecipient(snapshot, items)
         .setProgress(
             ReviewProgress.newBuilder()
                 .setNextKey(ByteString.copyFrom(endKey))
@@ -79,21 +78,33 @@ public final class ReviewIndexer {
         .build();
   }
 
-  private static NoticeBatch.Builder groupByDevice(List<ReviewItems> rows) {
+  private static NoticeBatch.Builder groupByRecipient(Snapshot snapshot, List<ReviewItems> rows) {
     var batch = NoticeBatch.newBuilder();
-    var noticesByDevice = new HashMap<String, DeviceNotices.Builder>();
+    var noticesByRecipient = new HashMap<DeviceNotices, DeviceNotices.Builder>();
     for (ReviewItems row : rows) {
-      Stream.concat(row.getItemsList().stream(), row.getUpdatesList().stream())
-          .filter(ActionReviews::isUndermined)
-          .map(ReviewItem::getDeviceId)
+      NoticeReader.streamActionReviews(snapshot, row)
+          .flatMap(ReviewIndexer::streamRecipients)
           .distinct()
-          .forEach(deviceId ->
-              noticesByDevice
-                  .computeIfAbsent(deviceId, id -> batch.addDevicesBuilder().setDeviceId(id))
+          .forEach(recipient ->
+              noticesByRecipient
+                  .computeIfAbsent(recipient, _ -> batch.addDevicesBuilder().mergeFrom(recipient))
                   .addReferencesBuilder()
                   .setMemberId(row.getMemberId())
                   .setSystemTime(row.getSystemTime()));
     }
     return batch;
+  }
+
+  /** A device learns of a conflict from its verdict, but the clinician may have left it by then. */
+  private static Stream<DeviceNotices> streamRecipients(ReviewView review) {
+    Stream.Builder<DeviceNotices> recipients = Stream.builder();
+    if (review.isUndermined()) {
+      recipients.add(DeviceNotices.newBuilder().setDeviceId(review.action().deviceId()).build());
+    }
+    if (!review.action().clinicianId().isEmpty()) {
+      recipients.add(
+          DeviceNotices.newBuilder().setClinicianId(review.action().clinicianId()).build());
+    }
+    return recipients.build();
   }
 }

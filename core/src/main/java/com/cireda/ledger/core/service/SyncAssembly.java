@@ -14,7 +14,9 @@ import com.cireda.ledger.core.storage.Messages;
 import com.cireda.ledger.core.storage.Read;
 import com.cireda.ledger.core.storage.Row;
 import com.cireda.ledger.core.view.ActionView;
+import com.cireda.ledger.core.view.HeldPackage;
 import com.cireda.ledger.core.view.PackageView;
+import com.cireda.ledger.core.view.ReviewView;
 import com.cireda.ledger.core.view.SyncReply;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -37,6 +39,7 @@ final class SyncAssembly {
   private final Assignments assignments;
   private final String clinicianId;
   private final boolean isUploadOnly;
+  private final boolean followsClinician;
   private final List<Action> actions;
 
   /** Null for an action that is not notable. Most are not, and a compact reply omits them. */
@@ -68,7 +71,8 @@ final class SyncAssembly {
     visitsOmittedFrom = plan.getVisitsOmittedFrom();
     assignments = snapshot.getAssignments(deviceId);
     clinicianId = assignments.getClinicianId(snapshot.asOf());
-    noticeReader = new NoticeReader(snapshot, deviceId, request.noticesAfter());
+    noticeReader = new NoticeReader(snapshot, deviceId, clinicianId, request);
+    followsClinician = request.inbox().followsClinician();
     results = plan.getSavedResults().toArray(new ActionView[request.actions().size()]);
     actions = request.actions();
     events = collectEvents(plan, snapshot, pushedRows);
@@ -99,6 +103,9 @@ final class SyncAssembly {
       }
     }
     recalls = new Recalls(snapshot, deviceId, assignments, isUploadOnly, request.held(), events);
+    if (!isUploadOnly) {
+      request.inbox().cited().forEach(recalls::addCited);
+    }
     acknowledgedThrough =
         plan.hasNewActions() ? request.actions().getLast().getSequence() : findCursor(pushedRows);
   }
@@ -120,6 +127,14 @@ final class SyncAssembly {
         id -> replacements.put(id, Recommendations.removeEvidence(versions.next())));
     List<PackageView> packages = assemblePackages(versions);
     var explainer = new Explainer(snapshot);
+    List<ReviewView> notices =
+        noticeReader.needsReads() && !isUploadOnly ? noticeReader.readNotices() : List.of();
+    if (followsClinician) {
+      // The explanations in this reply may already predate a change of identity.
+      Stream.concat(outdatedResults.stream(), notices.stream().map(ReviewView::action))
+          .forEach(view ->
+              recalls.addCited(new HeldPackage(view.getMemberId(), view.action().getPackageId())));
+    }
     return new SyncReply(
         snapshot.asOf(),
         clinicianId,
@@ -131,12 +146,7 @@ final class SyncAssembly {
         outdatedResults.isEmpty() ? Map.of() : explainer.explainConflicts(outdatedResults),
         packages,
         recalls.readRecalls(),
-        noticeReader.needsReads()
-            ? explainer.explainReviews(
-                noticeReader.readNotices().stream()
-                    .filter(notice -> isOwn(notice.action()))
-                    .toList())
-            : List.of(),
+        notices.isEmpty() ? List.of() : explainer.explainReviews(notices),
         snapshot.catalog().getCredentials().getSigningKeys(snapshot.asOf()).getGeneration(),
         visitsOmittedFrom);
   }

@@ -22,6 +22,16 @@ import org.jspecify.annotations.Nullable;
 /** The main job: one log entry saves a device's actions, decides them and issues its packages. */
 public final class SyncService {
   /**
+   * What a device wants to be told beyond its own notices and the recalls of its held packages.
+   *
+   * @param followsClinician whether notices cover the clinician's other devices, and conflicts
+   * @param cited packages that the device no longer holds, but of which it keeps facts or summaries
+   */
+  public record Inbox(boolean followsClinician, List<HeldPackage> cited) {
+    static final Inbox DEVICE_ONLY = new Inbox(false, List.of());
+  }
+
+  /**
    * A device's upload.
    *
    * @param actions with consecutive sequences from at least 1
@@ -33,11 +43,12 @@ public final class SyncService {
       List<HeldPackage> held,
       boolean includePackages,
       long noticesAfter,
-      long lastVerdictTime) {
+      long lastVerdictTime,
+      Inbox inbox) {
     /** Creates the request of a device that retains no verdict. */
     public Request(
         List<Action> actions, List<HeldPackage> held, boolean includePackages, long noticesAfter) {
-      this(actions, held, includePackages, noticesAfter, 0);
+      this(actions, held, includePackages, noticesAfter, 0, Inbox.DEVICE_ONLY);
     }
 
     /** Assumes that the device has the notices of the reply that carried its newest package. */
@@ -53,7 +64,12 @@ public final class SyncService {
     }
 
     public Request withLastVerdictTime(long systemTime) {
-      return new Request(actions, held, includePackages, noticesAfter, systemTime);
+      return new Request(actions, held, includePackages, noticesAfter, systemTime, inbox);
+    }
+
+    public Request withInbox(Inbox replacement) {
+      return new Request(
+          actions, held, includePackages, noticesAfter, lastVerdictTime, replacement);
     }
   }
 

@@ -48,6 +48,11 @@ public record ReviewView(
         resolution);
   }
 
+  /** Whether the action was applied, and its evidence or identity changed later. */
+  public boolean isUndermined() {
+    return cause == ReviewItem.Cause.SPLIT || cause == ReviewItem.Cause.RETRACTION;
+  }
+
   public ReviewView withAction(ActionView replacement) {
     return new ReviewView(
         reviewId, cause, systemTime, updatedAt, replacement, omittedCount, resolution);

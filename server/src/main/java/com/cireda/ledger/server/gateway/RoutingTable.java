@@ -20,6 +20,7 @@ import com.cireda.ledger.server.gateway.api.SessionRoutes;
 import com.cireda.ledger.server.gateway.api.SetupRoutes;
 import com.cireda.ledger.server.gateway.api.SourceRoutes;
 import com.cireda.ledger.server.gateway.api.SyncRoutes;
+import com.cireda.ledger.server.gateway.api.TabletRoutes;
 import com.cireda.ledger.server.gateway.api.TerminologyRoutes;
 import com.cireda.ledger.server.gateway.api.WebRoutes;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
@@ -52,6 +53,7 @@ final class RoutingTable {
     return Stream.of(
             new SyncRoutes(ledger, keyRing, versionCache).getRoutes(),
             new SourceRoutes(ledger).getRoutes(),
+            new TabletRoutes(ledger).getRoutes(),
             new DependencyRoutes(ledger).getRoutes(),
             new ListenerSessionRoutes(ledger).getRoutes(),
             new MemberRoutes(ledger, versionCache).getRoutes(),

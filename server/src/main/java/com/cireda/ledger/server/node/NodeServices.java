@@ -29,6 +29,7 @@ import com.cireda.ledger.server.cluster.ReportExchange;
 import com.cireda.ledger.server.cluster.Reports;
 import com.cireda.ledger.server.config.NodeConfig;
 import com.cireda.ledger.server.gateway.auth.ClusterSecret;
+import com.cireda.ledger.server.gateway.auth.StorageKeys;
 import com.cireda.ledger.server.recompute.RecomputeDriver;
 import com.cireda.ledger.server.replica.ApplyContext;
 import com.cireda.ledger.server.replica.DataDirectory;
@@ -248,6 +249,9 @@ final class NodeServices implements NodeRuntime {
       var ledger = new Ledger(cluster);
       RestoredData.finishRestore(config.dataDir(), ledger.getSetup()::recordRestore);
       NodeHistory.deleteOrigin(config);
+      ledger
+          .getTablets()
+          .bootstrapStorageSecret(StorageKeys.deriveInitialSecret(config.adminToken()));
       ledger.getRules().bootstrapRules(RuleBundles.readBundledSource());
       ledger.getRules().upgradeUneditedRules();
       health.markStarted();

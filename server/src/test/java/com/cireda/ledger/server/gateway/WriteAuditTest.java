@@ -71,7 +71,10 @@ class WriteAuditTest {
         patient.labToken,
         "{'observations': [], 'quarantine': [{'quarantineId': 'q', 'cause': 'x', 'patientIds': ['%s']}]}"
             .formatted(id));
-    node.post("/v1/sources/" + patient.labId + "/patients", ADMIN, "{'enroll': true, 'patients': [{'patientId': 'new'}]}");
+    node.post(
+        "/v1/sources/" + patient.labId + "/patients",
+        ADMIN,
+        "{'enroll': true, 'patients': [{'patientId': 'new'}]}");
     record Write(String operationId, String detail, String body, List<String> pathIds) {
       Write(String operationId, String detail, String body, String... pathIds) {
         this(operationId, detail, body, List.of(pathIds));

@@ -6,6 +6,7 @@ import com.cireda.ledger.core.service.LedgerException;
 import com.cireda.ledger.core.service.Principal;
 import com.cireda.ledger.core.service.ReviewService;
 import com.cireda.ledger.core.service.SyncService;
+import com.cireda.ledger.core.service.TabletService;
 import com.cireda.ledger.core.service.Transactions;
 import com.cireda.ledger.core.service.access.AccessService;
 import com.cireda.ledger.core.service.access.SignInService;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   private final Cluster cluster;
   private final SyncService sync;
+  private final TabletService tablets;
   private final IngestionService ingestion;
   private final DependencyService dependencies;
   private final LatestVersionService latestVersions;
@@ -47,6 +49,7 @@ public final class Ledger {
     this.cluster = cluster;
     var transactions = new Transactions(cluster, null);
     sync = new SyncService(cluster, transactions);
+    tablets = new TabletService(transactions, sync);
     ingestion = new IngestionService(cluster, transactions);
     dependencies = new DependencyService(transactions);
     latestVersions = new LatestVersionService(transactions);
@@ -131,6 +134,10 @@ public final class Ledger {
 
   public SyncService getSync() {
     return sync;
+  }
+
+  public TabletService getTablets() {
+    return tablets;
   }
 
   public IngestionService getIngestion() {

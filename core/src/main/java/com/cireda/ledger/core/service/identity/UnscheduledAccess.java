@@ -44,17 +44,18 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
   Proposal addRecords(Snapshot snapshot, Proposal proposal) {
     // The package of a merged member is its survivor's.
     String survivorId = snapshot.catalog().getDirectory().resolveMerges(memberId, snapshot.asOf());
-    proposal.claimExclusive(ClaimKeys.hashRecentAccesses(device.id()));
+    String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
+    proposal.claimExclusive(ClaimKeys.hashRecentAccesses(clinicianId));
     List<RecentAccesses.Access> recent =
-        snapshot.catalog().getCredentials().listRecentAccesses(device.id()).stream()
+        snapshot.catalog().getCredentials().listRecentAccesses(clinicianId).stream()
             .filter(access -> access.getTime() > snapshot.asOf() - WINDOW_MICROS)
             .toList();
     if (recent.stream().noneMatch(access -> access.getMemberId().equals(memberId))) {
       if (recent.size() >= MAX_COUNT) {
         throw new LedgerException(
             LedgerException.Code.ACCESS_LIMIT_REACHED,
-            "device '"
-                + device.id()
+            "clinician '"
+                + clinicianId
                 + "' has opened "
                 + MAX_COUNT
                 + " members without a visit in 24 hours; schedule a visit, or retry after "
@@ -63,7 +64,7 @@ record UnscheduledAccess(Principal device, String memberId, String reason) {
       proposal
           .editCatalog()
           .getRecentAccessesBuilder()
-          .setDeviceId(device.id())
+          .setClinicianId(clinicianId)
           .addAllAccesses(recent)
           .addAccessesBuilder()
           .setMemberId(memberId)

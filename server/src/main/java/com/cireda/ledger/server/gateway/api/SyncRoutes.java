@@ -10,7 +10,6 @@ import com.cireda.ledger.server.gateway.http.Reply;
 import com.cireda.ledger.server.gateway.http.Request;
 import com.cireda.ledger.server.gateway.http.Route;
 import com.cireda.ledger.server.gateway.json.JsonWriter;
-import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.signing.SigningKey;
 import com.cireda.ledger.server.gateway.signing.SigningKeyRing;
 import com.cireda.ledger.server.gateway.sync.SyncCodec;
@@ -21,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
-/** What a tablet calls: the sync, unscheduled access and the public signing keys. */
+/** The sync, and the public keys that verify its packages. */
 public final class SyncRoutes {
   private static final int MAX_SYNC_BYTES = 8 << 20;
 
@@ -44,8 +43,6 @@ public final class SyncRoutes {
         Route.postAsync("/v1/devices/{deviceId}/sync", device, this::startSync)
             .withPriority(Priority.SYNC)
             .withMaxBodyBytes(MAX_SYNC_BYTES),
-        Route.post("/v1/devices/{deviceId}/access", device, this::grantAccess)
-            .withPriority(Priority.SYNC),
         Route.get("/.well-known/jwks.json", Access.PUBLIC, _ -> getKeySet())
             .withPriority(Priority.SYNC));
   }
@@ -69,18 +66,6 @@ public final class SyncRoutes {
     return reply.packages().size() > MAX_EVENT_LOOP_PACKAGE_COUNT
         ? CompletableFuture.supplyAsync(() -> reply, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(reply);
-  }
-
-  private Reply grantAccess(Request request) {
-    record Body(String memberId, String reason) {}
-    Body body =
-        request.decodeBody(fields ->
-            new Body(fields.getIdentifier("memberId"), fields.get("reason", Texts::checkReason)));
-    return Replies.ofCommit(
-        ledger
-            .getRequestServices(request.computeRequestId())
-            .setup()
-            .grantUnscheduledAccess(request.getCaller(), body.memberId(), body.reason()));
   }
 
   /** Includes the next key, so that a tablet already holds it when a rotation starts using it. */

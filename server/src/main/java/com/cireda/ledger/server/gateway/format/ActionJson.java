@@ -13,6 +13,7 @@ import com.cireda.ledger.server.gateway.json.Texts;
 import com.cireda.ledger.server.gateway.json.Times;
 import java.io.IOException;
 import java.util.EnumSet;
+import org.jspecify.annotations.Nullable;
 
 /** Reads actions, and writes them with their verdicts. */
 public final class ActionJson {
@@ -29,7 +30,10 @@ public final class ActionJson {
    * fields are kept: a newer tablet may send more, and a misspelled name must not lose its text.
    */
   static Action readAction(JsonReader reader) throws IOException {
-    Action.Builder action = Action.newBuilder();
+    return readAction(reader, Action.newBuilder());
+  }
+
+  private static Action readAction(JsonReader reader, Action.Builder action) throws IOException {
     boolean hasVersion = false;
     reader.beginObject();
     for (String field = reader.nextField(); field != null; field = reader.nextField()) {
@@ -46,6 +50,18 @@ public final class ActionJson {
     }
     reader.requireField(action.getSequence() != 0, "sequence");
     return completeAction(action, hasVersion);
+  }
+
+  /**
+   * Decodes an action that was sealed without its sequence. A null {@code json} is a placeholder.
+   */
+  public static Action decodeRelayedAction(
+      byte @Nullable [] json, long sequence, boolean wasConflict) {
+    Action.Builder action = Action.newBuilder().setSequence(sequence).setWasConflict(wasConflict);
+    return json == null
+        ? completeAction(
+            action.setNote("lost in a restore and no longer retained by the device"), false)
+        : JsonReader.decode(json, reader -> readAction(reader, action));
   }
 
   /** Marks {@code action} invalid because of a value, given as JSON text. */

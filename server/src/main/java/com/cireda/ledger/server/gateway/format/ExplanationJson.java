@@ -26,7 +26,12 @@ public final class ExplanationJson {
 
   static void writeNotice(JsonWriter json, ExplainedReview notice) throws IOException {
     Action action = notice.review().action().action();
+    json.put("deviceId", notice.review().action().deviceId());
     json.put("sequence", action.getSequence());
+    json.put("packageId", action.getPackageId());
+    if (!notice.review().isUndermined()) {
+      json.put("reason", notice.review().action().verdict().getReason());
+    }
     json.put("recommendationId", action.getRecommendationId());
     json.put("recommendationVersion", action.getRecommendationVersion());
     json.put("kind", action.getKind());

@@ -32,9 +32,7 @@ public final class SyncJson {
       JsonWriter json, SyncReply reply, AdviceWriter advice, SigningKey key) throws IOException {
     json.putSystemTime("systemTime", reply.systemTime());
     json.putIfNotEmpty("clinicianId", reply.clinicianId());
-    json.put("acknowledgedThrough", reply.acknowledgedThrough());
-    json.putObjects(
-        "results", reply.results(), (_, result) -> VerdictJson.writeResult(json, result, reply));
+    writeResults(json, reply);
     OutputBuffer payload = new OutputBuffer(TYPICAL_PAYLOAD_BYTES);
     json.putObjects(
         "packages",
@@ -58,9 +56,17 @@ public final class SyncJson {
     json.putObjects("notices", reply.notices(), ExplanationJson::writeNotice);
   }
 
+  public static void writeResults(JsonWriter json, SyncReply reply) throws IOException {
+    json.put("acknowledgedThrough", reply.acknowledgedThrough());
+    json.putObjects(
+        "results", reply.results(), (_, result) -> VerdictJson.writeResult(json, result, reply));
+  }
+
   private static SyncService.Request readRequest(JsonReader reader) throws IOException {
     List<Action> actions = new ArrayList<>();
     List<HeldPackage> held = new ArrayList<>();
+    List<HeldPackage> cited = new ArrayList<>();
+    boolean followsClinician = false;
     boolean includesPackages = true;
     long lastVerdictTime = 0;
     OptionalLong noticesAfter = OptionalLong.empty();
@@ -70,6 +76,8 @@ public final class SyncJson {
         case "actions" ->
             reader.readArray(MAX_ACTION_COUNT, () -> actions.add(ActionJson.readAction(reader)));
         case "held" -> reader.readArray(MAX_HELD_COUNT, () -> held.add(readHeld(reader)));
+        case "cited" -> reader.readArray(MAX_HELD_COUNT, () -> cited.add(readHeld(reader)));
+        case "clinicianNotices" -> followsClinician = reader.getBoolean();
         case "noticesAfter" -> noticesAfter = OptionalLong.of(Times.parseTime(reader.getString()));
         case "lastVerdictTime" -> lastVerdictTime = Times.parseTime(reader.getString());
         case "packages" ->
@@ -81,7 +89,9 @@ public final class SyncJson {
         noticesAfter.isPresent()
             ? new SyncService.Request(actions, held, includesPackages, noticesAfter.getAsLong())
             : new SyncService.Request(actions, held, includesPackages);
-    return request.withLastVerdictTime(lastVerdictTime);
+    return request
+        .withLastVerdictTime(lastVerdictTime)
+        .withInbox(new SyncService.Inbox(followsClinician, cited));
   }
 
   private static HeldPackage readHeld(JsonReader reader) throws IOException {

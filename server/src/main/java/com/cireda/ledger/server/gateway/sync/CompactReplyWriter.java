@@ -109,17 +109,22 @@ final class CompactReplyWriter {
     Explanation explanation = notice.explanation();
     Wire.Notice.Builder wire =
         Wire.Notice.newBuilder()
+            .setDeviceId(undermined.deviceId())
             .setSequence(undermined.action().getSequence())
+            .setPackageId(undermined.action().getPackageId())
             .setMemberId(undermined.getMemberId())
             .setMemberName(explanation.member().getName())
             .setRecommendationId(undermined.action().getRecommendationId())
             .setRecommendationVersion(undermined.action().getRecommendationVersion())
             .setKindValue(undermined.action().getKindValue())
-            .setCauseValue(notice.review().cause().getNumber())
+            .setCause(Wire.Notice.Cause.valueOf(notice.review().cause().name()))
             .setSystemTime(notice.review().systemTime())
             .setSeverityValue(explanation.cited().getSeverityValue())
             .setSummary(explanation.cited().getSummary())
             .addAllChanges(encodeChanges(explanation));
+    if (!notice.review().isUndermined()) {
+      wire.setReasonValue(undermined.verdict().getReasonValue());
+    }
     setIfPositive(explanation.omittedCount(), wire::setChangesOmitted);
     if (explanation.areChangesUnknown()) {
       wire.setChangesUnknown(true);

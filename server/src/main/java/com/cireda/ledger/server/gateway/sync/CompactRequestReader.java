@@ -47,6 +47,7 @@ final class CompactRequestReader {
   private final List<Action> citations = new ArrayList<>();
   private final List<SentAction> actions = new ArrayList<>();
   private final List<HeldPackage> held = new ArrayList<>();
+  private final List<HeldPackage> cited = new ArrayList<>();
   private final List<Long> heldDigests = new ArrayList<>();
 
   CompactRequestReader(byte[] body) {
@@ -71,6 +72,7 @@ final class CompactRequestReader {
     long firstSequence = 0;
     long lastVerdictTime = 0;
     boolean includesPackages = true;
+    boolean followsClinician = false;
     OptionalLong noticesAfter = OptionalLong.empty();
     for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
       switch (tag) {
@@ -82,6 +84,10 @@ final class CompactRequestReader {
             addElement(actions, readAction(), "actions", SyncJson.MAX_ACTION_COUNT);
         case Wire.SyncRequest.HELD_FIELD_NUMBER * FIELD + DELIMITED ->
             addElement(held, readHeld(), "held", SyncJson.MAX_HELD_COUNT);
+        case Wire.SyncRequest.CITED_FIELD_NUMBER * FIELD + DELIMITED ->
+            addElement(cited, readHeld(), "cited", SyncJson.MAX_HELD_COUNT);
+        case Wire.SyncRequest.CLINICIAN_NOTICES_FIELD_NUMBER * FIELD ->
+            followsClinician = input.readBool();
         case Wire.SyncRequest.OMIT_PACKAGES_FIELD_NUMBER * FIELD ->
             includesPackages = !input.readBool();
         case Wire.SyncRequest.NOTICES_AFTER_FIELD_NUMBER * FIELD ->
@@ -105,7 +111,9 @@ final class CompactRequestReader {
             ? new SyncService.Request(
                 joinActions(firstSequence), held, includesPackages, noticesAfter.getAsLong())
             : new SyncService.Request(joinActions(firstSequence), held, includesPackages);
-    return request.withLastVerdictTime(lastVerdictTime);
+    return request
+        .withLastVerdictTime(lastVerdictTime)
+        .withInbox(new SyncService.Inbox(followsClinician, cited));
   }
 
   private void readHeldDigest() throws IOException {

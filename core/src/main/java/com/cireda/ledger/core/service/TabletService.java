@@ -1,0 +1,158 @@
+package com.cireda.ledger.core.service;
+
+import com.cireda.ledger.core.catalog.Assignments;
+import com.cireda.ledger.core.model.Action;
+import com.cireda.ledger.core.model.Credential;
+import com.cireda.ledger.core.model.MemberEvent;
+import com.cireda.ledger.core.model.ReadNotice;
+import com.cireda.ledger.core.model.Visit;
+import com.cireda.ledger.core.partition.FlatEvent;
+import com.cireda.ledger.core.partition.PackageIds;
+import com.cireda.ledger.core.service.LedgerException.Code;
+import com.cireda.ledger.core.view.HeldPackage;
+import com.cireda.ledger.core.view.SyncReply;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/** What a tablet needs beside the sync, so that its data and notices belong to clinicians. */
+public final class TabletService {
+  private final Transactions transactions;
+  private final SyncService sync;
+
+  public TabletService(Transactions transactions, SyncService sync) {
+    this.transactions = transactions;
+    this.sync = sync;
+  }
+
+  /**
+   * Records the secret from which tablets' storage keys derive, unless there is one. It is in the
+   * catalog because those keys must outlive a restore and a change of the cluster's other secrets.
+   */
+  public void bootstrapStorageSecret(String secret) {
+    if (getStorageSecret().isEmpty()) {
+      var _ =
+          transactions.commitPlan(
+              Principal.ROOT,
+              _ -> {
+                var proposal = new Proposal();
+                proposal.editCatalog().setStorageSecret(secret);
+                return proposal;
+              });
+      var _ = transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+    }
+  }
+
+  public String getStorageSecret() {
+    return transactions.getLocalSnapshot().catalog().getCredentials().getStorageSecret();
+  }
+
+  /** Returns the clinician of {@code device}, once the log has confirmed its token. */
+  public String confirmClinicianId(Principal device) {
+    return readLatest().authenticatePrincipal(device).getClinicianId();
+  }
+
+  /** Keeps {@code notices} from every later sync of the clinician of {@code device}. */
+  public long markNoticesRead(Principal device, List<ReadNotice> notices) {
+    return transactions
+        .commitPlan(
+            device,
+            snapshot -> {
+              String clinicianId = snapshot.authenticatePrincipal(device).getClinicianId();
+              var proposal = new Proposal();
+              for (ReadNotice notice : notices) {
+                proposal
+                    .editCatalog()
+                    .addReadNotices(notice.toBuilder().setClinicianId(clinicianId));
+              }
+              return proposal;
+            })
+        .systemTime();
+  }
+
+  /**
+   * The person whom a clinician visited with a package.
+   *
+   * @param scheduledId the member id that the visit named
+   * @param memberId the member that has that person's record now
+   * @param isInCaseload whether the clinician's next sync has a package of {@code memberId}
+   */
+  public record VisitedMember(
+      String scheduledId, String memberId, boolean isInCaseload, long asOf) {}
+
+  /** Finds whom {@code cited} was downloaded for. After a merge, it names the survivor instead. */
+  public VisitedMember findVisitedMember(Principal device, HeldPackage cited) {
+    Snapshot latest = readLatest();
+    String clinicianId = latest.authenticatePrincipal(device).getClinicianId();
+    long issuedAt = PackageIds.parseSystemTime(cited.packageId());
+    MemberEvent event =
+        FlatEvent.parseFirst(latest.readRows(latest.planEventRead(cited.memberId(), issuedAt)));
+    if (event == null
+        || !Recalls.isIssuedToClinician(latest, event, cited.packageId(), clinicianId)) {
+      throw new LedgerException(
+          Code.NOT_FOUND,
+          "packageId '" + cited.packageId() + "' of this member was not issued to this clinician");
+    }
+    Visit nearest =
+        Collections.min(
+            event.getIssuedPackage().getVisitsList(),
+            Comparator.comparingLong(visit -> Math.abs(visit.getStart() - issuedAt)));
+    var schedule = latest.catalog().getSchedule();
+    String scheduledId =
+        Objects.requireNonNull(schedule.getVisit(nearest.getVisitId(), issuedAt)).getMemberId();
+    String memberId = latest.catalog().getDirectory().resolveMerges(scheduledId, latest.asOf());
+    return new VisitedMember(
+        scheduledId,
+        memberId,
+        schedule.listCaseload(clinicianId, latest.asOf()).containsKey(memberId),
+        latest.asOf());
+  }
+
+  /** An action whose encryption proves that {@code clinicianId} recorded it. */
+  public record AuthoredAction(String clinicianId, Action action) {}
+
+  /**
+   * Uploads for {@code deviceId} the actions that earlier clinicians left on the tablet of {@code
+   * carrier}. Without actions it records no sync, and only reports the device's cursor.
+   */
+  public SyncReply relayActions(
+      Principal carrier, String deviceId, List<AuthoredAction> actions, long lastVerdictTime) {
+    Snapshot latest = readLatest();
+    latest.authenticateUploader(carrier);
+    Assignments assignments = latest.getAssignments(deviceId);
+    boolean isRegistered = !assignments.history().isEmpty();
+    if (actions.isEmpty() && !(isRegistered && isLost(latest, lastVerdictTime))) {
+      return SyncReply.ofIncomplete(latest.asOf(), new SavedActions(latest, deviceId).readCursor());
+    }
+    if (!isRegistered) {
+      throw new LedgerException(Code.NOT_FOUND, "device '" + deviceId + "' is not registered");
+    }
+    for (AuthoredAction authored : actions) {
+      long issuedAt = PackageIds.parseSystemTime(authored.action().getPackageId());
+      if (issuedAt != 0
+          && !isLost(latest, issuedAt)
+          && !assignments.getClinicianId(issuedAt).equals(authored.clinicianId())) {
+        throw new LedgerException(
+            Code.INVALID_REQUEST,
+            "the package of sequence "
+                + authored.action().getSequence()
+                + " was not issued to its clinicianId");
+      }
+    }
+    return sync.syncDevice(
+        new Principal(Credential.Kind.DEVICE, deviceId, Assignments.RELAY_GENERATION),
+        new SyncService.Request(
+                actions.stream().map(AuthoredAction::action).toList(), List.of(), false)
+            .withLastVerdictTime(lastVerdictTime));
+  }
+
+  private Snapshot readLatest() {
+    return transactions.beginRead(Principal.ROOT, OptionalLong.empty());
+  }
+
+  private static boolean isLost(Snapshot snapshot, long systemTime) {
+    return snapshot.catalog().getLostIntervals().findInterval(systemTime, snapshot.asOf()) != null;
+  }
+}

@@ -1,0 +1,68 @@
+package com.cireda.ledger.server.gateway.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.cireda.ledger.server.gateway.problem.Problem;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Optional;
+import javax.crypto.AEADBadTagException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/** The keys with which tablets seal what a clinician leaves behind. */
+public final class StorageKeys {
+  private static final int NONCE_BYTES = 12;
+  private static final int TAG_BYTES = 16;
+
+  private final ClusterSecret secret;
+
+  public StorageKeys(String storageSecret) {
+    secret = new ClusterSecret(storageSecret);
+  }
+
+  /**
+   * Returns the storage secret of a cluster that has none. A restore keeps {@code adminToken}, so a
+   * backup from before the secret was recorded gets the same one.
+   */
+  public static String deriveInitialSecret(String adminToken) {
+    return HexFormat.of().formatHex(new ClusterSecret(adminToken).deriveBytes("storageSecret", ""));
+  }
+
+  public byte[] deriveStorageKey(String clinicianId) {
+    return secret.deriveBytes("storageKey", clinicianId);
+  }
+
+  /** Returns the proof that a tablet was once signed in as {@code deviceId}. */
+  public byte[] deriveRelayGrant(String deviceId) {
+    return secret.deriveBytes("relayGrant", deviceId);
+  }
+
+  public void checkRelayGrant(String deviceId, byte[] grant) {
+    if (!MessageDigest.isEqual(grant, deriveRelayGrant(deviceId))) {
+      throw Problem.FORBIDDEN.toException("relayGrant was not issued for originDeviceId");
+    }
+  }
+
+  /** Returns the plaintext, unless another key or another {@code deviceId} sealed it. */
+  public Optional<byte[]> unsealAction(String deviceId, String clinicianId, byte[] sealed) {
+    if (sealed.length < NONCE_BYTES + TAG_BYTES) {
+      return Optional.empty();
+    }
+    try {
+      Cipher cipher = Cipher.getInstance("ChaCha20-Poly1305");
+      cipher.init(
+          Cipher.DECRYPT_MODE,
+          new SecretKeySpec(deriveStorageKey(clinicianId), "ChaCha20"),
+          new IvParameterSpec(sealed, 0, NONCE_BYTES));
+      cipher.updateAAD(("action:" + deviceId).getBytes(UTF_8));
+      return Optional.of(cipher.doFinal(sealed, NONCE_BYTES, sealed.length - NONCE_BYTES));
+    } catch (AEADBadTagException _) {
+      return Optional.empty();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}
